@@ -186,13 +186,8 @@ paths:
                 properties:
                   listeners:
                     type: array
-                    items:
-                      type: object
-                      properties:
-                        participant: { type: string }
-                        cell: { type: string }
-                        generation: { $ref: "#/components/schemas/Generation" }
-                        server: { type: string }
+                    description: Every seat of up to `limit` participants, with each one's newest last.
+                    items: { $ref: "#/components/schemas/Listener" }
                   next: { $ref: "#/components/schemas/Next" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
@@ -204,7 +199,7 @@ paths:
       summary: Read a listener's cell assignment
       responses:
         "200":
-          description: The assignment that a live server claims, or else the newest.
+          description: The newest assignment, with one that a live server claims taken first, and every seat.
           content:
             application/json:
               schema:
@@ -214,6 +209,10 @@ paths:
                   cell: { type: string, description: Empty if no cell that answered has an assignment. }
                   generation: { $ref: "#/components/schemas/Generation" }
                   server: { type: string, description: Empty if no live voice server seats the listener. }
+                  seats:
+                    type: array
+                    description: What a list shows of this participant, with the newest last.
+                    items: { $ref: "#/components/schemas/Listener" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -548,7 +547,14 @@ components:
   schemas:
     Next: { type: string, description: The `after` of the next page. Empty on the last. }
     Missed: { type: boolean, description: "Some events are no longer kept, or the place is not from this cluster, or it is of an earlier room of this name or from before a restore, or a cell was removed or is back after it did not answer. Read the present state afresh." }
-    Generation: { type: integer, description: Rises with each of a listener's assignments. }
+    Generation: { type: integer, description: "Rises with each join of a device, and is higher for a newer device." }
+    Listener:
+      type: object
+      properties:
+        participant: { type: string }
+        cell: { type: string }
+        generation: { $ref: "#/components/schemas/Generation" }
+        server: { type: string }
     SilentCells: { type: array, items: { type: string }, description: "Cells that did not answer and are left out, or whose part may be out of date." }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
     Health: { type: string, enum: [up, down, unknown], description: "A voice server that runs but is cut from its directory is unknown, and so is its cell." }

@@ -81,7 +81,7 @@ public final class RoomCommand {
         api.run(new Read.GetCounts(room));
     }
 
-    @Command(description = "List a room's listeners.")
+    @Command(description = "List a room's listeners, with a line for each cell in which one has a seat.")
     void listeners(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
         List<Read.Listener> listeners = new ArrayList<>();
         SortedSet<String> silentCells = new TreeSet<>();
@@ -99,7 +99,7 @@ public final class RoomCommand {
         }
     }
 
-    @Command(description = "Show the cell and the server that a listener is assigned to.")
+    @Command(description = "Show a listener's newest assignment, and each of its seats.")
     void find(
             @Mixin Api api,
             @Parameters(paramLabel = "ROOM") String room,

@@ -36,7 +36,7 @@ final class Committer {
     private final ReplicatedLog log;
     private final Deque<Queued> queue = new ArrayDeque<>();
     private int inFlight;
-    private boolean readerWaits;
+    private boolean isUrgent;
     private long nextEntryNs;
     private long awaitedSinceNs = Long.MAX_VALUE;
 
@@ -61,17 +61,13 @@ final class Committer {
         }
     }
 
-    /** For a caller of the API, who pages through a list one command at a time, and so must not wait for the pace. */
-    void submitForReader(Command command, Runnable onApplied) {
-        readerWaits = true;
-        submit(command, applied -> {
-            if (applied) {
-                onApplied.run();
-            }
-        });
+    /** Does not wait for the pace, as a caller of the API must not, who pages through a list one command at a time. */
+    void submitAtOnce(Command command, Done done) {
+        isUrgent = true;
+        submit(command, done);
     }
 
-    /** For upkeep, which must not wait behind joins. The caller has one at a time. */
+    /** For upkeep, which must not wait behind joins. The caller bounds how many it has. */
     void submitFirst(Command command, Done done) {
         queue.addFirst(new Queued(command, done));
     }
@@ -84,11 +80,11 @@ final class Committer {
     /** Submits what is due, and returns when to call again. */
     long flush(long nowNs) {
         while (inFlight < MAX_IN_FLIGHT && !queue.isEmpty()) {
-            if (nowNs < nextEntryNs && queue.size() < CROWD && !(readerWaits && inFlight == 0)) {
+            if (nowNs < nextEntryNs && queue.size() < CROWD && !(isUrgent && inFlight == 0)) {
                 return nextEntryNs;
             }
             nextEntryNs = nowNs + PACE_NS;
-            readerWaits = false;
+            isUrgent = false;
             Writer entry = Command.newEntry();
             List<Done> waiting = new ArrayList<>();
             while (!queue.isEmpty() && entry.length() < FULL_ENTRY_BYTES) {

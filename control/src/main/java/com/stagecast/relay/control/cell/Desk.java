@@ -1,10 +1,12 @@
 package com.stagecast.relay.control.cell;
 
-import com.stagecast.relay.control.directory.Assignment;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
-import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.control.seating.ServerLease;
 import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
+import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.door.Receipt;
@@ -13,13 +15,14 @@ import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where the leader answers its cell's voice servers. It drops what it cannot take, since they ask again. */
@@ -27,141 +30,180 @@ final class Desk {
     /** How many notices go out again when the oldest has stood from one heartbeat to the next. */
     private static final int REMINDERS = 200;
 
+    /** Leaders share no counter, so leases are told apart by chance. */
+    private static final long LEASE_IDS = 1L << 56;
+
     private final Env env;
     private final Directory directory;
+    private final CellSeats table;
     private final Committer committer;
     private final Lookout lookout;
-    private final LongSupplier mostWeight;
-    private final Set<Request> submitted = new HashSet<>();
-    private final Map<String, List<Seat.At>> oldestNotices = new HashMap<>();
-    private final Map<Request, DirectoryMessage.Batch> early = new HashMap<>(); // overtook the one before
+    private final BooleanSupplier isFull;
+    private final Map<String, Account> accounts = new HashMap<>();
+    private final Set<String> opening = new HashSet<>();
     private final Writer out = new Writer();
 
-    /** A batch, or with number 0 an opening under a nonce. */
-    private record Request(String server, long tenureOrNonce, long number) {
-        static Request near(Link server, DirectoryMessage.Batch batch, int distance) {
-            return new Request(server.node(), batch.tenure(), batch.number() + distance);
+    /** The exchange with one server under one lease. */
+    private static final class Account {
+        final ServerLease lease;
+        final long nonce;
+        final Map<Long, Batch> early = new HashMap<>(); // overtook the one before
+        final Map<Long, Taken> recent = new HashMap<>(); // a window's worth, for when an answer is lost
+        long lastBatch;
+        List<Seat.At> oldestNotice = List.of();
+
+        Account(ServerLease lease, long nonce) {
+            this.lease = lease;
+            this.nonce = nonce;
         }
     }
 
-    Desk(Env env, Directory directory, Committer committer, Lookout lookout, LongSupplier mostWeight) {
-        this.lookout = lookout;
-        this.mostWeight = mostWeight;
+    /** A batch that is in the table. It is answered once nothing is left to commit for it. */
+    private static final class Taken {
+        final DirectoryMessage.Recorded answer;
+        List<Seat.At> uncommitted;
+        boolean isCommitting;
+
+        Taken(DirectoryMessage.Recorded answer, List<Seat.At> uncommitted) {
+            this.answer = answer;
+            this.uncommitted = uncommitted;
+        }
+    }
+
+    Desk(Env env, Directory directory, CellSeats table, Committer committer, Lookout lookout, BooleanSupplier isFull) {
         this.env = env;
         this.directory = directory;
+        this.table = table;
         this.committer = committer;
+        this.lookout = lookout;
+        this.isFull = isFull;
     }
 
     void onMessage(Link server, DirectoryMessage message) {
         switch (message) {
             case DirectoryMessage.Heartbeat _ -> onHeartbeat(server);
-            case DirectoryMessage.Open(long nonce) -> onOpen(server, nonce);
-            case DirectoryMessage.Batch batch -> onBatch(server, batch);
+            case DirectoryMessage.Open open -> onOpen(server, open);
+            case Batch batch -> onBatch(server, batch);
             case DirectoryMessage.Covers(List<Seat.At> seats) ->
-                tell(server, seats.stream().filter(this::isUnheld).toList(), DirectoryMessage.Unheld::new);
+                tell(
+                        server,
+                        seats.stream().filter(seat -> !table.isSeated(seat)).toList(),
+                        DirectoryMessage.Unheld::new);
             default -> throw new MalformedException("not a message for a directory");
         }
     }
 
-    /** Forgets what was kept for servers that may have gone. Those that have not will send it again. */
+    /** Forgets what was kept for leases that have ended. */
     void onRound() {
-        early.clear();
-        oldestNotices.keySet().removeIf(server -> directory.tenure(server) == null);
+        accounts.keySet().removeIf(server -> table.lease(server) == null);
     }
 
     void tell(Link server, List<Seat.At> seats, Function<List<Seat.At>, DirectoryMessage> message) {
-        DirectoryMessage.inParts(seats).forEach(part -> send(server, message.apply(part)));
+        DirectoryMessage.inParts(seats, Seat.At::seat).forEach(part -> send(server, message.apply(part)));
     }
 
     void announce(Link server) {
-        Tenure tenure = directory.tenure(server.node());
-        send(server, new DirectoryMessage.Leading(tenure == null ? 0 : tenure.id(), lookout.recordedNs() / 1000));
+        ServerLease lease = table.lease(server.node());
+        send(server, new DirectoryMessage.Leading(lease == null ? 0 : lease.id(), lookout.recordedNs() / 1000));
+    }
+
+    private @Nullable Account accountOf(Link server) {
+        return table.lease(server.node()) == null ? null : accounts.get(server.node());
     }
 
     private void onHeartbeat(Link server) {
         if (!committer.isStalled()) { // A server that is not answered sends its newcomers elsewhere.
             announce(server);
         }
-        Tenure tenure = directory.tenure(server.node());
-        List<Seat.At> oldest = tenure == null ? List.of() : tenure.replaced(1);
-        if (tenure == null || oldest.isEmpty()) {
-            oldestNotices.remove(server.node());
-        } else if (oldest.equals(oldestNotices.put(server.node(), oldest))) {
-            tell(server, tenure.replaced(REMINDERS), DirectoryMessage.Replaced::new);
+        Account account = accountOf(server);
+        if (account != null) {
+            List<Seat.At> oldest = account.lease.replaced(1);
+            if (oldest.equals(account.oldestNotice)) {
+                tell(server, account.lease.replaced(REMINDERS), DirectoryMessage.Replaced::new);
+            }
+            account.oldestNotice = oldest;
         }
     }
 
-    private boolean isUnheld(Seat.At covered) {
-        Assignment found =
-                directory.assignment(covered.seat().room(), covered.seat().participant());
-        return found == null || found.holders().isEmpty() || found.settled() != covered.generation();
+    private void onOpen(Link server, DirectoryMessage.Open open) {
+        Account account = accountOf(server);
+        if (account != null && account.nonce == open.nonce()) {
+            send(server, new DirectoryMessage.Opened(open.nonce(), account.lease.id()));
+        } else if ((account == null || account.lease.id() != open.heldLease()) && opening.add(server.node())) {
+            committer.submitAtOnce(new Command.Read(), stillLeads -> {
+                opening.remove(server.node());
+                if (stillLeads) {
+                    ServerLease lease = table.open(server.node(), env.random().nextLong(1, LEASE_IDS));
+                    accounts.put(server.node(), new Account(lease, open.nonce()));
+                    send(server, new DirectoryMessage.Opened(open.nonce(), lease.id()));
+                }
+            });
+        }
     }
 
-    private void onOpen(Link server, long nonce) {
-        submit(new Request(server.node(), nonce, 0), new Command.Open(server.node(), nonce), () -> {
-            Tenure tenure = directory.tenure(server.node());
-            if (tenure != null && tenure.nonce() == nonce) {
-                send(server, new DirectoryMessage.Opened(nonce, tenure.id()));
-            }
-        });
-    }
-
-    private void onBatch(Link server, DirectoryMessage.Batch batch) {
+    private void onBatch(Link server, Batch batch) {
         if (!batch.seats().stream().allMatch(Desk::isWellFormed)) {
             throw new MalformedException("a batch holds an impossible seat");
         }
-        Tenure tenure = tenureOf(server, batch);
-        if (tenure != null && batch.number() <= tenure.lastBatch()) {
-            answer(server, batch);
-        } else if (tenure != null && batch.number() > tenure.lastBatch() + DirectoryMessage.WINDOW) {
+        Account account = accountOf(server);
+        if (account == null || account.lease.id() != batch.lease()) {
+            env.counters().dropped("batch_without_lease").increment();
+        } else if (batch.number() > account.lastBatch + DirectoryMessage.WINDOW) {
             env.counters().dropped("batch_beyond_window").increment();
-        } else if (tenure != null
-                && batch.number() > tenure.lastBatch() + 1
-                && !submitted.contains(Request.near(server, batch, -1))) {
-            early.put(Request.near(server, batch, 0), batch);
+        } else if (batch.number() > account.lastBatch + 1) {
+            account.early.put(batch.number(), batch);
+        } else if (batch.number() > account.lastBatch) {
+            for (Batch next = batch; next != null; next = account.early.remove(account.lastBatch + 1)) {
+                answer(server, take(account, next));
+            }
         } else {
-            for (var next = batch; next != null; next = early.remove(Request.near(server, next, 1))) {
-                submit(server, next);
+            Taken repeated = account.recent.get(batch.number());
+            if (repeated != null) {
+                answer(server, repeated);
             }
         }
     }
 
-    private void submit(Link server, DirectoryMessage.Batch batch) {
-        Command.Stakes stakes = new Command.Stakes(server.node(), batch.tenure(), batch.number(), batch.seats());
-        submit(
-                Request.near(server, batch, 0),
-                directory.weight() < mostWeight.getAsLong() ? stakes : new Command.WhileFull(stakes),
-                () -> answer(server, batch));
-    }
-
     /** It checks only what keeps the state and the answers within their bounds. */
-    private static boolean isWellFormed(Seat.Stake asked) {
-        return asked.highest() < Receipt.GENERATION_LIMIT
-                && asked.seat().participant().length() <= Names.MAX_BYTES;
+    private static boolean isWellFormed(Seat.Report report) {
+        return report.highest() < Receipt.GENERATION_LIMIT
+                && report.seat().participant().length() <= Names.MAX_BYTES;
     }
 
-    /** Says nothing of a batch that went in ahead of one that the log lost. It was not applied, and will come again. */
-    private void answer(Link server, DirectoryMessage.Batch batch) {
-        Tenure tenure = tenureOf(server, batch);
-        if (tenure == null) {
-            send(server, new DirectoryMessage.Expired(batch.tenure()));
-        } else if (batch.number() <= tenure.lastBatch()) {
-            List<Long> verdicts = batch.seats().stream().map(directory::verdict).toList();
-            send(server, new DirectoryMessage.Committed(batch.tenure(), batch.number(), verdicts));
+    private Taken take(Account account, Batch batch) {
+        boolean takesNewcomers = !isFull.getAsBoolean();
+        List<Verdict> verdicts = new ArrayList<>(batch.seats().size());
+        List<Seat.At> uncommitted = new ArrayList<>();
+        for (Seat.Report report : batch.seats()) {
+            Seat seat = report.seat();
+            if (report.highest() != 0 && !table.isDurable(seat.at(report.highest()))) {
+                long committed = directory.committedGeneration(seat);
+                if (committed == 0 && !takesNewcomers) {
+                    verdicts.add(Verdict.FULL);
+                    continue;
+                }
+                uncommitted.add(seat.at(Math.max(committed, report.highest())));
+            }
+            verdicts.add(table.report(account.lease, report));
         }
+        Taken taken = new Taken(new DirectoryMessage.Recorded(batch.lease(), batch.number(), verdicts), uncommitted);
+        account.recent.put(++account.lastBatch, taken);
+        account.recent.remove(account.lastBatch - DirectoryMessage.WINDOW);
+        return taken;
     }
 
-    private @Nullable Tenure tenureOf(Link server, DirectoryMessage.Batch batch) {
-        Tenure tenure = directory.tenure(server.node());
-        return tenure != null && tenure.id() == batch.tenure() ? tenure : null;
-    }
-
-    private void submit(Request request, Command command, Runnable onApplied) {
-        if (submitted.add(request)) {
-            committer.submit(command, applied -> {
-                submitted.remove(request);
+    /** If the commit fails, the server's next repeat of the batch tries it again. */
+    private void answer(Link server, Taken taken) {
+        if (taken.uncommitted.isEmpty()) {
+            send(server, taken.answer);
+        } else if (!taken.isCommitting) {
+            taken.isCommitting = true;
+            committer.submit(new Command.Assign(taken.uncommitted), applied -> {
+                taken.isCommitting = false;
                 if (applied) {
-                    onApplied.run();
+                    taken.uncommitted.forEach(assigned -> table.onAssigned(assigned.seat()));
+                    taken.uncommitted = List.of();
+                    send(server, taken.answer);
                 }
             });
         }

@@ -1,6 +1,6 @@
 package com.stagecast.relay.control.cell;
 
-import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.seating.CellSeats;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -17,14 +17,14 @@ final class FormerHolders {
     private static final long LOOK_EVERY_NS = Timing.SECOND;
     private static final long PATIENCE_NS = 10 * Timing.SECOND;
 
-    private final Directory directory;
+    private final CellSeats table;
     private Map<Held, Long> sinceNs = Map.of();
     private long lookAtNs;
 
-    private record Held(long tenure, Seat.At seat) {}
+    private record Held(long lease, Seat.At seat) {}
 
-    FormerHolders(Directory directory) {
-        this.directory = directory;
+    FormerHolders(CellSeats table) {
+        this.table = table;
     }
 
     /**
@@ -40,7 +40,7 @@ final class FormerHolders {
             lookAtNs = nowNs + LOOK_EVERY_NS;
             Map<Held, Long> before = sinceNs;
             sinceNs = new HashMap<>();
-            directory.forEachFormerHolder((holder, seat) -> {
+            table.forEachFormerHolder((holder, seat) -> {
                 Held held = new Held(holder.id(), seat);
                 long firstSeenNs = before.getOrDefault(held, nowNs);
                 sinceNs.put(held, firstSeenNs);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.cell;
 
+import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Capacity;
@@ -9,10 +10,18 @@ import java.util.Map;
 
 /** Every member holds every assignment, so a directory takes no more than its smallest member can. */
 final class Headroom {
+    /** A cell's 320,000 seats, with each taken three times over within a minute. */
+    private static final int MAX_ASSIGNMENTS = 1_000_000;
+
     private Headroom() {}
 
+    static boolean isFull(NodeContext context, Catalog catalog, Stewardship stewardship, Directory directory) {
+        return directory.size() >= MAX_ASSIGNMENTS
+                || directory.weight() >= mostWeight(context, catalog, stewardship, directory.weight());
+    }
+
     /** The most that the assignments may weigh. The others are asked only once half of what any member holds is used. */
-    static long of(NodeContext context, Catalog catalog, Stewardship stewardship, long weight) {
+    private static long mostWeight(NodeContext context, Catalog catalog, Stewardship stewardship, long weight) {
         long least = Capacity.forAssignments(context.self(), context.heapBytes(), catalog);
         if (weight > Capacity.forAssignments(context.self(), 0, catalog) / 2) {
             for (Map.Entry<String, Long> heap : stewardship.heapsOfFellows().entrySet()) {

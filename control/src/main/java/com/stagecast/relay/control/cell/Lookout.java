@@ -1,7 +1,7 @@
 package com.stagecast.relay.control.cell;
 
-import com.stagecast.relay.control.directory.Directory;
-import com.stagecast.relay.control.directory.Tenure;
+import com.stagecast.relay.control.seating.ServerLease;
+import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a member knows of its cell's voice servers. One that it does not hear may be dead, or cut off and playing on.
@@ -39,7 +41,7 @@ final class Lookout {
     private final Env env;
     private final Mesh mesh;
     private final String cell;
-    private final Directory directory;
+    private final Function<String, @Nullable ServerLease> leases;
     private final Map<String, Beat> heartbeats = new HashMap<>();
     private final Map<Witness, Dated> sightings = new HashMap<>();
     private final Map<Witness, Dated> registrysWords = new HashMap<>();
@@ -52,11 +54,11 @@ final class Lookout {
 
     private record Witness(String node, String server) {}
 
-    Lookout(NodeContext context, Mesh mesh, Directory directory) {
+    Lookout(NodeContext context, Mesh mesh, Function<String, @Nullable ServerLease> leases) {
         env = context.env();
         cell = context.self().cell();
         this.mesh = mesh;
-        this.directory = directory;
+        this.leases = leases;
     }
 
     void onHeartbeat(Link server, Heartbeat heartbeat) {
@@ -98,7 +100,21 @@ final class Lookout {
         return silentNs(server) < MISSED_AFTER_NS;
     }
 
-    Vitals vitals(String server) {
+    /** The servers that may be running. Of one whose seats this leader lacks, it gives the count of the last heartbeat. */
+    List<CellRecords.Server> servers() {
+        return names(Role.VOICE)
+                .filter(server -> leases.apply(server) != null
+                        || (statedClaims(server) > 0 && (hears(server) || !seemsDead(server))))
+                .map(server -> new CellRecords.Server(server, listeners(server), vitals(server), hears(server)))
+                .toList();
+    }
+
+    private int listeners(String server) {
+        ServerLease lease = leases.apply(server);
+        return lease == null || (hears(server) && !isOnRecord(server)) ? statedClaims(server) : lease.listeners();
+    }
+
+    private Vitals vitals(String server) {
         Beat last = heartbeats.get(server);
         return last == null ? Vitals.UNKNOWN : last.word().vitals();
     }
@@ -117,7 +133,7 @@ final class Lookout {
                         ? isOnRecord(server)
                                 && keepsUp(server)
                                 && vitals(server).strayPeers() == 0
-                        : seemsDead(server) && !hasGhosts(server));
+                        : seemsDead(server) && !hasGhosts(server) && !hasUnknownListeners(server));
     }
 
     /** Whether it is sure that nobody hears without a claim on record. */
@@ -156,10 +172,23 @@ final class Lookout {
         return names(Role.BRIDGE).allMatch(bridge -> says(bridge, server, false));
     }
 
+    /** One that holds an earlier leader's lease may still be taking rejoins under it. */
     private boolean isOnRecord(String server) {
         Heartbeat last = Objects.requireNonNull(heartbeats.get(server)).word();
-        Tenure tenure = directory.tenure(server);
-        return (tenure != null && tenure.id() == last.tenure()) || (!last.hasClaims() && claims(server) == 0);
+        ServerLease lease = leases.apply(server);
+        return last.lease() == 0
+                ? last.claims() == 0 && claims(server) == 0
+                : lease != null && lease.id() == last.lease() && last.isCaughtUp();
+    }
+
+    /** It died before this leader learnt of its listeners, who may be hearing from standbys that have yet to claim them. */
+    private boolean hasUnknownListeners(String server) {
+        return leases.apply(server) == null && silentNs(server) < Upkeep.LEASE_NS && statedClaims(server) > 0;
+    }
+
+    private int statedClaims(String server) {
+        Beat last = heartbeats.get(server);
+        return last == null ? 0 : last.word().claims();
     }
 
     private boolean keepsUp(String server) {
@@ -171,8 +200,8 @@ final class Lookout {
     }
 
     private int claims(String server) {
-        Tenure tenure = directory.tenure(server);
-        return tenure == null ? 0 : tenure.claims();
+        ServerLease lease = leases.apply(server);
+        return lease == null ? 0 : lease.claims();
     }
 
     private boolean says(String bridge, String server, boolean seen) {

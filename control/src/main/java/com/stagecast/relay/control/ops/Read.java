@@ -25,7 +25,7 @@ public sealed interface Read<A> extends Request<A> {
     /** Why a listener cannot hear. */
     record Diagnose(String room, String participant) implements Read<Diagnosis> {}
 
-    /** A room's listeners by name, starting after one. */
+    /** The seats of up to {@code limit} participants by name, starting after one. */
     record ListListeners(String room, String after, int limit) implements Read<ListenerPage> {}
 
     /** The events after an event's id, of one room or, with the empty name, of all. */
@@ -86,12 +86,18 @@ public sealed interface Read<A> extends Request<A> {
     record CellCount(String cell, long listeners) {}
 
     /**
-     * The newest assignment that any cell has for a listener.
+     * A participant's newest assignment, with those that a server claims taken first, and the seats that a list shows of them.
      *
      * @param cell empty if no cell that answered has one
-     * @param server the live voice server that seats the listener, or empty if none does
+     * @param server the live voice server that claims it, or empty if none does
      */
-    record Assignment(String participant, String cell, long generation, String server, List<String> silentCells) {}
+    record Assignment(
+            String participant,
+            String cell,
+            long generation,
+            String server,
+            List<Listener> seats,
+            List<String> silentCells) {}
 
     /** The steps of a frame's path to a listener, in order. */
     record Diagnosis(List<Finding> findings) {}
@@ -107,7 +113,7 @@ public sealed interface Read<A> extends Request<A> {
 
     record PresencePage(List<Presence> events, String cursor, boolean missed, List<String> silentCells) {}
 
-    /** Of a participant's events the one with the highest generation is true, and within a generation the later. */
+    /** Of the events of one participant and cell, the last is true. So is the last of all of a participant's. */
     record Presence(String participant, long generation, boolean present, String cell) {}
 
     record Webhooks(List<Webhook> webhooks) {}

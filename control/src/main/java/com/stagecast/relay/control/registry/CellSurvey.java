@@ -12,7 +12,6 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +25,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a question to every cell, and gathers the replies. A reply counts for the cell on its sender's certificate and
@@ -34,8 +34,13 @@ import java.util.function.Predicate;
 final class CellSurvey implements Cells {
     static final int MAX_OPEN = 1024;
 
-    /** No room has this id. */
-    private static final long EVERYBODY = 0;
+    /** The heap that an open question takes with its names, and a listener or an event with its name's header. */
+    private static final int QUESTION_BYTES = 1024;
+
+    private static final int ITEM_BYTES = 200;
+
+    /** A reply is held as it came, and again as text, which may take two bytes a character. */
+    private static final int HEAP_PER_REPLY_BYTE = 3;
 
     private static final long ASK_AGAIN_NS = 250 * Timing.MS;
     private static final long TIMEOUT_NS = 4 * ASK_AGAIN_NS;
@@ -45,8 +50,8 @@ final class CellSurvey implements Cells {
     private final Predicate<String> mayBeFed;
     private final Map<Long, Survey<?>> open = new LinkedHashMap<>();
 
-    /** How many of those count against everybody, or against one room alone. */
-    private final Long2IntOpenHashMap openAgainst = new Long2IntOpenHashMap();
+    /** How many of those count towards {@link #MAX_OPEN}. */
+    private int counted;
 
     private final Writer out = new Writer();
     private long checkAtNs = Long.MAX_VALUE;
@@ -61,7 +66,8 @@ final class CellSurvey implements Cells {
     private final class Survey<R> {
         final long nonce = env.random().nextLong();
         final long deadlineNs;
-        final long against;
+        final boolean isCounted;
+        final ReadBudget.@Nullable Share share;
         final Map<String, Question<R>> unanswered = new TreeMap<>();
         final Map<Link, ReplyParts> parts = new HashMap<>();
         final Map<Link, Integer> partsAskedFor = new HashMap<>();
@@ -72,8 +78,9 @@ final class CellSurvey implements Cells {
         int timesAsked;
         boolean areFarApart;
 
-        Survey(long latestNs, long against, Consumer<Replies<R>> done) {
-            this.against = against;
+        Survey(long latestNs, boolean isCounted, ReadBudget.@Nullable Share share, Consumer<Replies<R>> done) {
+            this.isCounted = isCounted;
+            this.share = share;
             deadlineNs = Math.min(latestNs, env.nowNs() + TIMEOUT_NS);
             this.done = done;
         }
@@ -81,6 +88,7 @@ final class CellSurvey implements Cells {
         void onPart(Link from, Reader in) {
             if (partsAskedFor.merge(from, -1, Integer::sum) >= 0) {
                 from.excuseMessage(); // Or many readers would crowd out each other, and the cell's votes.
+                hold(HEAP_PER_REPLY_BYTE * in.remaining());
             }
             Question<R> question = unanswered.get(from.cell());
             Reader whole = question == null
@@ -89,7 +97,9 @@ final class CellSurvey implements Cells {
             if (question != null && whole != null) {
                 boolean isCurrent = whole.bool();
                 boolean mayLackSome = whole.list(Reader::text).stream().anyMatch(mayBeFed);
-                replies.put(from.cell(), question.readReply(whole));
+                R reply = question.readReply(whole);
+                hold(ITEM_BYTES * question.itemsIn(reply));
+                replies.put(from.cell(), reply);
                 areFarApart = timesAsked > 1 && replies.size() > 1;
                 if (!isCurrent || mayLackSome) {
                     silent.add(from.cell());
@@ -114,12 +124,24 @@ final class CellSurvey implements Cells {
             }
         }
 
+        void hold(int bytes) {
+            if (share != null) {
+                share.add(bytes);
+            }
+        }
+
+        boolean isRefused() {
+            return share != null && share.isClosed();
+        }
+
         void finishIfOver() {
-            if (awaited().isEmpty() || env.nowNs() >= deadlineNs) {
+            if (isRefused() || awaited().isEmpty() || env.nowNs() >= deadlineNs) {
                 open.remove(nonce);
-                openAgainst.computeIfPresent(against, (_, count) -> count == 1 ? null : count - 1);
+                counted -= isCounted ? 1 : 0;
                 silent.addAll(unanswered.keySet());
-                done.accept(new Replies<>(replies, List.copyOf(silent), areFarApart));
+                if (!isRefused()) {
+                    done.accept(new Replies<>(replies, List.copyOf(silent), areFarApart));
+                }
             }
         }
     }
@@ -133,21 +155,21 @@ final class CellSurvey implements Cells {
 
     /** For a caller who must have its answer by this time, however many rounds of questions that takes. */
     Cells until(long latestNs) {
-        return until(latestNs, EVERYBODY);
+        return until(latestNs, null);
     }
 
-    /** The same for one who may have hundreds of further questions, which then keep out only others of that kind and room. */
-    Cells until(long latestNs, long room) {
+    /** The same for a read that pays for its replies and its further questions in bytes. Once it is refused, nothing calls back. */
+    Cells until(long latestNs, ReadBudget.@Nullable Share share) {
         return new Cells() {
             @Override
             public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
-                checkRoom(room);
-                start(toEveryCell(questionForCell), latestNs, EVERYBODY, done);
+                checkRoom();
+                start(toEveryCell(questionForCell), latestNs, true, share, done);
             }
 
             @Override
             public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-                start(questionsByCell, latestNs, room, done);
+                start(questionsByCell, latestNs, share == null, share, done);
             }
         };
     }
@@ -157,8 +179,8 @@ final class CellSurvey implements Cells {
         until(Long.MAX_VALUE).ask(questionForCell, done);
     }
 
-    private void checkRoom(long room) {
-        if (openAgainst.get(EVERYBODY) + (room == EVERYBODY ? 0 : openAgainst.get(room)) >= MAX_OPEN) {
+    private void checkRoom() {
+        if (counted >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
         }
     }
@@ -170,7 +192,7 @@ final class CellSurvey implements Cells {
 
     @Override
     public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-        start(questionsByCell, Long.MAX_VALUE, EVERYBODY, done);
+        start(questionsByCell, Long.MAX_VALUE, true, null, done);
     }
 
     private <R> Map<String, Question<R>> toEveryCell(Function<String, Question<R>> questionForCell) {
@@ -182,11 +204,19 @@ final class CellSurvey implements Cells {
     }
 
     private <R> void start(
-            Map<String, Question<R>> questionsByCell, long latestNs, long against, Consumer<Replies<R>> done) {
-        Survey<R> survey = new Survey<>(latestNs, against, done);
+            Map<String, Question<R>> questionsByCell,
+            long latestNs,
+            boolean isCounted,
+            ReadBudget.@Nullable Share share,
+            Consumer<Replies<R>> done) {
+        Survey<R> survey = new Survey<>(latestNs, isCounted, share, done);
+        survey.hold(QUESTION_BYTES);
+        if (survey.isRefused()) {
+            return;
+        }
         survey.unanswered.putAll(questionsByCell);
         open.put(survey.nonce, survey);
-        openAgainst.addTo(against, 1);
+        counted += isCounted ? 1 : 0;
         survey.ask();
         checkAtNs = Math.min(checkAtNs, survey.askAtNs);
         survey.finishIfOver();

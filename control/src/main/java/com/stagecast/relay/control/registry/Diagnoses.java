@@ -11,6 +11,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
@@ -77,7 +78,7 @@ final class Diagnoses {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " diagnoses open");
         }
         Case opened = new Case(room, env.nowNs(), view, done);
-        new ListenerReads(cells).assignment(room, participant, found -> opened.assignment = found);
+        new ListenerReads(cells).assignment(room, participant, found -> opened.assignment = whereItHears(found));
         cells.<List<Server>>ask(_ -> new Question.Servers(), replies -> opened.servers = replies);
         open.add(opened);
         for (Lane lane : Lane.values()) {
@@ -156,15 +157,24 @@ final class Diagnoses {
                                 + " has no audio: the speaker is silent, not connected, or too far behind.");
     }
 
+    /** The newest assignment may be that of a join which was abandoned. */
+    private static Read.Assignment whereItHears(Read.Assignment found) {
+        if (found.seats().isEmpty()) {
+            return found;
+        }
+        Read.Listener seat = found.seats().getLast();
+        return new Read.Assignment(
+                seat.participant(), seat.cell(), seat.generation(), seat.server(), found.seats(), found.silentCells());
+    }
+
     private Finding seat(Room room, Read.Assignment found, List<ClusterInfo.CellInfo> cells) {
         if (!found.server().isEmpty()) {
             return new Finding("seat", true, "Seated on " + found.server() + " in " + found.cell() + ".");
         }
         var removed = catalog.removedParticipant(room.id(), found.participant());
         String detail;
-        // A generation is the time of its join in microseconds, by the cell's clock. The cell forgets it after a
-        // minute.
-        if (removed != null && found.generation() / 1000 <= removed.atMs()) {
+        // The cell forgets an assignment a minute after its listener has gone.
+        if (removed != null && Generations.firstJoinedMs(found.generation()) <= removed.atMs()) {
             detail = "Removed at " + Instant.ofEpochMilli(removed.atMs())
                     + ". Only a token dated over a minute later admits them."
                     + (found.cell().isEmpty() ? " With one, they may have come and gone since." : "");

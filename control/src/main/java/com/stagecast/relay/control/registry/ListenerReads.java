@@ -2,9 +2,11 @@ package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.registry.CellSurvey.Replies;
-import com.stagecast.relay.control.uplink.CellRecords.Seat;
+import com.stagecast.relay.control.uplink.CellRecords.Entry;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.Generations;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -15,12 +17,28 @@ import java.util.stream.Stream;
 
 /** Answers questions about a room's listeners, whom only the cells know, by merging what the cells reply. */
 final class ListenerReads {
-    /** A cell that a listener has left keeps the entry for a while, but no live server there claims it. */
-    private static final BinaryOperator<Read.Listener> NEWER = BinaryOperator.maxBy(
-            Comparator.<Read.Listener, Boolean>comparing(each -> !each.server().isEmpty())
-                    .thenComparingLong(Read.Listener::generation));
+    /** A cell that a listener has left keeps the assignment for a while, but no server there claims it. */
+    private static final Comparator<Found> NEWEST_FIRST = Comparator.<Found, Boolean>comparing(Found::isClaimed)
+            .thenComparingLong(found -> found.entry().generation())
+            .thenComparing(found -> found.entry().hears())
+            .reversed();
 
     private final Cells survey;
+
+    private record Found(String cell, Entry entry) {
+        boolean isClaimed() {
+            return !entry.server().isEmpty();
+        }
+
+        /** A cell has one seat for a participant, and a device that has moved has left its older one. */
+        boolean supersedes(Found older) {
+            return cell.equals(older.cell) || Generations.areOfOneDevice(entry.generation(), older.entry.generation());
+        }
+
+        Read.Listener asListener() {
+            return new Read.Listener(entry.participant(), cell, entry.generation(), entry.server());
+        }
+    }
 
     ListenerReads(Cells survey) {
         this.survey = survey;
@@ -38,19 +56,31 @@ final class ListenerReads {
 
     void assignment(Room room, String participant, Consumer<Read.Assignment> done) {
         ask(new Question.Find(room.id(), participant), ListenerReads::both, replies -> {
-            Read.Listener found = newest(replies).getOrDefault(participant, new Read.Listener(participant, "", 0, ""));
+            List<Found> all = byParticipant(replies).getOrDefault(participant, List.of());
+            Read.Listener newest = all.isEmpty()
+                    ? new Read.Listener(participant, "", 0, "")
+                    : all.getFirst().asListener();
             done.accept(new Read.Assignment(
-                    participant, found.cell(), found.generation(), found.server(), replies.silentCells()));
+                    participant,
+                    newest.cell(),
+                    newest.generation(),
+                    newest.server(),
+                    seats(all),
+                    replies.silentCells()));
         });
     }
 
     /** Each cell gives its first {@code limit} names, among which are the first {@code limit} of all. */
     void listeners(Room room, String after, int limit, Consumer<Read.ListenerPage> done) {
         ask(new Question.Listeners(room.id(), after, limit), ListenerReads::both, replies -> {
-            List<Read.Listener> page = newest(replies).tailMap(after, false).values().stream()
+            List<List<Found>> participants = byParticipant(replies).tailMap(after, false).values().stream()
                     .limit(limit)
                     .toList();
-            String next = page.size() == limit ? page.getLast().participant() : "";
+            List<Read.Listener> page =
+                    participants.stream().flatMap(all -> seats(all).stream()).toList();
+            String next = participants.size() == limit
+                    ? participants.getLast().getFirst().entry().participant()
+                    : "";
             done.accept(new Read.ListenerPage(page, next, replies.silentCells()));
         });
     }
@@ -59,17 +89,32 @@ final class ListenerReads {
         survey.<R>ask(_ -> question, first -> SecondLook.takeIfNeeded(survey, question, first, merge, done));
     }
 
-    private static List<Seat> both(List<Seat> later, List<Seat> earlier) {
+    private static List<Entry> both(List<Entry> later, List<Entry> earlier) {
         return Stream.concat(later.stream(), earlier.stream()).toList();
     }
 
-    private static NavigableMap<String, Read.Listener> newest(Replies<List<Seat>> replies) {
-        NavigableMap<String, Read.Listener> byName = new TreeMap<>();
+    /** Each participant's entries, newest first. */
+    private static NavigableMap<String, List<Found>> byParticipant(Replies<List<Entry>> replies) {
+        NavigableMap<String, List<Found>> byName = new TreeMap<>();
         replies.byCell()
-                .forEach((cell, seats) -> seats.forEach(seat -> byName.merge(
-                        seat.participant(),
-                        new Read.Listener(seat.participant(), cell, seat.generation(), seat.server()),
-                        NEWER)));
+                .forEach((cell, entries) ->
+                        entries.forEach(entry -> byName.computeIfAbsent(entry.participant(), _ -> new ArrayList<>())
+                                .add(new Found(cell, entry))));
+        byName.values().forEach(all -> all.sort(NEWEST_FIRST));
         return byName;
+    }
+
+    /** The seats to show of one participant, oldest first. A join that may have been abandoned is shown only if no seat hears. */
+    private static List<Read.Listener> seats(List<Found> newestFirst) {
+        boolean anyHears = newestFirst.stream().anyMatch(found -> found.entry().hears());
+        List<Found> shown = new ArrayList<>();
+        for (Found found : newestFirst) {
+            if (found.isClaimed()
+                    && found.entry().hears() == anyHears
+                    && shown.stream().noneMatch(newer -> newer.supersedes(found))) {
+                shown.addFirst(found);
+            }
+        }
+        return shown.stream().map(Found::asListener).toList();
     }
 }

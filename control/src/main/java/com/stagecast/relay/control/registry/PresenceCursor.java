@@ -18,7 +18,7 @@ final class PresenceCursor {
     private static final String LEFT = "_left";
     private static final String ERA = "_era-";
 
-    /** In place of a cell's era: the reader's list may lack its listeners, and it has missed marks. */
+    /** In place of a cell's era: the reader's list may lack its listeners. */
     private static final long WAS_SILENT = 0;
 
     private final Map<String, Long> parts = new TreeMap<>();

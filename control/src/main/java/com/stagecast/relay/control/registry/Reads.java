@@ -27,6 +27,7 @@ final class Reads {
 
     private final RegistryState state;
     private final CellSurvey survey;
+    private final ReadBudget budget = new ReadBudget();
     private final Diagnoses diagnoses;
     private final ClusterView cluster;
     private final Overviews overviews;
@@ -48,11 +49,16 @@ final class Reads {
         this.keys = keys;
     }
 
-    /** Calls back, now or when the cells have replied, unless it throws {@link RefusedException}. */
-    void answer(Read<?> read, long takenNs, String leader, Consumer<Object> done) {
+    /** Calls one of the two back, now or when the cells have replied, unless it throws {@link RefusedException}. */
+    void answer(Read<?> read, long takenNs, String leader, Consumer<Object> done, Consumer<RefusedException> refuse) {
         long latestNs = takenNs + CELLS_ANSWER_WITHIN_NS;
         Cells cells = survey.until(latestNs);
         ListenerReads listeners = new ListenerReads(cells);
+        ReadBudget.Share share = budget.open(refuse);
+        Consumer<Object> donePage = page -> {
+            share.close();
+            done.accept(page);
+        };
         switch (read) {
             case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
             case Read.ListRooms r -> done.accept(rooms(r.after(), r.limit()));
@@ -69,12 +75,17 @@ final class Reads {
                         cells,
                         servers -> cluster.describe(leader, servers, Map.of()).cells(),
                         done::accept);
-            case Read.ListListeners r -> listeners.listeners(room(r.room()), r.after(), r.limit(), done::accept);
-            case Read.ListPresence r -> {
-                long id = room(r.room()).id();
-                new PresenceRead(survey.until(latestNs, id), id, state.events().lastGap(), r.cursor(), done::accept)
+            case Read.ListListeners r ->
+                new ListenerReads(survey.until(latestNs, share))
+                        .listeners(room(r.room()), r.after(), r.limit(), donePage::accept);
+            case Read.ListPresence r ->
+                new PresenceRead(
+                                survey.until(latestNs, share),
+                                room(r.room()).id(),
+                                state.events().lastGap(),
+                                r.cursor(),
+                                donePage::accept)
                         .start();
-            }
             case Read.GetCluster _ -> describeCluster(cells, leader, done);
         }
     }

@@ -255,7 +255,12 @@ public final class Registry implements Machine, Operations {
             return;
         }
         try {
-            reads.answer(read, takenNs, leader, value -> env.post(() -> done.accept(new Answer.Ok<>(value))));
+            reads.answer(
+                    read,
+                    takenNs,
+                    leader,
+                    value -> env.post(() -> done.accept(new Answer.Ok<>(value))),
+                    refusal -> env.post(() -> done.accept(refusal.toAnswer())));
         } catch (RefusedException e) {
             done.accept(e.toAnswer());
         }

@@ -1,35 +1,21 @@
 package com.stagecast.relay.control.uplink;
 
-import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.directory.Vitals;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** What a cell's directory tells the registry. Rooms are given by their ids. */
 public interface CellRecords {
-    /** A listener's assignment to this cell, with the live voice server that claims it, or the empty name. */
-    record Seat(String participant, long generation, String server) {}
+    /**
+     * What this cell has of a participant.
+     *
+     * @param server the voice server that claims the seat, or the empty name for an assignment that none claims
+     * @param hears false also for a join that its client has not taken up, and may have abandoned
+     */
+    record Entry(String participant, long generation, String server, boolean hears) {}
 
     /** A voice server on record. Unless it {@code isHeard}, the figures are from before it died or was cut off. */
     record Server(String name, long listeners, Vitals vitals, boolean isHeard) {}
-
-    /**
-     * How an assignment stands for presence.
-     *
-     * @param mark the generation of its events, which is no lower than that of its seat
-     */
-    record Standing(String participant, boolean present, long generation, long mark) {
-        /** Of somebody with no assignment, who may have had one with a mark up to this. */
-        public static Standing forgotten(String participant, long highestMark) {
-            return new Standing(participant, false, 0, highestMark);
-        }
-
-        public boolean isForgotten() {
-            return generation == 0;
-        }
-    }
 
     record Crowd(long room, long listeners) {}
 
@@ -39,8 +25,11 @@ public interface CellRecords {
     /** Goes through the log, and calls back once this member has all that was committed before. If that fails, it does not. */
     void catchUp(Runnable done);
 
-    /** Changes when the numbers of presence events may be used again. */
+    /** Names this member's time as leader, within which presence events are numbered. It is 0 until that has begun. */
     long era();
+
+    /** Like the counts and the lists, it exists only within an era. */
+    PresenceLog presence();
 
     /** False while listeners may be coming and going on voice servers that this member does not reach. */
     boolean isCurrent();
@@ -60,11 +49,11 @@ public interface CellRecords {
     List<String> members();
 
     /** A room's listed listeners in the order of {@link String#compareTo}, starting after a name. */
-    List<Seat> listeners(long room, String after, int limit);
+    List<Entry> listeners(long room, String after, int limit);
 
-    @Nullable
-    Seat assignment(long room, String participant);
+    /** Those of some participants who are listed. */
+    List<Entry> listed(long room, List<String> participants);
 
-    /** Answers {@link Question.Marks} through the log. It does not call back if that fails. */
-    void mark(List<At> marks, Consumer<List<Standing>> done);
+    /** A participant's newest claim and the listed one, or else the assignment, if there is one. */
+    List<Entry> find(long room, String participant);
 }

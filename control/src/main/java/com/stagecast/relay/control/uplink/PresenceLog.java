@@ -5,10 +5,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 
-/**
- * The last comings and goings in a cell. Every member of the directory records the same events under the same
- * numbers, so a reader's place holds when the leader changes.
- */
+/** The last comings and goings in a cell, as one leader has seen them. They are numbered from 1. */
 public final class PresenceLog {
     /** A whole cell's rejoining fits. */
     private static final int KEPT = 1 << 18;
@@ -23,7 +20,7 @@ public final class PresenceLog {
     private long first = 1; // the number of the oldest event that is held
     private long next = 1;
 
-    /** A listener's assignment began or ended. */
+    /** A listener was listed, was listed under another generation, or went. */
     public record Event(long room, String participant, long generation, boolean present) {
         static final Event FORGOTTEN = new Event(0, "", 0, false); // No room has this id.
     }
@@ -31,20 +28,8 @@ public final class PresenceLog {
     /** {@code next} is the number to go on from, and {@code missed} says that some events are no longer kept. */
     public record Page(List<Event> events, long next, boolean missed) {}
 
-    /** Takes note of a snapshot, which holds no events. */
-    public void skipTo(long sequence) {
-        if (sequence != next) {
-            blocks.clear();
-            newest.clear();
-            first = sequence;
-            next = sequence;
-        }
-    }
-
-    /** The sequence starts at 1 and rises by one, but for a jump where a snapshot was restored. */
-    public void record(long sequence, Event event) {
-        skipTo(sequence);
-        next = sequence + 1;
+    public void record(Event event) {
+        next++;
         newest.add(event);
         if (newest.size() == BLOCK) {
             blocks.add(new PresenceBlock(newest));

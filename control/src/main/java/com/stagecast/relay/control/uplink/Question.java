@@ -1,7 +1,6 @@
 package com.stagecast.relay.control.uplink;
 
 import com.stagecast.relay.core.directory.CanaryState;
-import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.name.Names;
@@ -25,6 +24,11 @@ public sealed interface Question<R> {
     void writeReply(Writer out, R reply);
 
     R readReply(Reader in);
+
+    /** How many listeners or events a reply holds. */
+    default int itemsIn(R reply) {
+        return 0;
+    }
 
     record Count(long room) implements Question<Long> {
         @Override
@@ -54,7 +58,7 @@ public sealed interface Question<R> {
         }
     }
 
-    /** Its reply has one seat, or none. */
+    /** See {@link CellRecords#find}. */
     record Find(long room, String participant) implements ForSeats {}
 
     record Listeners(long room, String after, int limit) implements ForSeats {}
@@ -114,6 +118,11 @@ public sealed interface Question<R> {
         public record Reply(long era, PresenceLog.Page page) {}
 
         @Override
+        public int itemsIn(Reply reply) {
+            return reply.page().events().size();
+        }
+
+        @Override
         public void writeReply(Writer out, Reply reply) {
             out.varint(reply.era())
                     .list(
@@ -135,43 +144,29 @@ public sealed interface Question<R> {
         }
     }
 
-    /**
-     * Raises the generations of some participants' presence events to these, or with 0 leaves them. The reply says how
-     * each who has an assignment, or may have had one, then stands.
-     */
-    record Marks(long room, List<Seat.At> marks) implements Question<List<CellRecords.Standing>> {
+    /** Which of some participants are listed. It follows a page of presence, so it skips the log, and only that page's leader replies. */
+    record Listed(long era, long room, List<String> participants) implements ForSeats {}
+
+    /** A question that is answered with seats. */
+    sealed interface ForSeats extends Question<List<CellRecords.Entry>> {
         @Override
-        public void writeReply(Writer out, List<CellRecords.Standing> reply) {
+        default void writeReply(Writer out, List<CellRecords.Entry> reply) {
             out.list(
                     reply,
                     (w, each) -> w.text(each.participant())
-                            .bool(each.present())
                             .varint(each.generation())
-                            .varint(each.mark()));
+                            .text(each.server())
+                            .bool(each.hears()));
         }
 
         @Override
-        public List<CellRecords.Standing> readReply(Reader in) {
-            return bounded(
-                    in.list(r -> new CellRecords.Standing(r.text(), r.bool(), r.varint(), r.varint())),
-                    MAX_ITEMS,
-                    CellRecords.Standing::participant);
-        }
-    }
-
-    /** A question that is answered with seats. */
-    sealed interface ForSeats extends Question<List<CellRecords.Seat>> {
-        @Override
-        default void writeReply(Writer out, List<CellRecords.Seat> reply) {
-            out.list(
-                    reply,
-                    (w, each) ->
-                            w.text(each.participant()).varint(each.generation()).text(each.server()));
+        default List<CellRecords.Entry> readReply(Reader in) {
+            return in.list(r -> new CellRecords.Entry(r.text(), r.varint(), r.text(), r.bool()));
         }
 
         @Override
-        default List<CellRecords.Seat> readReply(Reader in) {
-            return in.list(r -> new CellRecords.Seat(r.text(), r.varint(), r.text()));
+        default int itemsIn(List<CellRecords.Entry> reply) {
+            return reply.size();
         }
     }
 
@@ -188,8 +183,8 @@ public sealed interface Question<R> {
             case Builds() -> out.u8(20);
             case Members() -> out.u8(21);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
-            case Marks(long room, List<Seat.At> marks) ->
-                out.u8(7).varint(room).list(marks, (w, mark) -> mark.write(w));
+            case Listed(long era, long room, List<String> participants) ->
+                out.u8(7).varint(era).varint(room).list(participants, Writer::text);
         };
     }
 
@@ -202,7 +197,7 @@ public sealed interface Question<R> {
             case 4 -> new Servers();
             case 5 -> new Presence(in.varint(), in.varint());
             case 6 -> new Crowds(in.varint());
-            case 7 -> new Marks(in.varint(), in.list(Seat.At::read));
+            case 7 -> new Listed(in.varint(), in.varint(), in.list(Reader::text));
             case 20 -> new Builds();
             case 21 -> new Members();
             default -> throw new MalformedException("unknown question");

@@ -18,7 +18,6 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * A room server's side of its links to the registry. It passes fence messages between the cell's voters and the
@@ -31,21 +30,20 @@ public final class Uplink {
     private final Env env;
     private final Mesh mesh;
     private final CellRecords records;
-    private final PresenceLog presence = new PresenceLog();
     private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
     private final Writer out = new Writer();
 
-    /** Takes over the mesh's topics {@code FENCE} and {@code CELL}. */
-    public Uplink(NodeContext context, Mesh mesh, CellRecords records) {
+    private Uplink(NodeContext context, Mesh mesh, CellRecords records) {
         this.env = context.env();
         this.mesh = mesh;
         this.records = records;
-        mesh.on(Topic.FENCE, this::onFence);
-        mesh.on(Topic.CELL, this::onQuestion);
     }
 
-    public PresenceLog presence() {
-        return presence;
+    /** Takes over the mesh's topics {@code FENCE} and {@code CELL}. */
+    public static void serve(NodeContext context, Mesh mesh, CellRecords records) {
+        Uplink uplink = new Uplink(context, mesh, records);
+        mesh.on(Topic.FENCE, uplink::onFence);
+        mesh.on(Topic.CELL, uplink::onQuestion);
     }
 
     private void onFence(Link from, Reader in) {
@@ -109,17 +107,16 @@ public final class Uplink {
                         from,
                         nonce,
                         since,
-                        () -> new Question.Presence.Reply(records.era(), presence.read(since.room(), since.from())));
+                        () -> new Question.Presence.Reply(
+                                records.era(), records.presence().read(since.room(), since.from())));
             case Question.Listeners page ->
                 answer(from, nonce, page, () -> records.listeners(page.room(), page.after(), page.limit()));
-            case Question.Find find ->
-                answer(
-                        from,
-                        nonce,
-                        find,
-                        () -> Stream.ofNullable(records.assignment(find.room(), find.participant()))
-                                .toList());
-            case Question.Marks marks -> records.mark(marks.marks(), standing -> reply(from, nonce, marks, standing));
+            case Question.Find find -> answer(from, nonce, find, () -> records.find(find.room(), find.participant()));
+            case Question.Listed listed -> {
+                if (listed.era() != 0 && listed.era() == records.era()) {
+                    reply(from, nonce, listed, records.listed(listed.room(), listed.participants()));
+                }
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
@@ -44,10 +45,10 @@ class DirectoryMemoryTest {
 
     private final World world = new World(1);
     private final SigningKey clusterKey = SigningKey.generate(world.random());
-    private final List<Long> verdicts = new ArrayList<>();
+    private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Supplier<byte[]>> reports = new ArrayList<>();
     private Counter capacity;
-    private long tenure;
+    private long lease;
     private long answered;
 
     @ParameterizedTest
@@ -57,11 +58,11 @@ class DirectoryMemoryTest {
         bring(send, BATCHES);
 
         assertThat(verdicts).hasSize(BATCHES * SEATS_EACH);
-        assertThat(verdicts.subList(0, 70_000)).doesNotContain(DirectoryMessage.Committed.FULL);
-        assertThat(verdicts.getLast() == DirectoryMessage.Committed.FULL).isEqualTo(fills);
+        assertThat(verdicts.subList(0, 70_000)).doesNotContain(Verdict.FULL);
+        assertThat(verdicts.getLast().equals(Verdict.FULL)).isEqualTo(fills);
         send.accept(batch(BATCHES + 1, 1));
         world.runFor(100 * MS);
-        assertThat(verdicts.getLast()).as("for one who has an assignment").isEqualTo(1);
+        assertThat(verdicts.getLast()).as("for one who has an assignment").isEqualTo(Verdict.UNOPPOSED);
     }
 
     @Test
@@ -73,7 +74,7 @@ class DirectoryMemoryTest {
         bring(send, 2 * BATCHES);
         world.runFor(2 * SECOND);
 
-        assertThat(verdicts.getLast()).isEqualTo(DirectoryMessage.Committed.FULL);
+        assertThat(verdicts.getLast()).isEqualTo(Verdict.FULL);
         assertThat(capacity.value()).isEqualTo(Capacity.LEAST);
     }
 
@@ -88,7 +89,7 @@ class DirectoryMemoryTest {
         Consumer<DirectoryMessage> send =
                 message -> mesh.links(Role.DIRECTORY).getFirst().send(message.write(new Writer()));
         world.runFor(SECOND);
-        send.accept(new DirectoryMessage.Open(1));
+        send.accept(new DirectoryMessage.Open(1, 0));
         world.runFor(100 * MS);
         capacity = member.env().counters().get("catalog_capacity_bytes");
         return send;
@@ -106,20 +107,20 @@ class DirectoryMemoryTest {
 
     private DirectoryMessage batch(int number, int listeners) {
         return new DirectoryMessage.Batch(
-                tenure,
+                lease,
                 number,
                 IntStream.range(0, SEATS_EACH)
                         .mapToObj(n -> new Seat(1, "ж%0126d".formatted(listeners * SEATS_EACH + n)))
-                        .map(seat -> new Seat.Stake(seat, 1, 0))
+                        .map(seat -> new Seat.Report(seat, 1, 0, 0))
                         .toList());
     }
 
     private void onMessage(DirectoryMessage message) {
         if (message instanceof DirectoryMessage.Opened opened) {
-            tenure = opened.tenure();
-        } else if (message instanceof DirectoryMessage.Committed committed) {
+            lease = opened.lease();
+        } else if (message instanceof DirectoryMessage.Recorded recorded) {
             answered++;
-            verdicts.addAll(committed.verdicts());
+            verdicts.addAll(recorded.verdicts());
         }
     }
 

@@ -12,13 +12,12 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.directory.Seat;
-import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -42,7 +41,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +102,54 @@ class CellSurveyTest {
     }
 
     @Test
+    void keepsAParticipantsSeatsOnOnePageWithTheNewestLast() {
+        east.seat("ann", 9000, "east-1");
+        west.seat("ann", 5000, "west-1");
+        west.seat("bob", 5000, "west-1");
+
+        Read.ListenerPage page = ok(new Read.ListListeners("final", "", 1));
+
+        assertThat(page.listeners()).extracting(Read.Listener::server).containsExactly("west-1", "east-1");
+        assertThat(ok(new Read.ListListeners("final", page.next(), 1)).listeners())
+                .extracting(Read.Listener::participant)
+                .containsExactly("bob");
+    }
+
+    @Test
+    void refusesReadersOfPresenceWhoTogetherHoldTooMuchButNoneWhoKeepsUp() {
+        int rooms = 600;
+        for (int n = 0; n < rooms; n++) {
+            commit(new Write.CreateRoom("side-" + n));
+            for (int i = 0; i < Question.MAX_ITEMS; i++) {
+                east.presence.record(
+                        new PresenceLog.Event(registry.catalog().version(), "%0128d".formatted(i), 1, true));
+            }
+        }
+        west.mesh.on(
+                Topic.CELL, (_, _) -> {}); // Each read holds east's page for the second in which it waits for west's.
+        List<Answer<Read.PresencePage>> behind = new ArrayList<>();
+        List<Answer<Read.PresencePage>> keepingUp = new ArrayList<>();
+
+        for (int n = 0; n < rooms; n++) {
+            Read.ListPresence fromTheStart = new Read.ListPresence("side-" + n, "east." + (1 + n * Question.MAX_ITEMS));
+            member.env().post(() -> registry.call("", fromTheStart, behind::add));
+            if (n % 10 == 0) {
+                member.env().post(() -> registry.call("", new Read.ListPresence("final", ""), keepingUp::add));
+            }
+            world.runFor(SECOND / 1000);
+        }
+        world.runFor(2 * SECOND);
+
+        assertThat(behind).hasSize(rooms).anyMatch(Answer.Ok.class::isInstance);
+        assertThat(behind)
+                .filteredOn(Answer.Failed.class::isInstance)
+                .isNotEmpty()
+                .allSatisfy(refusal -> assertThat(refusal).asString().contains("OVERLOADED", "fewer readers"));
+        assertThat(keepingUp).hasSize(rooms / 10).allMatch(Answer.Ok.class::isInstance);
+        assertThat(ok(new Read.ListPresence("side-0", "east.1")).events()).hasSize(Question.MAX_ITEMS);
+    }
+
+    @Test
     void prefersAClaimedAssignmentAndThenTheHigherGeneration() {
         east.seat("ann", 5, "east-1");
         west.seat("ann", 6, "west-1");
@@ -117,10 +163,10 @@ class CellSurveyTest {
 
     @Test
     void followsPresenceInBothCellsFromOneCursor() {
-        east.uplink.presence().record(1, new PresenceLog.Event(room, "early", 1, true));
+        east.presence.record(new PresenceLog.Event(room, "early", 1, true));
         String cursor = ok(new Read.ListPresence("final", "")).cursor();
-        east.uplink.presence().record(2, new PresenceLog.Event(room, "ann", 1, false));
-        west.uplink.presence().record(1, new PresenceLog.Event(room, "ann", 2, true));
+        east.presence.record(new PresenceLog.Event(room, "ann", 1, false));
+        west.presence.record(new PresenceLog.Event(room, "ann", 2, true));
 
         Read.PresencePage page = ok(new Read.ListPresence("final", cursor));
 
@@ -174,7 +220,7 @@ class CellSurveyTest {
 
     @Test
     void goesOnFromACursorThatNamesNoRoom() {
-        east.uplink.presence().record(1, new PresenceLog.Event(room, "ann", 1, true));
+        east.presence.record(new PresenceLog.Event(room, "ann", 1, true));
 
         Read.PresencePage page = presence("east.1~west.1");
 
@@ -374,19 +420,19 @@ class CellSurveyTest {
     }
 
     private final class RoomServer implements CellRecords {
-        final NavigableMap<String, Seat> seats = new TreeMap<>();
+        final NavigableMap<String, Entry> seats = new TreeMap<>();
         final List<Server> servers = new ArrayList<>();
         final NavigableMap<Long, Long> crowds = new TreeMap<>();
         final Env env;
         final Mesh mesh;
-        final Uplink uplink;
+        final PresenceLog presence = new PresenceLog();
         long era = 1;
 
         RoomServer(Node node) {
             NodeContext context = context(node);
             env = context.env();
             mesh = ((SimProcess) context.env()).run(new Mesh(context, Role.DIRECTORY));
-            uplink = new Uplink(context, mesh, this);
+            Uplink.serve(context, mesh, this);
         }
 
         void report(String bridge) {
@@ -397,7 +443,7 @@ class CellSurveyTest {
         }
 
         void seat(String participant, long generation, String server) {
-            seats.put(participant, new Seat(participant, generation, server));
+            seats.put(participant, new Entry(participant, generation, server, !server.isEmpty()));
         }
 
         @Override
@@ -436,13 +482,21 @@ class CellSurveyTest {
         }
 
         @Override
-        public List<Seat> listeners(long roomId, String after, int limit) {
+        public List<Entry> listeners(long roomId, String after, int limit) {
             return seats.tailMap(after, false).values().stream().limit(limit).toList();
         }
 
         @Override
-        public Seat assignment(long roomId, String participant) {
-            return seats.get(participant);
+        public List<Entry> find(long roomId, String participant) {
+            return listed(roomId, List.of(participant));
+        }
+
+        @Override
+        public List<Entry> listed(long roomId, List<String> participants) {
+            return participants.stream()
+                    .filter(seats::containsKey)
+                    .map(seats::get)
+                    .toList();
         }
 
         @Override
@@ -456,8 +510,8 @@ class CellSurveyTest {
         }
 
         @Override
-        public void mark(List<At> marks, Consumer<List<Standing>> done) {
-            done.accept(List.of());
+        public PresenceLog presence() {
+            return presence;
         }
     }
 }

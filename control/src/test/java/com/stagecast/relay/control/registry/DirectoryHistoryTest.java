@@ -168,7 +168,7 @@ class DirectoryHistoryTest {
         run(OLD, 0);
 
         Writer heartbeat =
-                new DirectoryMessage.Heartbeat(Vitals.of(context.env(), true), false, 0, 0).write(new Writer());
+                new DirectoryMessage.Heartbeat(Vitals.of(context.env(), true), 0, 0, false, 0).write(new Writer());
         server.links(Role.DIRECTORY).forEach(link -> link.send(heartbeat));
         world.runFor(SECOND);
         return leaders;

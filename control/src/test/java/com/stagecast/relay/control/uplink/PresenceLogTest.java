@@ -26,19 +26,9 @@ class PresenceLogTest {
     }
 
     @Test
-    void saysThatEventsWereMissedAcrossARestoredSnapshot() {
-        record(1, 10);
-        record(50, 60);
-
-        assertThat(log.read(1, 11).missed()).isTrue();
-        assertThat(log.read(1, 11).events()).hasSize(5);
-        assertThat(log.read(1, 50).missed()).isFalse();
-    }
-
-    @Test
     void forgetsAnEndedRoomAndKeepsTheOthersInTheirPlaces() {
         record(1, 10);
-        log.record(11, new PresenceLog.Event(2, "fan", 11, true));
+        log.record(new PresenceLog.Event(2, "fan", 11, true));
 
         log.forget(room -> room == 1);
 
@@ -54,7 +44,7 @@ class PresenceLogTest {
         for (int sequence = 1; sequence <= 270_001; sequence++) {
             long room = random.nextInt(1000) == 0 ? 3 : 1 + random.nextInt(2); // most blocks lack room 3
             all.add(new PresenceLog.Event(room, "fän-" + sequence, random.nextLong(1L << 50), random.nextBoolean()));
-            log.record(sequence, all.getLast());
+            log.record(all.getLast());
         }
         log.forget(room -> room == 2);
 
@@ -82,7 +72,7 @@ class PresenceLogTest {
 
     private void record(long first, long last) {
         for (long sequence = first; sequence <= last; sequence++) {
-            log.record(sequence, new PresenceLog.Event(sequence % 2, "fan", sequence, true));
+            log.record(new PresenceLog.Event(sequence % 2, "fan", sequence, true));
         }
     }
 }

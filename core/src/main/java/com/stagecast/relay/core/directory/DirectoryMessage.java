@@ -7,15 +7,16 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * What a cell's directory and its voice servers and bridges say to each other. Any of it may be lost or repeated.
  *
- * <p>A server holds its claims under a tenure, which ends when it falls silent or starts again. Within a tenure it
- * numbers its batches, and the directory applies each once and in order.
+ * <p>The directory's leader keeps a server's claims in memory, under a lease that heartbeats renew. Under each new lease the
+ * server reports all its seats, and then those that change. It numbers its batches, and the leader takes each once and in order.
  */
 public sealed interface DirectoryMessage {
-    /** How many batches a server may have sent beyond the last that was answered. */
+    /** How many batches a server may have sent, counting from the first that is unanswered. */
     int WINDOW = 16;
 
     /** Leaves room in a datagram for the other fields of a message that lists seats. */
@@ -30,40 +31,54 @@ public sealed interface DirectoryMessage {
     /**
      * A server is alive. It goes to every member, and the leader answers at once, without the log.
      *
-     * @param tenure the one under which its claims are on record, or 0 while it is catching up
+     * @param claims how many seats it claims
+     * @param lease the one that it holds, or 0
+     * @param isCaughtUp whether all its seats have been reported under that lease
      * @param recordedUs on its own clock: all whom it took in by ticket before then are on record
      */
-    record Heartbeat(Vitals vitals, boolean hasClaims, long tenure, long recordedUs) implements DirectoryMessage {}
+    record Heartbeat(Vitals vitals, int claims, long lease, boolean isCaughtUp, long recordedUs)
+            implements DirectoryMessage {}
 
     /**
-     * The sender leads, and has this tenure on record for the server, or 0.
+     * The sender believes that it leads, and has this lease for the server, or 0.
      *
      * @param recordedUs on its own clock: the earliest that a live server's {@link Heartbeat} states
      */
-    record Leading(long tenure, long recordedUs) implements DirectoryMessage {}
+    record Leading(long lease, long recordedUs) implements DirectoryMessage {}
 
-    /** Ends the server's tenure and starts another, unless the last one was opened with the same nonce. */
-    record Open(long nonce) implements DirectoryMessage {}
+    /**
+     * Asks for a lease in place of the one held. The leader first proves through the log that it still leads, and a server draws a
+     * new nonce with each lease. So a server never goes back to an earlier leader.
+     */
+    record Open(long nonce, long heldLease) implements DirectoryMessage {}
 
-    record Opened(long nonce, long tenure) implements DirectoryMessage {}
+    record Opened(long nonce, long lease) implements DirectoryMessage {}
 
     /** States all that the server now claims of some seats. Numbers start at 1. */
-    record Batch(long tenure, long number, List<Seat.Stake> seats) implements DirectoryMessage {}
+    record Batch(long lease, long number, List<Seat.Report> seats) implements DirectoryMessage {}
 
-    /** A batch is in the log. For each of its seats: the generation that ends all lower ones, or {@link #FULL}. */
-    record Committed(long tenure, long number, List<Long> verdicts) implements DirectoryMessage {
-        /** There was no room for it. */
-        public static final long FULL = 0;
+    /** The leader has taken a batch, and a committed assignment covers each seat for which it had room. */
+    record Recorded(long lease, long number, List<Verdict> verdicts) implements DirectoryMessage {}
+
+    /**
+     * What the leader made of one report.
+     *
+     * @param hasRoom if not, the directory is full and has ignored it
+     * @param seated the generation of a session that has ended one of its claims, or 0
+     * @param latest the highest generation that the seat had before, if its join is not above that, or else 0
+     */
+    record Verdict(boolean hasRoom, long seated, long latest) {
+        public static final Verdict UNOPPOSED = new Verdict(true, 0, 0);
+        public static final Verdict FULL = new Verdict(false, 0, 0);
+
+        private static final int MAX_BYTES = 1 + 2 * Long.BYTES;
     }
-
-    /** The tenure is over, and so are its claims. */
-    record Expired(long tenure) implements DirectoryMessage {}
 
     /** Seats of this server that higher generations have taken. It is repeated until the server releases them. */
     record Replaced(List<Seat.At> winners) implements DirectoryMessage {}
 
-    /** Bids have been made for these seats of this server. It is said once. */
-    record Contested(List<Seat.At> bids) implements DirectoryMessage {}
+    /** Later joins have begun for these seats of this server. It is said once. */
+    record Contested(List<Seat.At> joins) implements DirectoryMessage {}
 
     /** Seats of this server whose listeners took the same assignment to another long ago. */
     record Moved(List<Seat.At> seats) implements DirectoryMessage {}
@@ -84,23 +99,29 @@ public sealed interface DirectoryMessage {
     default Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY);
         return switch (this) {
-            case Heartbeat(Vitals vitals, boolean hasClaims, long tenure, long recordedUs) ->
+            case Heartbeat(Vitals vitals, int claims, long lease, boolean isCaughtUp, long recordedUs) ->
                 vitals.write(out.u8(1))
                         .choice(vitals.canary())
-                        .bool(hasClaims)
-                        .varint(tenure)
+                        .varint(claims)
+                        .varint(lease)
+                        .bool(isCaughtUp)
                         .u64(recordedUs);
-            case Leading(long tenure, long recordedUs) ->
-                out.u8(2).varint(tenure).u64(recordedUs);
-            case Open(long nonce) -> out.u8(3).u64(nonce);
-            case Opened(long nonce, long tenure) -> out.u8(4).u64(nonce).varint(tenure);
-            case Batch(long tenure, long number, List<Seat.Stake> seats) ->
-                out.u8(5).varint(tenure).varint(number).list(seats, (to, seat) -> seat.write(to));
-            case Committed(long tenure, long number, List<Long> verdicts) ->
-                out.u8(6).varint(tenure).varint(number).list(verdicts, Writer::varint);
-            case Expired(long tenure) -> out.u8(7).varint(tenure);
+            case Leading(long lease, long recordedUs) -> out.u8(2).varint(lease).u64(recordedUs);
+            case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
+            case Opened(long nonce, long lease) -> out.u8(4).u64(nonce).varint(lease);
+            case Batch(long lease, long number, List<Seat.Report> seats) ->
+                out.u8(5).varint(lease).varint(number).list(seats, (to, seat) -> seat.write(to));
+            case Recorded(long lease, long number, List<Verdict> verdicts) ->
+                out.u8(6)
+                        .varint(lease)
+                        .varint(number)
+                        .list(
+                                verdicts,
+                                (to, each) -> to.bool(each.hasRoom())
+                                        .varint(each.seated())
+                                        .varint(each.latest()));
             case Replaced(List<Seat.At> winners) -> out.u8(8).list(winners, (to, seat) -> seat.write(to));
-            case Contested(List<Seat.At> bids) -> out.u8(11).list(bids, (to, seat) -> seat.write(to));
+            case Contested(List<Seat.At> joins) -> out.u8(11).list(joins, (to, seat) -> seat.write(to));
             case Moved(List<Seat.At> seats) -> out.u8(12).list(seats, (to, seat) -> seat.write(to));
             case Covers(List<Seat.At> seats) -> out.u8(13).list(seats, (to, seat) -> seat.write(to));
             case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
@@ -112,13 +133,17 @@ public sealed interface DirectoryMessage {
 
     static DirectoryMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Heartbeat(Vitals.read(in).with(CanaryState.read(in)), in.bool(), in.varint(), in.u64());
+            case 1 ->
+                new Heartbeat(Vitals.read(in).with(CanaryState.read(in)), in.count(), in.varint(), in.bool(), in.u64());
             case 2 -> new Leading(in.varint(), in.u64());
-            case 3 -> new Open(in.u64());
+            case 3 -> new Open(in.u64(), in.varint());
             case 4 -> new Opened(in.u64(), in.varint());
-            case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.Stake::read));
-            case 6 -> new Committed(in.varint(), in.varint(), in.list(Reader::varint));
-            case 7 -> new Expired(in.varint());
+            case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.Report::read));
+            case 6 ->
+                new Recorded(
+                        in.varint(),
+                        in.varint(),
+                        in.list(each -> new Verdict(each.bool(), each.varint(), each.varint())));
             case 8 -> new Replaced(in.list(Seat.At::read));
             case 9 -> new Missing(in.text());
             case 10 -> new Sighting(in.text(), in.bool());
@@ -130,17 +155,17 @@ public sealed interface DirectoryMessage {
         };
     }
 
-    /** An upper bound on what a seat adds to a message that lists it, or to the answer. */
+    /** An upper bound on what a seat adds to a message that lists it. */
     static int bytesOf(Seat seat) {
         return new Writer().varint(seat.room()).text(seat.participant()).length() + Long.BYTES + 1;
     }
 
-    /** Cuts a list of seats into those that fit a message. */
-    static List<List<Seat.At>> inParts(List<Seat.At> seats) {
-        List<List<Seat.At>> parts = new ArrayList<>();
+    /** Cuts a list of things that each name a seat into those that fit a message. */
+    static <T> List<List<T>> inParts(List<T> items, Function<T, Seat> seatOf) {
+        List<List<T>> parts = new ArrayList<>();
         int bytes = 0;
-        for (Seat.At each : seats) {
-            int more = bytesOf(each.seat());
+        for (T each : items) {
+            int more = bytesOf(seatOf.apply(each));
             if (parts.isEmpty() || bytes + more > MAX_SEAT_BYTES) {
                 parts.add(new ArrayList<>());
                 bytes = 0;
@@ -151,8 +176,10 @@ public sealed interface DirectoryMessage {
         return parts;
     }
 
-    /** An upper bound for a stake, which seldom has two generations. */
-    static int bytesOf(Seat.Stake stake) {
-        return bytesOf(stake.seat()) + (stake.held() == 0 || stake.bid() == 0 ? 1 : Long.BYTES + 1);
+    /** An upper bound on what a report adds to a batch, or its verdict to the answer. */
+    static int bytesOf(Seat.Report report) {
+        Writer out = new Writer();
+        report.write(out);
+        return Math.max(out.length(), Verdict.MAX_BYTES);
     }
 }

@@ -2,15 +2,9 @@ package com.stagecast.relay.core.directory;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.Comparator;
 
 /** A participant's place in a room: the key of an assignment. */
 public record Seat(long room, String participant) {
-    /** Before every other, in the {@link #ORDER} in which directories list their seats. */
-    public static final Seat FIRST = new Seat(0, "");
-
-    public static final Comparator<Seat> ORDER =
-            Comparator.comparingLong(Seat::room).thenComparing(Seat::participant);
 
     /** This seat as held under a generation. Generation 0 means that it is not held. */
     public record At(Seat seat, long generation) {
@@ -24,24 +18,33 @@ public record Seat(long room, String participant) {
     }
 
     /**
-     * What one voice server claims of this seat, with 0 for nothing.
+     * All that one voice server claims of this seat: its highest generation of each kind, or 0.
      *
-     * @param held the generation of a session that its client has taken up, which ends all lower ones
-     * @param bid one that ends none: of a join which may yet be refused or given up, or of a standby that plays
+     * @param seated of a session that its client has taken up, which ends all lower ones in the cell
+     * @param covered of a standby that plays
+     * @param joining of a join that may yet be refused or given up
      */
-    public record Stake(Seat seat, long held, long bid) {
+    public record Report(Seat seat, long seated, long covered, long joining) {
         public long highest() {
-            return Math.max(held, bid);
+            return Math.max(seated, Math.max(covered, joining));
+        }
+
+        public boolean hasClaimBelow(long generation) {
+            return isBelow(seated, generation) || isBelow(covered, generation) || isBelow(joining, generation);
         }
 
         public void write(Writer out) {
-            seat.at(held).write(out);
-            out.varint(bid);
+            seat.at(seated).write(out);
+            out.varint(covered).varint(joining);
         }
 
-        public static Stake read(Reader in) {
-            At held = At.read(in);
-            return new Stake(held.seat(), held.generation(), in.varint());
+        public static Report read(Reader in) {
+            At seated = At.read(in);
+            return new Report(seated.seat(), seated.generation(), in.varint(), in.varint());
+        }
+
+        private static boolean isBelow(long claimed, long generation) {
+            return claimed != 0 && claimed < generation;
         }
     }
 

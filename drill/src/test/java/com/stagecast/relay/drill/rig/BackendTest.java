@@ -29,7 +29,7 @@ class BackendTest {
     }
 
     private static Answer<Read.Assignment> found(String cell, long generation, List<String> silentCells) {
-        return new Answer.Ok<>(new Read.Assignment("ann", cell, generation, "", silentCells));
+        return new Answer.Ok<>(new Read.Assignment("ann", cell, generation, "", List.of(), silentCells));
     }
 
     private static Admin.Answer<Admin.Assignment> read(Answer<Read.Assignment> answer) {

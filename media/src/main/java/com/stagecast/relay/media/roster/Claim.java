@@ -11,10 +11,10 @@ public final class Claim {
     long generation;
     State state;
 
-    /** Whether it must end no other session, as a join that may yet be given up must not. */
-    boolean isBid;
+    Kind kind;
 
     boolean takesSeat = true;
+    boolean isOutranked;
 
     /** A later claim on the same seat, as when a listener joins again. */
     @Nullable
@@ -25,6 +25,16 @@ public final class Claim {
 
     private final long room;
     private final String participant;
+
+    /** See {@link Seat.Report}. */
+    enum Kind {
+        /** A new device's join, which goes above every other. */
+        FIRST_JOIN,
+        /** The join of a device that has shown its receipt, and keeps its rank. */
+        REJOIN,
+        COVERED,
+        SEATED
+    }
 
     enum State {
         COMMITTING,
@@ -41,7 +51,7 @@ public final class Claim {
         /** What its receipt is to say of its token and of the time. */
         Receipt.Stamp stamp();
 
-        /** A join is in the directory's log, and may be acknowledged. */
+        /** A committed assignment covers a join, so it may be acknowledged. */
         void onCommitted(Receipt receipt);
 
         /** A join has failed and may be tried again. The claim has been released. */
@@ -56,16 +66,17 @@ public final class Claim {
         /** Its ticket has taken a seat on another server, so this claim is to be released. */
         default void onMoved() {}
 
-        /** The token of a listener who has taken this seat up, or empty if the holder has not seen it. */
-        default byte[] token() {
-            return new byte[0];
+        /** A rejoin has found a newer device seated in the cell, so this claim is to be released. */
+        default void onOutranked(Receipt receipt) {
+            onReplaced();
         }
     }
 
-    Claim(Seat seat, long generation, State state, Holder holder) {
+    Claim(Seat seat, long generation, Kind kind, State state, Holder holder) {
         room = seat.room();
         participant = seat.participant();
         this.generation = generation;
+        this.kind = kind;
         this.state = state;
         this.holder = holder;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 /** One server's claims, by seat. Nearly every seat has just one, so any more hang from the first. */
 final class ClaimTable {
     private final Index<Seat, Claim> firsts = new Index<>(Claim.class, Claim::seat);
+    private int size;
 
     List<Seat> seats() {
         return firsts.stream().map(Claim::seat).toList();
@@ -24,27 +25,33 @@ final class ClaimTable {
 
     /** 0 if the seat is not claimed. */
     long highestGeneration(Seat seat) {
-        return stake(seat).highest();
+        return report(seat).highest();
     }
 
-    /** The highest of each kind of claim on a seat. */
-    Seat.Stake stake(Seat seat) {
-        long held = 0;
-        long bid = 0;
+    Seat.Report report(Seat seat) {
+        long seated = 0;
+        long covered = 0;
+        long joining = 0;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
-            if (claim.isBid) {
-                bid = Math.max(bid, claim.generation);
-            } else {
-                held = Math.max(held, claim.generation);
+            switch (claim.kind) {
+                case SEATED -> seated = Math.max(seated, claim.generation);
+                case COVERED -> covered = Math.max(covered, claim.generation);
+                case FIRST_JOIN, REJOIN -> joining = Math.max(joining, claim.generation);
             }
         }
-        return new Seat.Stake(seat, held, bid);
+        return new Seat.Report(seat, seated, covered, joining);
+    }
+
+    /** How many seats are claimed. */
+    int size() {
+        return size;
     }
 
     void add(Claim claim) {
         List<Claim> earlier = on(claim.seat());
         if (earlier.isEmpty()) {
             firsts.put(claim);
+            size++;
         } else {
             earlier.getLast().next = claim;
         }
@@ -59,6 +66,7 @@ final class ClaimTable {
             firsts.put(claim.next);
         } else {
             firsts.remove(claim);
+            size--;
         }
         claim.next = null;
     }

@@ -2,7 +2,7 @@ package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
-import com.stagecast.relay.core.directory.DirectoryMessage.Committed;
+import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
@@ -11,22 +11,18 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the directory's record of this server's claims into line with the claims. It queues the seats that differ
- * rather than their changes, so however long the directory is down, it holds no more than the seats that are taken now
- * and those that the directory last heard of.
+ * Keeps the directory's leader told of this server's claims. It queues the seats that differ rather than their changes, so however
+ * long the directory is down, it holds no more than the seats that are taken now and those that the leader last heard of.
  */
 final class Outbox {
     private static final long HEARTBEAT_NS = 100 * Timing.MS;
@@ -41,47 +37,45 @@ final class Outbox {
 
     private final Env env;
     private final Mesh mesh;
-    private final Seats seats;
+    private final ClaimTable claims;
+    private final Hearer hearer;
 
-    /** With each, whether the directory was last told that it is claimed. Of any other seat it was told the truth. */
+    /** With each, whether the leader was last told that it is claimed. */
     private final SequencedMap<Seat, Boolean> changed = new LinkedHashMap<>();
 
-    /** Those of them that were taken by ticket, and since when. Unlike a join, such a seat is in use before it is on record. */
+    /** The seats that are yet to be reported under a new lease. Changes go first, so that no join waits for these. */
+    private final SequencedSet<Seat> unreported = new LinkedHashSet<>();
+
+    /** The changed seats that were taken by ticket, and since when. Unlike a join, such a seat is in use before it is on record. */
     private final SequencedMap<Seat, Long> movedInNs = new LinkedHashMap<>();
 
-    /** The earliest of those times in each unanswered batch that has any. */
-    private final Map<Long, Long> movedInNsByBatch = new HashMap<>();
-
     private final Set<Seat.At> covers = new LinkedHashSet<>(); // since the last heartbeat
-    private final Deque<Batch> unanswered = new ArrayDeque<>();
-    private final Map<Long, List<Long>> earlyAnswers = new HashMap<>();
+    private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
     private final Writer out = new Writer();
     private @Nullable Link leader;
     private long availableUntilNs;
-    private int toldClaimed;
     private long nonce;
-    private long tenure;
+    private long lease;
     private long lastNumber;
 
-    /** The batch that completes the record, after a new tenure or an outage. */
+    /** The batch that completes the record, after a new lease or an outage. */
     private long caughtUpAt = Long.MAX_VALUE;
 
+    private boolean saidCaughtUp;
     private long heartbeatAtNs;
     private long batchAtNs;
     private long resendAtNs;
 
-    /** The claims, and who hears what the directory makes of them. */
-    interface Seats {
-        Iterable<Seat> all();
+    /** Hears what the leader makes of the claims. */
+    interface Hearer {
+        /** The seats whose joins wait for a verdict. */
+        List<Seat> joining();
 
-        Seat.Stake stake(Seat seat);
-
-        /** See {@link Committed} for the verdict. */
-        void onVerdict(Seat.Stake asked, long verdict);
+        void onVerdict(Seat.Report report, Verdict verdict);
 
         void onReplaced(Seat.At winner);
 
-        void onContested(Seat.At bid);
+        void onContested(Seat.At join);
 
         void onMoved(Seat.At seat);
 
@@ -91,10 +85,14 @@ final class Outbox {
         void onAllRecorded(long upToNs);
     }
 
-    Outbox(Env env, Mesh mesh, Seats seats) {
+    /** @param movedInNs when the first of its seats was taken by ticket, if any was */
+    private record Sent(Batch batch, long movedInNs) {}
+
+    Outbox(Env env, Mesh mesh, ClaimTable claims, Hearer hearer) {
         this.env = env;
         this.mesh = mesh;
-        this.seats = seats;
+        this.claims = claims;
+        this.hearer = hearer;
         nonce = env.random().nextLong();
     }
 
@@ -103,8 +101,8 @@ final class Outbox {
     }
 
     void changed(Seat seat, boolean wasClaimed) {
-        boolean told = changed.getOrDefault(seat, wasClaimed);
-        if (seats.stake(seat).highest() == 0 && !told) {
+        boolean told = !unreported.remove(seat) && changed.getOrDefault(seat, wasClaimed);
+        if (claims.highestGeneration(seat) == 0 && !told) {
             changed.remove(seat);
             movedInNs.remove(seat);
         } else {
@@ -123,151 +121,163 @@ final class Outbox {
 
     void onMessage(Link from, DirectoryMessage message) {
         switch (message) {
-            case DirectoryMessage.Leading(long recorded, long recordedUs) -> {
-                onLeading(from, recorded);
-                seats.onAllRecorded(from.clock().earliestLocalNs(recordedUs, env.nowNs()));
-            }
+            case DirectoryMessage.Leading leading -> onLeading(from, leading);
             case DirectoryMessage.Opened opened
-            when opened.nonce() == nonce && tenure == 0 -> {
-                tenure = opened.tenure();
-                availableUntilNs = env.nowNs() + UNAVAILABLE_AFTER_NS;
+            when opened.nonce() == nonce -> {
+                startOver(opened.lease());
+                follow(from);
             }
-            case Committed committed when committed.tenure() == tenure -> onCommitted(committed);
-            case DirectoryMessage.Expired expired when expired.tenure() == tenure && tenure != 0 -> startOver();
-            case DirectoryMessage.Replaced(List<Seat.At> winners) -> winners.forEach(seats::onReplaced);
-            case DirectoryMessage.Contested(List<Seat.At> bids) -> bids.forEach(seats::onContested);
-            case DirectoryMessage.Moved(List<Seat.At> moved) -> moved.forEach(seats::onMoved);
-            case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(seats::onUnheld);
+            case DirectoryMessage.Recorded answer when answer.lease() == lease -> onRecorded(answer);
+            case DirectoryMessage.Replaced(List<Seat.At> winners)
+            when from == leader -> winners.forEach(hearer::onReplaced);
+            case DirectoryMessage.Contested(List<Seat.At> joins)
+            when from == leader -> joins.forEach(hearer::onContested);
+            case DirectoryMessage.Moved(List<Seat.At> moved) when from == leader -> moved.forEach(hearer::onMoved);
+            case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(hearer::onUnheld);
             default -> env.counters().dropped("stale_directory_message").increment();
         }
     }
 
     long onTick(long now, boolean fed) {
-        if (tenure == 0 || !isAvailable()) {
-            caughtUpAt = Long.MAX_VALUE;
-        } else if (changed.isEmpty()) {
-            caughtUpAt = Math.min(caughtUpAt, lastNumber);
-        }
-        if (now >= heartbeatAtNs) {
-            heartbeatAtNs = now + HEARTBEAT_NS;
-            boolean caughtUp = lastNumber - unanswered.size() >= caughtUpAt;
-            new DirectoryMessage.Heartbeat(
-                            Vitals.of(env, fed),
-                            toldClaimed > 0 || !changed.isEmpty(),
-                            caughtUp ? tenure : 0,
-                            recordedNs(now) / 1000)
-                    .write(out);
-            mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
-            DirectoryMessage.inParts(List.copyOf(covers)).forEach(part -> send(new DirectoryMessage.Covers(part)));
-            covers.clear();
-            env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
-            env.counters().get("directory_backlog").set(changed.size());
-            env.counters().get("directory_claims").set(toldClaimed);
+        if (lease != 0 && !isAvailable() && claims.size() == 0) {
+            startOver(
+                    0); // With no lease it can seat nobody, so a leader that cannot reach it need not doubt its lists.
         }
         if (!unanswered.isEmpty() && now >= resendAtNs) {
             resendAtNs = now + RESEND_NS;
-            unanswered.forEach(this::send);
+            unanswered.values().forEach(sent -> send(sent.batch()));
         }
         if (now >= batchAtNs && maySend()) {
             batchAtNs = now + BATCH_INTERVAL_NS;
             while (maySend()) {
-                sendNew(takeChanged());
+                sendNew(takeReports());
             }
+        }
+        if (!isAvailable()) {
+            caughtUpAt = Long.MAX_VALUE;
+        } else if (!hasNews()) {
+            caughtUpAt = Math.min(caughtUpAt, lastNumber);
+        }
+        if (now >= heartbeatAtNs || (isCaughtUp() && !saidCaughtUp)) {
+            beat(now, fed);
         }
         long next = Math.min(heartbeatAtNs, maySend() ? batchAtNs : Long.MAX_VALUE);
         return unanswered.isEmpty() ? next : Math.min(next, resendAtNs);
     }
 
+    private void beat(long now, boolean fed) {
+        heartbeatAtNs = now + HEARTBEAT_NS;
+        saidCaughtUp = isCaughtUp();
+        new DirectoryMessage.Heartbeat(Vitals.of(env, fed), claims.size(), lease, saidCaughtUp, recordedNs(now) / 1000)
+                .write(out);
+        mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
+        DirectoryMessage.inParts(List.copyOf(covers), Seat.At::seat)
+                .forEach(part -> send(new DirectoryMessage.Covers(part)));
+        covers.clear();
+        env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
+        env.counters().get("directory_backlog").set(changed.size() + unreported.size());
+        env.counters().get("directory_claims").set(claims.size());
+    }
+
     private long recordedNs(long now) {
         long unsentNs = movedInNs.isEmpty() ? now : movedInNs.firstEntry().getValue();
-        return movedInNsByBatch.values().stream().reduce(unsentNs, Math::min);
+        return unanswered.values().stream().mapToLong(Sent::movedInNs).reduce(unsentNs, Math::min);
     }
 
-    private void onLeading(Link from, long recorded) {
-        if (leader != from) {
-            leader = from;
-            resendAtNs = 0;
-        }
-        if (tenure == 0) {
-            send(new DirectoryMessage.Open(nonce));
-        } else if (recorded == tenure) {
-            availableUntilNs = env.nowNs() + UNAVAILABLE_AFTER_NS;
-        } else if (unanswered.isEmpty()) {
-            sendNew(List.of()); // This may be a deposed leader's opinion, so have the log decide.
+    private void onLeading(Link from, DirectoryMessage.Leading leading) {
+        if (lease != 0 && leading.lease() == lease) {
+            follow(from);
+            hearer.onAllRecorded(from.clock().earliestLocalNs(leading.recordedUs(), env.nowNs()));
+        } else {
+            // The sender may be a deposed leader, so the present lease is kept until another is granted.
+            from.send(new DirectoryMessage.Open(nonce, lease).write(out));
         }
     }
 
-    /** Answers are taken in order, so one that overtakes another waits for it. */
-    private void onCommitted(Committed answer) {
-        if (answer.number() > lastNumber - unanswered.size() && answer.number() <= lastNumber) {
-            earlyAnswers.put(answer.number(), answer.verdicts());
+    private void follow(Link from) {
+        leader = from;
+        availableUntilNs = env.nowNs() + UNAVAILABLE_AFTER_NS;
+    }
+
+    /** Answers are taken in any order, so a batch that needs no commit does not wait for one that does. */
+    private void onRecorded(DirectoryMessage.Recorded answer) {
+        Sent sent = unanswered.get(answer.number());
+        if (sent == null || sent.batch().seats().size() != answer.verdicts().size()) {
+            return;
         }
-        while (!unanswered.isEmpty()) {
-            Batch batch = unanswered.getFirst();
-            List<Long> verdicts = earlyAnswers.remove(batch.number());
-            if (verdicts == null || verdicts.size() != batch.seats().size()) {
-                return;
-            }
-            unanswered.removeFirst();
-            movedInNsByBatch.remove(batch.number());
+        if (answer.number() == firstUnanswered()) {
             resendAtNs = env.nowNs() + RESEND_NS;
-            for (int i = 0; i < verdicts.size(); i++) {
-                if (batch.seats().get(i).highest() != 0) {
-                    seats.onVerdict(batch.seats().get(i), verdicts.get(i));
-                }
+        }
+        unanswered.remove(answer.number());
+        for (int i = 0; i < answer.verdicts().size(); i++) {
+            Seat.Report report = sent.batch().seats().get(i);
+            if (report.highest() != 0) {
+                hearer.onVerdict(report, answer.verdicts().get(i));
             }
         }
     }
 
-    /** The directory has given us up for dead, and forgotten our claims. */
-    private void startOver() {
-        env.counters().get("directory_tenures_lost_total").increment();
-        tenure = 0;
+    /** The leader has no claims under a new lease. */
+    private void startOver(long newLease) {
+        lease = newLease;
+        nonce = env.random().nextLong();
         lastNumber = 0;
         caughtUpAt = Long.MAX_VALUE;
-        nonce = env.random().nextLong();
+        heartbeatAtNs = 0;
         unanswered.clear();
-        earlyAnswers.clear();
-        toldClaimed = 0;
-        changed.clear();
         movedInNs.clear();
-        movedInNsByBatch.clear();
-        seats.all().forEach(seat -> changed.put(seat, false));
-        send(new DirectoryMessage.Open(nonce));
+        changed.clear();
+        unreported.clear();
+        unreported.addAll(claims.seats());
+        hearer.joining().forEach(seat -> changed(seat, false));
+    }
+
+    private long firstUnanswered() {
+        return unanswered.isEmpty() ? lastNumber + 1 : unanswered.firstEntry().getKey();
+    }
+
+    private boolean isCaughtUp() {
+        return firstUnanswered() > caughtUpAt;
+    }
+
+    private boolean hasNews() {
+        return !changed.isEmpty() || !unreported.isEmpty();
     }
 
     private boolean maySend() {
-        return tenure != 0 && !changed.isEmpty() && unanswered.size() < DirectoryMessage.WINDOW;
+        return lease != 0 && hasNews() && lastNumber + 1 < firstUnanswered() + DirectoryMessage.WINDOW;
     }
 
-    private List<Seat.Stake> takeChanged() {
-        List<Seat.Stake> taken = new ArrayList<>();
+    private List<Seat.Report> takeReports() {
+        List<Seat.Report> taken = new ArrayList<>();
         int bytes = 0;
-        while (!changed.isEmpty()) {
-            Seat.Stake stake = seats.stake(changed.firstEntry().getKey());
-            bytes += DirectoryMessage.bytesOf(stake);
+        while (hasNews()) {
+            SequencedSet<Seat> queue = changed.isEmpty() ? unreported : changed.sequencedKeySet();
+            Seat.Report report = claims.report(queue.getFirst());
+            bytes += DirectoryMessage.bytesOf(report);
             if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
                 break;
             }
-            boolean told = changed.pollFirstEntry().getValue();
-            toldClaimed += (stake.highest() == 0 ? 0 : 1) - (told ? 1 : 0);
-            taken.add(stake);
+            queue.removeFirst();
+            taken.add(report);
         }
         return taken;
     }
 
-    private void sendNew(List<Seat.Stake> taken) {
+    private void sendNew(List<Seat.Report> reports) {
         if (unanswered.isEmpty()) {
             resendAtNs = env.nowNs() + RESEND_NS;
         }
-        unanswered.add(new Batch(tenure, ++lastNumber, taken));
-        for (Seat.Stake stake : taken) {
-            Long sinceNs = movedInNs.remove(stake.seat());
+        long firstMovedInNs = Long.MAX_VALUE;
+        for (Seat.Report report : reports) {
+            Long sinceNs = movedInNs.remove(report.seat());
             if (sinceNs != null) {
-                movedInNsByBatch.merge(lastNumber, sinceNs, Math::min);
+                firstMovedInNs = Math.min(firstMovedInNs, sinceNs);
             }
         }
-        send(unanswered.getLast());
+        Batch batch = new Batch(lease, ++lastNumber, reports);
+        unanswered.put(lastNumber, new Sent(batch, firstMovedInNs));
+        send(batch);
     }
 
     private void send(DirectoryMessage message) {

@@ -5,6 +5,8 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
+import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -25,10 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The seats that one voice server holds, which it keeps its cell's directory told of.
  *
- * <p>The server picks a join's generation: the time at which the join began, in microseconds, or more if a receipt or the directory
- * shows a higher one. The directory keeps the highest. So committing twice is the same as once, and a join that its
- * client gave up on cannot, by landing late, unseat the attempt that followed it. Nor does it unseat any other: a join is
- * only a bid until it is {@linkplain #takeUp taken up}.
+ * <p>The server picks a join's {@linkplain Generations generation}: for a new device from the time at which the join began, and
+ * for one that rejoins from its receipt. So a join that its client gave up on cannot, by landing late, rank above the attempt that
+ * followed it. No join ends another session until it is {@linkplain #takeUp taken up}.
  */
 public final class Roster {
     /** Outlasts the election of a new leader, and leaves a refused client time to try another cell. */
@@ -37,8 +38,8 @@ public final class Roster {
     /** A server's first room has no feed until its subscription has been answered, which may cross an ocean. */
     private static final long FEED_GRACE_NS = 500 * Timing.MS;
 
-    /** A join's time is known to the millisecond, and up to another is added to tell joins apart. */
-    private static final long DATING_ERROR_US = 2000;
+    /** A join's time is rounded to the millisecond, and so is the clock that it is counted back from. */
+    private static final long DATING_ERROR_MS = 2;
 
     /** The cluster's clock comes late by its way here, so within this much the host's own is the better. */
     private static final long CLOCK_TOLERANCE_MS = 500;
@@ -48,6 +49,7 @@ public final class Roster {
     private final Keyring keys;
     private final Catalog catalog;
     private final Outbox outbox;
+    private final NewDevices newDevices;
     private final Peers peers;
     private final Standbys standbys;
     private final ClaimTable claims = new ClaimTable();
@@ -63,22 +65,18 @@ public final class Roster {
         clusterClock = mesh.clock();
         keys = context.keys();
         catalog = mesh.catalog();
+        newDevices = new NewDevices(env.random(), catalog, context.self().cell());
         peers = new Peers(context, mesh);
         standbys = new Standbys(env, mesh, context.self(), peers);
-        outbox = new Outbox(env, mesh, new Outbox.Seats() {
+        outbox = new Outbox(env, mesh, claims, new Outbox.Hearer() {
             @Override
-            public Iterable<Seat> all() {
-                return claims.seats();
+            public List<Seat> joining() {
+                return committingSinceNs.keySet().stream().map(Claim::seat).toList();
             }
 
             @Override
-            public Seat.Stake stake(Seat seat) {
-                return claims.stake(seat);
-            }
-
-            @Override
-            public void onVerdict(Seat.Stake asked, long verdict) {
-                settle(asked, verdict);
+            public void onVerdict(Seat.Report report, Verdict verdict) {
+                settle(report, verdict);
             }
 
             @Override
@@ -87,9 +85,9 @@ public final class Roster {
             }
 
             @Override
-            public void onContested(Seat.At bid) {
-                claims.on(bid.seat()).stream()
-                        .filter(claim -> claim.state == Claim.State.HELD && claim.generation < bid.generation())
+            public void onContested(Seat.At join) {
+                claims.on(join.seat()).stream()
+                        .filter(claim -> claim.state == Claim.State.HELD && claim.generation < join.generation())
                         .forEach(claim -> claim.holder.onContested());
             }
 
@@ -119,47 +117,61 @@ public final class Roster {
         });
     }
 
-    /** Starts to commit a new assignment. The holder hears how that ended within 3 seconds. */
+    /**
+     * Starts the join of a new device. The holder hears how that ended within 3 seconds.
+     *
+     * @param shown a receipt that it does not go on from, but must rank above
+     */
     public Claim join(long room, String participant, @Nullable Receipt shown, long begunNs, Claim.Holder holder) {
         Seat seat = new Seat(room, participant);
-        long begun = clock() - (env.nowNs() - begunNs) / 1000;
-        long generation = begun + env.random().nextInt(1000);
+        long begunMs = clockMs() - (env.nowNs() - begunNs) / Timing.MS;
+        long generation = newDevices.joinedAt(begunMs);
         long held = claims.highestGeneration(seat);
+        long heldSinceMs = Generations.firstJoinedMs(held);
         // A claim that was made since this join began stands, here as at any other server.
-        boolean overtaken = held > begun + DATING_ERROR_US && held <= clock() + DATING_ERROR_US;
-        generation = overtaken ? generation : Math.max(generation, held + 1);
+        boolean overtaken = heldSinceMs > begunMs + DATING_ERROR_MS && heldSinceMs <= clockMs() + DATING_ERROR_MS;
+        if (!overtaken && !isOfLaterDevice(generation, held)) {
+            generation = newDevices.after(held);
+        }
         // A receipt from the past, as nearly all are, changes nothing, and so is not worth its signature check.
-        if (shown != null && shown.generation() >= generation && isGenuine(shown, seat)) {
-            generation = shown.generation() + 1;
+        if (shown != null && !isOfLaterDevice(generation, shown.generation()) && isGenuine(shown, seat)) {
+            generation = newDevices.after(shown.generation());
         }
-        Claim claim =
-                add(new Claim(seat, generation, isCanary(seat) ? Claim.State.SIGNING : Claim.State.COMMITTING, holder));
-        claim.isBid = !isCanary(seat);
-        if (isCanary(seat)) {
-            toSign.add(claim);
-        } else {
-            committingSinceNs.put(claim, env.nowNs());
+        return begin(new Claim(seat, generation, Claim.Kind.FIRST_JOIN, Claim.State.COMMITTING, holder));
+    }
+
+    /**
+     * The same for a device that goes on from its receipt. A receipt from the past is not checked: it only ranks its bearer lower
+     * than a new device would be, and the directory goes by its own record in skipping the commit.
+     *
+     * @param generation the lowest that it may get, which is above the receipt's
+     */
+    public Claim rejoin(String participant, Receipt shown, long generation, long begunNs, Claim.Holder holder) {
+        Seat seat = new Seat(shown.room(), participant);
+        if (isInTheFuture(shown.generation()) && !isGenuine(shown, seat)) {
+            return join(seat.room(), participant, null, begunNs, holder);
         }
-        return claim;
+        Claim claim = new Claim(seat, generation, Claim.Kind.REJOIN, Claim.State.COMMITTING, holder);
+        claims.on(seat).forEach(other -> raiseAbove(claim, other.generation));
+        return begin(claim);
     }
 
     /** The client of an acknowledged join has shown that it is there, so the participant's earlier sessions end. */
     public void takeUp(Claim claim) {
-        if (claim.isBid && claim.state == Claim.State.HELD) {
-            claim.isBid = false;
+        if (claim.kind != Claim.Kind.SEATED && claim.state == Claim.State.HELD) {
+            claim.kind = Claim.Kind.SEATED;
             outbox.changed(claim.seat(), true);
         }
     }
 
     /** Takes over an assignment that a ticket proves. It is good at once, and the directory is told when it can be. */
     public Claim resume(long room, String participant, long generation, Claim.Holder holder) {
-        return moveIn(new Claim(new Seat(room, participant), generation, Claim.State.HELD, holder));
+        return moveIn(new Claim(new Seat(room, participant), generation, Claim.Kind.SEATED, Claim.State.HELD, holder));
     }
 
     /** Has somebody listed to whom a standby plays. It takes none of this server's seats, and ends no other session. */
     public Claim cover(long room, String participant, long generation, Claim.Holder holder) {
-        Claim claim = new Claim(new Seat(room, participant), generation, Claim.State.HELD, holder);
-        claim.isBid = true;
+        Claim claim = new Claim(new Seat(room, participant), generation, Claim.Kind.COVERED, Claim.State.HELD, holder);
         claim.takesSeat = false;
         return moveIn(claim);
     }
@@ -257,6 +269,17 @@ public final class Roster {
         }
     }
 
+    private Claim begin(Claim claim) {
+        if (isCanary(claim.seat())) {
+            claim.kind = Claim.Kind.SEATED;
+            claim.state = Claim.State.SIGNING;
+            toSign.add(claim);
+        } else {
+            committingSinceNs.put(claim, env.nowNs());
+        }
+        return add(claim);
+    }
+
     private Claim moveIn(Claim claim) {
         add(claim);
         if (!isCanary(claim.seat())) {
@@ -281,11 +304,10 @@ public final class Roster {
         return seat.participant().equals(CanaryState.PARTICIPANT);
     }
 
-    /** Joins in different cells are ordered by this alone, unless the later shows a receipt. */
-    private long clock() {
+    /** Devices in different cells are ordered by this alone. */
+    private long clockMs() {
         long agreedMs = clusterClock.nowMs();
-        long ms = Math.clamp(env.wallMs(), agreedMs - CLOCK_TOLERANCE_MS, agreedMs + CLOCK_TOLERANCE_MS);
-        return Math.max(1, ms) * 1000;
+        return Math.clamp(env.wallMs(), agreedMs - CLOCK_TOLERANCE_MS, agreedMs + CLOCK_TOLERANCE_MS);
     }
 
     private boolean isGenuine(Receipt receipt, Seat seat) {
@@ -298,29 +320,49 @@ public final class Roster {
         return genuine;
     }
 
-    private void settle(Seat.Stake asked, long settled) {
-        for (Claim claim : claims.on(asked.seat())) {
-            if (claim.state != Claim.State.COMMITTING || claim.generation > asked.bid() || claim.generation < settled) {
-                continue;
-            }
-            if (settled == DirectoryMessage.Committed.FULL) {
-                refuse(claim, Reason.OVERLOADED, "directory_full");
-            } else if (claim.generation < asked.bid()) {
-                refuse(claim, Reason.UNAVAILABLE, "overtaken");
-            } else {
-                committingSinceNs.remove(claim);
-                claim.isBid = claim.generation > settled;
-                claim.state = Claim.State.SIGNING;
-                toSign.add(claim);
+    private void settle(Seat.Report report, Verdict verdict) {
+        for (Claim claim : claims.on(report.seat())) {
+            if (claim.state == Claim.State.COMMITTING && claim.generation <= report.joining()) {
+                judge(claim, report, verdict);
             }
         }
-        yieldTo(asked.seat().at(settled));
+        yieldTo(report.seat().at(Math.max(report.seated(), verdict.seated())));
+    }
+
+    private void judge(Claim join, Seat.Report report, Verdict verdict) {
+        if (!verdict.hasRoom()) {
+            refuse(join, Reason.OVERLOADED, "directory_full");
+        } else if (join.generation < report.joining()) {
+            refuse(join, Reason.UNAVAILABLE, "overtaken");
+        } else if (raiseAbove(join, verdict.latest()) || raiseAbove(join, verdict.seated())) {
+            outbox.changed(join.seat(), true);
+        } else {
+            committingSinceNs.remove(join);
+            join.isOutranked = join.kind == Claim.Kind.REJOIN && join.generation < verdict.seated();
+            join.state = Claim.State.SIGNING;
+            toSign.add(join);
+        }
+    }
+
+    /**
+     * A rejoin goes above its own device's earlier sessions, and no other device's. A new device goes above one from our future,
+     * since that is no sign of a join that came after this one, and above one that drew the same generation.
+     */
+    private boolean raiseAbove(Claim join, long other) {
+        long before = join.generation;
+        if (join.kind == Claim.Kind.REJOIN && other >= before && Generations.areOfOneDevice(before, other)) {
+            join.generation = other + 1;
+        } else if (join.kind == Claim.Kind.FIRST_JOIN
+                && (other == before || (other > before && isInTheFuture(other)))) {
+            join.generation = newDevices.after(other);
+        }
+        return join.generation != before;
     }
 
     /** Ends the claims on a seat that are below a settled generation. */
     private void yieldTo(Seat.At winner) {
         for (Claim claim : claims.on(winner.seat())) {
-            if (claim.generation >= winner.generation() || claim.state == Claim.State.RELEASED) {
+            if (claim.generation >= winner.generation() || claim.state == Claim.State.RELEASED || claim.isOutranked) {
                 continue;
             }
             if (claim.state == Claim.State.LEFT) {
@@ -329,18 +371,20 @@ public final class Roster {
                 release(claim);
                 env.counters().get("seats_replaced_total").increment();
                 claim.holder.onReplaced();
-            } else if (claim.state == Claim.State.COMMITTING && isFromAFasterClock(winner, claim)) {
-                claim.generation = winner.generation() + 1;
+            } else if (claim.state == Claim.State.COMMITTING && raiseAbove(claim, winner.generation())) {
                 outbox.changed(claim.seat(), true);
             } else {
-                refuse(claim, Reason.UNAVAILABLE, "overtaken"); // A client that is still there retries, and wins.
+                refuse(claim, Reason.UNAVAILABLE, "overtaken"); // A client that is still there retries.
             }
         }
     }
 
-    /** A generation that lies in our future is no sign that its join came after this one. */
-    private boolean isFromAFasterClock(Seat.At winner, Claim claim) {
-        return winner.generation() > clock() + 1000 && claims.highestGeneration(claim.seat()) < winner.generation();
+    private boolean isInTheFuture(long generation) {
+        return Generations.firstJoinedMs(generation) > clockMs();
+    }
+
+    private static boolean isOfLaterDevice(long generation, long other) {
+        return generation > Generations.lastOfDevice(other);
     }
 
     private void refuse(Claim claim, Reason reason, String cause) {
@@ -363,7 +407,11 @@ public final class Roster {
                     refuse(claim, Reason.UNAVAILABLE, "signing");
                 } else if (claim.state == Claim.State.SIGNING) {
                     claim.state = Claim.State.HELD;
-                    claim.holder.onCommitted(receipts.get(i));
+                    if (claim.isOutranked) {
+                        claim.holder.onOutranked(receipts.get(i));
+                    } else {
+                        claim.holder.onCommitted(receipts.get(i));
+                    }
                 }
             }
         });

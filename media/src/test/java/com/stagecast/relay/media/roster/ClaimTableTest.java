@@ -17,7 +17,7 @@ class ClaimTableTest {
         for (int step = 0; step < 5000; step++) {
             Seat seat = new Seat(random.nextInt(2), "fan" + random.nextInt(3));
             if (random.nextInt(24) >= held.size()) {
-                held.add(new Claim(seat, 1 + random.nextInt(100), Claim.State.HELD, null));
+                held.add(new Claim(seat, 1 + random.nextInt(100), Claim.Kind.SEATED, Claim.State.HELD, null));
                 table.add(held.getLast());
             } else {
                 table.remove(held.remove(random.nextInt(held.size())));

@@ -106,19 +106,11 @@ public sealed interface Request {
         }
     }
 
-    /**
-     * Asks its server for a {@link Reply.Renewed}.
-     *
-     * @param token the one that it joined with, if it showed no receipt then, which a server that took it in by ticket lacks. A client may leave it out
-     */
-    record Renew(String token) implements Request {
-        public Renew() {
-            this("");
-        }
-
+    /** Asks its server for a {@link Reply.Renewed}. */
+    record Renew() implements Request {
         @Override
         public Writer write(Writer out) {
-            return token.isEmpty() ? out.u8(7) : out.u8(7).text(token);
+            return out.u8(7);
         }
     }
 
@@ -148,7 +140,7 @@ public sealed interface Request {
             case 4 -> new Rest();
             case 5 -> new Proof(in.u64(), in.remaining() == 0 ? Mark.NONE : Mark.read(in));
             case 6 -> new Leave();
-            case 7 -> new Renew(in.remaining() == 0 ? "" : in.text());
+            case 7 -> new Renew();
             case 8 -> new Show(in.bytes());
             default -> throw new MalformedException("unknown request of a listener");
         };

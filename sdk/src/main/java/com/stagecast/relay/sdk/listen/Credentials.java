@@ -16,17 +16,14 @@ final class Credentials {
     private static final int SHOWINGS = 2;
 
     private final Env env;
-    private final String token;
     private byte[] receipt;
     private @Nullable Ticket ticket;
     private long dueNs;
     private long dueWallMs; // the monotonic clock stops while the device sleeps
     private long quietUntilNs;
     private int showingsLeft;
-    private boolean isFirstJoin; // Only such a seat may end another device's in another cell, which takes the token.
 
-    Credentials(Env env, String token, byte[] receipt) {
-        this.token = token;
+    Credentials(Env env, byte[] receipt) {
         this.env = env;
         this.receipt = receipt.clone();
     }
@@ -41,7 +38,6 @@ final class Credentials {
     }
 
     void onJoined(Reply.Joined joined) {
-        isFirstJoin = receipt.length == 0;
         keep(joined.receipt(), joined.ticket(), 0);
     }
 
@@ -67,7 +63,7 @@ final class Credentials {
             return;
         }
         if (nowNs >= dueNs || env.wallMs() >= dueWallMs) {
-            server.send(new Request.Renew(isFirstJoin ? token : ""));
+            server.send(new Request.Renew());
             quietUntilNs = nowNs + AGAIN_NS;
         } else if (showingsLeft > 0 && ticket != null && standby != null && standby.keys() != null) {
             showingsLeft--;

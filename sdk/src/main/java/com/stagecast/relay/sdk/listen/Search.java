@@ -82,7 +82,7 @@ final class Search implements Locator.Events {
         this.relay = relay;
         this.token = token;
         this.onSetback = onSetback;
-        credentials = new Credentials(env, token, options.receipt());
+        credentials = new Credentials(env, options.receipt());
         preferredCell = options.preferredCell();
         locator = new Locator(env, relay, TokenRoom.of(token), this);
         JoinRequest.checkFits(token, options.receipt());

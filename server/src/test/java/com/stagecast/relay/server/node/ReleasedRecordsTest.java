@@ -7,12 +7,10 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.directory.Directory;
-import com.stagecast.relay.control.directory.Tenure;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
-import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
@@ -64,6 +62,9 @@ class ReleasedRecordsTest {
 
     /** The same of the second release, with both groups recovered once. That is their snapshot, so there is no log alone. */
     private static final Path SECOND = Path.of("src/test/resources/records-2");
+
+    /** A directory of the third release, with second devices, a forgotten listener and an ended room. */
+    private static final Path THIRD = Path.of("src/test/resources/records-2-of-0.3.0");
 
     private static final long SECOND_LATE = 1799342591409009L;
     private static final long FINAL = 2;
@@ -132,24 +133,16 @@ class ReleasedRecordsTest {
     @ParameterizedTest
     @EnumSource
     void aDirectoryOpensWhole(Source source) throws Exception {
-        Directory directory =
-                open(FIXTURE, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory(new Deaf()));
+        Directory directory = open(FIXTURE, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory());
 
         assertThat(List.of(
-                        directory.assignment(FINAL, "fan-1"),
-                        directory.assignment(FINALE, "fan-2"),
-                        directory.assignment(LATE, "fan-3"),
-                        directory.assignment(FINAL, "left")))
-                .extracting(each -> tuple(each.generation(), each.server()))
-                .containsExactly(
-                        tuple(1799292092948714L, "cell-1-2"),
-                        tuple(1799292093012912L, "cell-1-1"),
-                        tuple(1799292148313049L, "cell-1-2"),
-                        tuple(1799292117899822L, ""));
-        assertThat(directory.listedCount()).isEqualTo(3);
-        assertThat(directory.tenures())
-                .extracting(Tenure::server, Tenure::claims)
-                .containsExactly(tuple("cell-1-1", 1), tuple("cell-1-2", 2));
+                        new Seat(FINAL, "fan-1"),
+                        new Seat(FINALE, "fan-2"),
+                        new Seat(LATE, "fan-3"),
+                        new Seat(FINAL, "left")))
+                .extracting(directory::generation)
+                .containsExactly(1799292092948714L, 1799292093012912L, 1799292148313049L, 1799292117899822L);
+        assertThat(directory.size()).isEqualTo(4);
     }
 
     @ParameterizedTest
@@ -183,13 +176,22 @@ class ReleasedRecordsTest {
     @ParameterizedTest
     @EnumSource(names = {"SNAPSHOT_AND_LOG", "BACKUP"})
     void aDirectoryOfTheSecondReleaseOpensWhole(Source source) throws Exception {
-        Directory directory = open(
-                SECOND, source, Role.DIRECTORY, "cell-1-directory-1", "cell-1", (_, _) -> new Directory(new Deaf()));
+        Directory directory =
+                open(SECOND, source, Role.DIRECTORY, "cell-1-directory-1", "cell-1", (_, _) -> new Directory());
 
-        assertThat(directory.assignment(SECOND_LATE, "fan"))
-                .extracting("generation", "server")
-                .containsExactly(1799342600468718L, "cell-1-voice-2");
-        assertThat(directory.listedCount()).isEqualTo(1);
+        assertThat(directory.generation(new Seat(SECOND_LATE, "fan"))).isEqualTo(1799342600468718L);
+        assertThat(directory.size()).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aDirectoryOfTheThirdReleaseOpensWhole(Source source) throws Exception {
+        Directory directory = open(THIRD, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory());
+
+        assertThat(List.of("fan", "twice", "léft", "late"))
+                .extracting(name -> directory.generation(new Seat(FINAL, name)))
+                .containsExactly(1799419937215858L, 1799419828093289L, 1799419907686523L, 1799419934985206L);
+        assertThat(directory.rooms()).containsExactly(FINAL);
     }
 
     static Stream<Arguments> restoredRecords() {
@@ -233,11 +235,10 @@ class ReleasedRecordsTest {
     @ParameterizedTest
     @MethodSource("restoredRecords")
     void aDirectoryBesideARestoredRegistryOpensWhole(Path fixture, Source source) throws Exception {
-        Directory directory =
-                open(fixture, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory(new Deaf()));
+        Directory directory = open(fixture, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory());
         long late = answer(fixture, "rooms", RoomInfo[].class)[2].id();
 
-        assertThat(directory.assignment(late, "fan").generation())
+        assertThat(directory.generation(new Seat(late, "fan")))
                 .isEqualTo(
                         answer(fixture, "fan", JsonNode.class).get("generation").asLong());
     }
@@ -290,7 +291,7 @@ class ReleasedRecordsTest {
         return to;
     }
 
-    private static final class Deaf implements RegistryState.Observer, Directory.Watcher {
+    private static final class Deaf implements RegistryState.Observer {
         @Override
         public void onMark(long nonce) {}
 
@@ -299,11 +300,5 @@ class ReleasedRecordsTest {
 
         @Override
         public void onApplied() {}
-
-        @Override
-        public void onPresence(long sequence, PresenceLog.Event event) {}
-
-        @Override
-        public void onReplaced(Tenure loser, Seat.At winner) {}
     }
 }

@@ -41,6 +41,16 @@ class AssignmentTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void leavesEachJoinWholeOrAbsentWhateverFailsInTheMiddle(long seed) {
+        joinAndRestartAmidFaults(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void leavesEachRejoinByReceiptWholeOrAbsentWhateverFailsInTheMiddle(long seed) {
+        joinAndRestartAmidFaults(seed, true);
+    }
+
+    private static void joinAndRestartAmidFaults(long seed, boolean withReceipts) {
         Show show = new Show(Scale.of(2, 3, 100), seed);
         SplittableRandom random = new SplittableRandom(seed);
         List<Fan> fans = new ArrayList<>();
@@ -49,7 +59,10 @@ class AssignmentTest {
             for (int i = 0; i < 4; i++) {
                 Fan restarted = fans.remove(random.nextInt(fans.size()));
                 restarted.phone.kill();
-                fans.add(show.join(restarted.name, ListenerOptions.DEFAULT.preferring(ONE)));
+                fans.add(
+                        withReceipts && restarted.seat() != null
+                                ? restarted.restart(restarted.machine.receipt())
+                                : show.join(restarted.name, ListenerOptions.DEFAULT.preferring(ONE)));
             }
             show.runFor(random.nextLong(8 * MS));
             List<Node> victims = random.nextBoolean()
@@ -79,7 +92,7 @@ class AssignmentTest {
         show.runFor(5 * SECOND);
 
         assertThat(show.cluster.ok(new Read.GetAssignment(ROOM, fan.name)))
-                .isEqualTo(new Read.Assignment(fan.name, ONE, fan.seat().generation(), "", List.of()));
+                .isEqualTo(new Read.Assignment(fan.name, ONE, fan.seat().generation(), "", List.of(), List.of()));
     }
 
     @Test

@@ -12,7 +12,6 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,11 +46,17 @@ class CalledOffMoveTest {
     }
 
     @Test
-    @KnownIssue("listed where they hear")
-    void andMeanwhile() {
+    void theyAreListedWhereTheyHearWhileTheOtherCellStillHoldsTheirJoins() {
         assertThat(show.cluster.ok(new Read.ListListeners(ROOM, "", 100)).listeners())
                 .as("listed where they hear")
+                .hasSameSizeAs(fans)
                 .allMatch(listed -> listed.cell().equals(OWN));
+        assertThat(fans)
+                .allSatisfy(fan -> assertThat(show.cluster
+                                .ok(new Read.GetAssignment(ROOM, fan.name))
+                                .seats())
+                        .extracting(Read.Listener::cell)
+                        .containsExactly(OWN));
     }
 
     private void cutThePhonesFromTheOtherCell() {

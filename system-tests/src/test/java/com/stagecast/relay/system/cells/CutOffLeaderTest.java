@@ -68,7 +68,7 @@ class CutOffLeaderTest {
         assertThat(Show.tally(fans, Seating::cell)).containsOnlyKeys(ONE);
         show.assertListsExactly(fans);
         assertThat(counts().silentCells()).isEmpty();
-        assertThat(show.total(Role.VOICE, "directory_tenures_lost_total")).isZero();
+        assertThat(show.total(Role.DIRECTORY, "directory_leases_expired_total")).isZero();
     }
 
     @Test
@@ -104,7 +104,7 @@ class CutOffLeaderTest {
 
         show.inject(Kind.CUT_FROM_VOICE_SERVERS, List.of(cut));
         assertThat(changesOfLeader(Role.DIRECTORY, 4)).isOne();
-        assertThat(show.total(Role.VOICE, "directory_tenures_lost_total")).isZero();
+        assertThat(show.total(Role.DIRECTORY, "directory_leases_expired_total")).isZero();
     }
 
     @Test

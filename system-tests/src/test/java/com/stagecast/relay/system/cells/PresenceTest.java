@@ -212,9 +212,13 @@ class PresenceTest {
 
         String[] hearing =
                 fans.stream().filter(Fan::hears).map(fan -> fan.name).distinct().toArray(String[]::new);
-        assertThat(list().listeners()).extracting(Read.Listener::participant).containsExactlyInAnyOrder(hearing);
+        show.assertListsExactly(fans.stream().filter(Fan::hears).toList());
         assertThat(list().silentCells()).isEmpty();
         assertAllHave(rosters, hearing);
+        List<List<String>> seats = list().listeners().stream()
+                .map(seat -> List.of(seat.participant(), seat.cell()))
+                .toList();
+        assertThat(rosters).allSatisfy(roster -> assertThat(roster.seats()).hasSameElementsAs(seats));
 
         fans.forEach(Fan::leave);
         show.runFor(2 * SECOND);
@@ -292,6 +296,7 @@ class PresenceTest {
         for (Roster roster : rosters) {
             roster.poll();
             assertThat(roster.present()).containsExactlyInAnyOrder(names);
+            assertThat(roster.presentByGeneration()).containsExactlyInAnyOrder(names);
         }
     }
 }

@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a backend keeps by the recipe of docs/api.md. */
+/** What a backend keeps by the recipe of docs/api.md, in each of its three ways. */
 final class Roster {
     private final Show show;
-    private final Map<String, Read.Presence> known = new HashMap<>();
+    private final Map<String, Read.Presence> byGeneration = new HashMap<>();
+    private final Map<String, Read.Presence> byParticipant = new HashMap<>();
+    private final Map<List<String>, Read.Presence> bySeat = new HashMap<>();
     private String cursor;
     private List<String> leftOut;
 
@@ -37,14 +39,24 @@ final class Roster {
     }
 
     List<String> present() {
-        return known.values().stream()
-                .filter(Read.Presence::present)
-                .map(Read.Presence::participant)
-                .toList();
+        return presentIn(byParticipant);
+    }
+
+    List<String> presentByGeneration() {
+        return presentIn(byGeneration);
+    }
+
+    /** Each as its participant and its cell. */
+    List<List<String>> seats() {
+        return presentIn(bySeat);
+    }
+
+    private static <K> List<K> presentIn(Map<K, Read.Presence> events) {
+        return events.keySet().stream().filter(key -> events.get(key).present()).toList();
     }
 
     private void start() {
-        known.clear();
+        List.of(byGeneration, byParticipant, bySeat).forEach(Map::clear);
         cursor = show.cluster.ok(new Read.ListPresence(ROOM, "")).cursor();
         Read.ListenerPage list = show.cluster.ok(new Read.ListListeners(ROOM, "", 200));
         leftOut = list.silentCells();
@@ -53,6 +65,9 @@ final class Roster {
     }
 
     private void take(Read.Presence event) {
-        known.merge(event.participant(), event, (old, next) -> next.generation() >= old.generation() ? next : old);
+        byParticipant.put(event.participant(), event);
+        bySeat.put(List.of(event.participant(), event.cell()), event);
+        byGeneration.merge(
+                event.participant(), event, (old, next) -> next.generation() >= old.generation() ? next : old);
     }
 }

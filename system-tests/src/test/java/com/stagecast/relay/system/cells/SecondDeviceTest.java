@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,13 +23,31 @@ class SecondDeviceTest {
     private final Show show = new Show(Scale.of(2, 3, 100), 1);
 
     @Test
-    void devicesInTwoCellsBothHearAndAreCounted() {
+    void devicesInTwoCellsBothHearAndAreListedCountedAndFound() {
         Fan older = show.seat(1, ONE).getFirst();
         Fan newer = show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
         show.runFor(20 * SECOND);
 
         assertThat(List.of(older, newer)).allMatch(Fan::hears);
-        assertThat(count()).isEqualTo(2);
+        show.assertListsExactly(List.of(older, newer));
+        Read.Assignment found = show.cluster.ok(new Read.GetAssignment(ROOM, older.name));
+        assertThat(found.seats()).extracting(Read.Listener::cell).containsExactly(ONE, TWO);
+        assertThat(found.cell()).isEqualTo(TWO);
+    }
+
+    @Test
+    void devicesThatJoinAtTheSameInstantGetOneListedSeatInEachCell() {
+        List<Fan> devices = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            for (String cell : List.of(ONE, ONE, TWO)) {
+                devices.add(show.join("fan-" + i, ListenerOptions.DEFAULT.preferring(cell)));
+            }
+        }
+        show.runFor(3 * SECOND);
+
+        List<Fan> hearing = devices.stream().filter(Fan::hears).toList();
+        assertThat(hearing).hasSize(120);
+        show.assertListsExactly(hearing);
     }
 
     @Test
@@ -43,36 +63,66 @@ class SecondDeviceTest {
     }
 
     @Test
-    void anOlderDeviceThatChangesCellByItselfDoesNotEndTheNewer() {
+    void anOlderDeviceThatChangesCellByItselfStaysTheOlder() {
         Show three = new Show(Scale.of(3, 2, 100), 1);
         Fan older = three.seat(1, ONE).getFirst();
         Fan newer = three.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
         three.runFor(3 * SECOND);
+        long before = older.seat().generation();
 
         older.phone.post(() -> older.machine.moveTo("cell-3"));
         three.runFor(16 * SECOND);
-        assertThat(older.seat().generation()).isGreaterThan(newer.seat().generation());
-        assertThat(newer.hears()).isTrue();
 
-        older.phone.stepWallClock(120_000); // It renews at once, and must not show its token then either.
-        three.runFor(8 * SECOND);
-        assertThat(newer.hears()).isTrue();
+        assertThat(older.seat().generation())
+                .isStrictlyBetween(before, newer.seat().generation());
+        assertThat(List.of(older, newer)).allMatch(Fan::hears);
+        three.assertListsExactly(List.of(older, newer));
     }
 
     @Test
-    @KnownIssue("the newer device hears")
-    void norDoesOneThatMovesIntoTheNewersCell() {
+    void aDrainThatBringsTheOlderDeviceIntoTheNewersCellEndsTheOlder() {
+        Fan older = show.seat(1, ONE).getFirst();
+        Fan newer = drainIntoTheCellOfANewerDevice(older);
+
+        assertThat(newer.hears()).as("the newer device hears").isTrue();
+        assertThat(newer.machine.stats().lost()).isZero();
+        assertThat(older.machine.state()).isEqualTo(ListenerState.ENDED);
+        assertThat(older.machine.cause()).isEqualTo(Cause.REPLACED);
+        show.assertListsExactly(List.of(newer));
+    }
+
+    @Test
+    void theUserOfAReplacedDeviceTakesTheSeatBackWithItsReceipt() {
+        Fan older = show.seat(1, ONE).getFirst();
+        Fan newer = drainIntoTheCellOfANewerDevice(older);
+
+        Fan back = older.restart(older.machine.receipt());
+        show.runFor(2 * SECOND);
+
+        assertThat(newer.machine.cause()).isEqualTo(Cause.REPLACED);
+        show.assertListsExactly(List.of(back));
+    }
+
+    @Test
+    void anOlderDeviceMovesIntoACellThatTheNewerHasLeft() {
         Fan older = show.seat(1, ONE).getFirst();
         Fan newer = show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
         show.runFor(3 * SECOND);
+        newer.leave();
+        show.runFor(SECOND);
 
         show.cluster.ok(new Write.Drain(Write.Target.CELL, ONE, 60_000, false));
         show.runFor(3 * SECOND);
 
-        assertThat(newer.hears()).as("the newer device hears").isTrue();
+        assertThat(older.hears() && older.seat().cell().equals(TWO)).isTrue();
+        show.assertListsExactly(List.of(older));
     }
 
-    private long count() {
-        return show.cluster.ok(new Read.GetCounts(ROOM)).listeners();
+    private Fan drainIntoTheCellOfANewerDevice(Fan older) {
+        Fan newer = show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
+        show.runFor(3 * SECOND);
+        show.cluster.ok(new Write.Drain(Write.Target.CELL, ONE, 60_000, false));
+        show.runFor(3 * SECOND);
+        return newer;
     }
 }

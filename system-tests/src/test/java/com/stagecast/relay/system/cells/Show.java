@@ -70,11 +70,16 @@ final class Show {
         final SimProcess phone = cluster.client();
         final ListenerMachine machine;
         int refusals;
+        private final String token;
         private long heardNs = -SECOND;
 
         Fan(String name, String room, ListenerOptions options) {
+            this(name, options, cluster.token(name, room, Claims.Access.LISTENER));
+        }
+
+        private Fan(String name, ListenerOptions options, String token) {
             this.name = name;
-            String token = cluster.token(name, room, Claims.Access.LISTENER);
+            this.token = token;
             machine = phone.run(new ListenerMachine(phone, cluster.relay(), token, options, this));
         }
 
@@ -99,6 +104,13 @@ final class Show {
         @Override
         public String toString() {
             return name + " " + machine.state() + " " + machine.cause();
+        }
+
+        /** Kills the app, and starts it again with its token and a receipt that it had saved. */
+        Fan restart(byte[] receipt) {
+            phone.kill();
+            return new Fan(
+                    name, ListenerOptions.DEFAULT.preferring(seat().cell()).resuming(receipt), token);
         }
 
         void leave() {

@@ -15,8 +15,10 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 
 /** A voice server as its directory sees it: the real roster, with joins that come from no client. */
 final class Committing implements Machine {
@@ -26,17 +28,20 @@ final class Committing implements Machine {
     private final Env env;
     private final Mesh mesh;
     private final Roster roster;
-    private final Runnable onCommitted;
+    private final BiConsumer<String, Receipt> onCommitted;
     private final Queue<String> waiting = new ArrayDeque<>();
+    private Map<String, Receipt> receipts = Map.of();
 
-    Committing(NodeContext context, Runnable onCommitted) {
+    Committing(NodeContext context, BiConsumer<String, Receipt> onCommitted) {
         env = context.env();
         mesh = new Mesh(context, Role.VOICE);
         roster = new Roster(context, mesh);
         this.onCommitted = onCommitted;
     }
 
-    void join(Collection<String> participants) {
+    /** @param shown the receipts of those who go on from one */
+    void join(Collection<String> participants, Map<String, Receipt> shown) {
+        receipts = shown;
         waiting.addAll(participants);
     }
 
@@ -50,7 +55,7 @@ final class Committing implements Machine {
         while (!waiting.isEmpty() && roster.joining() < MAX_JOINING) {
             String participant = waiting.remove();
             AtomicReference<Claim> claim = new AtomicReference<>();
-            claim.set(roster.join(ROOM, participant, null, env.nowNs(), new Claim.Holder() {
+            Claim.Holder holder = new Claim.Holder() {
                 @Override
                 public Receipt.Stamp stamp() {
                     return new Receipt.Stamp(0, 0);
@@ -59,7 +64,7 @@ final class Committing implements Machine {
                 @Override
                 public void onCommitted(Receipt receipt) {
                     roster.takeUp(requireNonNull(claim.get())); // as a client's first ping does
-                    onCommitted.run();
+                    onCommitted.accept(participant, receipt);
                 }
 
                 @Override
@@ -69,7 +74,12 @@ final class Committing implements Machine {
 
                 @Override
                 public void onReplaced() {}
-            }));
+            };
+            Receipt shown = receipts.get(participant);
+            claim.set(
+                    shown == null
+                            ? roster.join(ROOM, participant, null, env.nowNs(), holder)
+                            : roster.rejoin(participant, shown, shown.generation() + 1, env.nowNs(), holder));
         }
         return Math.min(mesh.onTick(), roster.onTick());
     }

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Pass;
@@ -127,7 +128,7 @@ public final class Admission {
             } else if (applicant.isWaiting()) {
                 Reason objection = switch (checked.bearer().judge(catalog, Claims.Access.LISTENER)) {
                     case Bearer.Refused(Reason reason) -> reason;
-                    case Bearer.Admitted admitted -> reserve(admitted, request.token(), checked, begunNs, applicant);
+                    case Bearer.Admitted admitted -> reserve(admitted, checked, begunNs, applicant);
                 };
                 if (objection != null) {
                     refuse(applicant, objection);
@@ -187,7 +188,7 @@ public final class Admission {
     }
 
     private @Nullable Reason reserve(
-            Bearer.Admitted admitted, String token, Receipts.Checked checked, long begunNs, Applicant applicant) {
+            Bearer.Admitted admitted, Receipts.Checked checked, long begunNs, Applicant applicant) {
         Claims claims = admitted.claims();
         Receipt shown = checked.receipt();
         Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
@@ -198,9 +199,6 @@ public final class Admission {
             return objection != null ? objection : Reason.OVERLOADED;
         }
         Seat seat = applicant.seatFor(pass);
-        if (receipt == null) { // With one, it may be the older device that has only changed its cell.
-            seat.onToken(token);
-        }
         seats.reserve(seat);
         turns.onSeatTaken(env.nowNs());
         commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
@@ -216,11 +214,18 @@ public final class Admission {
         if (catalog.room(seat.audience.room) == null) {
             seats.close(seat, Reason.UNAVAILABLE); // Another room may have the name by now.
         } else if (settled && seats.audiences.isFitToJoin(seat.audience.room)) {
-            seat.claim = roster.join(seat.audience.room, seat.participant, join.receipt(), join.begunNs(), seat);
+            seat.claim = claim(seat, join.receipt(), join.begunNs());
         } else if (nowNs >= join.untilNs()) {
             seats.close(seat, Reason.UNAVAILABLE);
         } else {
             unfed.add(join);
         }
+    }
+
+    private Claim claim(Seat seat, @Nullable Receipt receipt, long begunNs) {
+        long generation = receipt == null ? 0 : seats.credentials.generationAfter(receipt, seat.pass());
+        return receipt == null || generation == 0
+                ? roster.join(seat.audience.room, seat.participant, receipt, begunNs, seat)
+                : roster.rejoin(seat.participant, receipt, generation, begunNs, seat);
     }
 }

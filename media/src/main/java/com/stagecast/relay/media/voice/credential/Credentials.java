@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice.credential;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.door.Renewal;
@@ -80,9 +81,27 @@ public final class Credentials {
         return new Shown(Pass.read(in.raw(in.remaining())), env.nowNs() - ageMs * Timing.MS);
     }
 
+    /**
+     * The generation under which a device goes on from its receipt, or 0 if it counts as a new device. It does with another token,
+     * with a lapsed receipt, and after it was replaced: then its user has chosen to listen here again.
+     */
+    public long generationAfter(Receipt receipt, Pass joining) {
+        Seat seat = joining.assignment().seat();
+        if (receipt.stamp().token() != joining.token()
+                || receipt.stamp().hasLapsed(clock.nowMs())
+                || replacements.contains(seat.at(receipt.generation()))) {
+            return 0;
+        }
+        long next = receipt.generation() + 1;
+        while (replacements.contains(seat.at(next))) {
+            next++; // An earlier try got it, and its tickets are void.
+        }
+        return next;
+    }
+
     /** Why this ticket opens nothing any more, or null if it does. */
     public @Nullable Reason objection(Shown shown) {
-        if (replacements.contains(shown.pass())) {
+        if (replacements.contains(shown.pass().assignment())) {
             return Reason.REPLACED;
         }
         return hasLapsed(shown.renewedNs(), env.nowNs()) ? Reason.TOKEN_EXPIRED : null;

@@ -63,8 +63,8 @@ public final class Replacements {
         }
     }
 
-    boolean contains(Pass pass) {
-        return lapsesNs.containsKey(pass.assignment());
+    boolean contains(At session) {
+        return lapsesNs.containsKey(session);
     }
 
     void step(long nowNs) {

@@ -122,10 +122,7 @@ final class RemoteSeat extends Seat {
                 case Request.Resend resend -> playback.onResend(resend, nowNs);
                 case Request.Cover cover -> playback.onCover(cover, nowNs);
                 case Request.Rest _ -> playback.endCover(nowNs);
-                case Request.Renew renew -> {
-                    onToken(renew.token());
-                    renew();
-                }
+                case Request.Renew _ -> renew();
                 case Request.Show show ->
                     server.seats()
                             .renewals
@@ -165,6 +162,13 @@ final class RemoteSeat extends Seat {
             playback.doubt(server.env().nowNs());
             server.replies().send(session(), new Reply.Challenge(0));
         }
+    }
+
+    /** A listener tries a refused join again, and stops only when its own server ends it. So it is welcomed first. */
+    @Override
+    public void onOutranked(Receipt receipt) {
+        onCommitted(receipt);
+        onReplaced();
     }
 
     @Override

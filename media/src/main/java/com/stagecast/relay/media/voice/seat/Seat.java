@@ -1,7 +1,5 @@
 package com.stagecast.relay.media.voice.seat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.room.Audience;
@@ -15,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Seat implements Claim.Holder {
     private static final State[] STATES = State.values();
-    private static final byte[] NO_TOKEN = {};
 
     public final Audience audience;
     public final String participant;
@@ -41,7 +38,6 @@ public abstract class Seat implements Claim.Holder {
     boolean strained;
 
     private final long token;
-    private byte[] wholeToken = NO_TOKEN; // the proof by which this seat ends an older one in another cell
     private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes
 
     public enum State {
@@ -60,8 +56,6 @@ public abstract class Seat implements Claim.Holder {
         Receipt.Stamp stamp(long token);
 
         void commit(Seat seat, Receipt receipt);
-
-        boolean isTakenUp(Seat seat);
 
         /** Frees all that a seat holds. The reason is null if its listener has gone, and need not be told. */
         void close(Seat seat, @Nullable Reason reason);
@@ -85,13 +79,6 @@ public abstract class Seat implements Claim.Holder {
 
     public final Pass pass() {
         return new Pass(audience.room, participant, generation, issuedAtMs, token);
-    }
-
-    /** Keeps a token, if it is the one with which the seat was joined. */
-    public final void onToken(String shown) {
-        if (wholeToken.length == 0 && Receipt.digest(shown) == token) {
-            wholeToken = shown.getBytes(UTF_8);
-        }
     }
 
     protected abstract Owner owner();
@@ -123,11 +110,6 @@ public abstract class Seat implements Claim.Holder {
     @Override
     public final Receipt.Stamp stamp() {
         return owner().stamp(token);
-    }
-
-    @Override
-    public final byte[] token() {
-        return owner().isTakenUp(this) ? wholeToken : NO_TOKEN;
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class Seats implements Seat.Owner {
     private final Env env;
     private final Roster roster;
     private final Rules rules;
-    private final Set<Seat> bidders = new LinkedHashSet<>(); // acknowledged, and not yet taken up
+    private final Set<Seat> notTakenUp = new LinkedHashSet<>(); // acknowledged joins
 
     public Seats(Env env, Audiences audiences, Roster roster, Rules rules, Credentials credentials) {
         this.env = env;
@@ -80,7 +80,7 @@ public final class Seats implements Seat.Owner {
             // It was never in that room, and another may have the name by now.
             close(seat, objection == Reason.ROOM_ENDED ? Reason.UNAVAILABLE : objection);
         } else {
-            bidders.add(seat);
+            notTakenUp.add(seat);
             table.setState(seat, Seat.State.SEATED);
             env.counters().get("joins_total").add(SeatTable.weight(seat));
             seat.onJoined(receipt);
@@ -92,14 +92,9 @@ public final class Seats implements Seat.Owner {
      * until then its client may have given it up, or have been gone before the request arrived.
      */
     public void takeUp(Seat seat) {
-        if (bidders.remove(seat) && list(seat)) {
+        if (notTakenUp.remove(seat) && list(seat)) {
             roster.takeUp(Objects.requireNonNull(seat.claim));
         }
-    }
-
-    @Override
-    public boolean isTakenUp(Seat seat) {
-        return seat.state() == Seat.State.SEATED && !bidders.contains(seat);
     }
 
     /** Opens a seat for a pass that was committed earlier, and says whether it is still the participant's newest. */
@@ -147,7 +142,7 @@ public final class Seats implements Seat.Owner {
             seat.claim = null;
         }
         unclaim(seat);
-        bidders.remove(seat);
+        notTakenUp.remove(seat);
         table.remove(seat);
         audiences.release(seat.audience);
         seat.onClosed(reason);
@@ -163,10 +158,10 @@ public final class Seats implements Seat.Owner {
         if (seat != null && rules.isRemoved(seat.pass())) {
             close(seat, Reason.REMOVED);
         }
-        bidders.stream()
-                .filter(bidder -> bidder.participant.equals(removed.participant()) && rules.isRemoved(bidder.pass()))
+        notTakenUp.stream()
+                .filter(join -> join.participant.equals(removed.participant()) && rules.isRemoved(join.pass()))
                 .toList()
-                .forEach(bidder -> close(bidder, Reason.REMOVED));
+                .forEach(join -> close(join, Reason.REMOVED));
     }
 
     /** A client may give up its seat and go on hearing from here. A passing cover is not worth the directory's time. */

@@ -1,0 +1,115 @@
+package com.stagecast.relay.control.cell;
+
+import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.lead.Stewardship;
+import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.control.seating.ServerLease;
+import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * One member's unbroken time as its directory's leader. It starts knowing of no seat, learns them all from the voice servers, and
+ * is thrown away once another member has led.
+ */
+final class Era implements CellSeats.Watcher {
+    final long id;
+    final CellSeats table;
+    final PresenceLog presence = new PresenceLog();
+
+    private final Mesh mesh;
+    private final Desk desk;
+    private final Upkeep upkeep;
+    private final FormerHolders formerHolders;
+    private final Map<String, List<Seat.At>> replaced = new LinkedHashMap<>();
+    private final Map<String, List<Seat.At>> contested = new LinkedHashMap<>();
+    private long forgetAtNs;
+
+    Era(
+            NodeContext context,
+            Mesh mesh,
+            Directory directory,
+            Committer committer,
+            Lookout lookout,
+            Stewardship stewardship) {
+        this.mesh = mesh;
+        id = directory.era();
+        table = new CellSeats(directory, this);
+        desk = new Desk(
+                context.env(),
+                directory,
+                table,
+                committer,
+                lookout,
+                () -> Headroom.isFull(context, mesh.catalog(), stewardship, directory));
+        upkeep = new Upkeep(
+                context.env().counters(),
+                directory,
+                table,
+                mesh.catalog(),
+                committer,
+                lookout,
+                server -> stewardship.isCutOff(RoomServer.VOICE_SERVERS, server));
+        formerHolders = new FormerHolders(table);
+        mesh.links(Role.VOICE).forEach(desk::announce); // They ask for leases at once, not after their next heartbeat.
+    }
+
+    void onMessage(Link server, DirectoryMessage message) {
+        upkeep.onHeard(server.node());
+        desk.onMessage(server, message);
+    }
+
+    /** @param leads an era outlasts an election that the same member wins, and rests during it */
+    void onRound(boolean leads, boolean isCurrent, long nowNs) {
+        upkeep.onRound(leads, nowNs);
+        desk.onRound();
+        send(formerHolders.onRound(nowNs, leads && isCurrent), DirectoryMessage.Moved::new);
+        if (nowNs >= forgetAtNs) {
+            forgetAtNs = nowNs + Upkeep.SWEEP_NS;
+            presence.forget(mesh.catalog()::hasEnded);
+        }
+    }
+
+    /** Returns when to call again. */
+    long onTick(long nowNs) {
+        replaced.keySet().forEach(server -> upkeep.onReplaced(server, nowNs));
+        send(replaced, DirectoryMessage.Replaced::new);
+        send(contested, DirectoryMessage.Contested::new);
+        return upkeep.onTick(nowNs);
+    }
+
+    @Override
+    public void onPresence(Seat.At session, boolean present) {
+        presence.record(new PresenceLog.Event(
+                session.seat().room(), session.seat().participant(), session.generation(), present));
+    }
+
+    @Override
+    public void onReplaced(ServerLease loser, Seat.At winner) {
+        replaced.computeIfAbsent(loser.server(), _ -> new ArrayList<>()).add(winner);
+    }
+
+    @Override
+    public void onContested(ServerLease claimant, Seat.At join) {
+        contested.computeIfAbsent(claimant.server(), _ -> new ArrayList<>()).add(join);
+    }
+
+    private void send(Map<String, List<Seat.At>> notices, Function<List<Seat.At>, DirectoryMessage> message) {
+        notices.forEach((server, seats) -> {
+            Link link = mesh.link(server, Role.VOICE);
+            if (link != null) {
+                desk.tell(link, seats, message);
+            }
+        });
+        notices.clear();
+    }
+}
