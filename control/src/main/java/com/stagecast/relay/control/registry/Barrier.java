@@ -209,7 +209,11 @@ final class Barrier {
             return;
         }
         if (now >= passAtNs) {
-            proposer.propose(new Command.Pass(fence.version()));
+            if (fence.isOfRoom()) {
+                proposer.propose(new Command.Pass(fence.version()));
+            } else {
+                warden.onPassed(fence);
+            }
             run.proposeAtNs = now + PROPOSE_AGAIN_NS;
             passAtNs = run.proposeAtNs;
         }

@@ -92,12 +92,18 @@ final class Changeover {
 
     /** Whether it is still open, and one of the room's brokers is not carrying the holder for having come too late. */
     boolean lacksALane() {
-        return silentAtNs == NEVER
-                && sides.stream()
-                        .map(Side::slot)
-                        .anyMatch(slot -> brokers.isAnswering(slot.broker())
-                                && (slot.epoch() > fence.version()
-                                        || brokers.hasMissed(slot.broker(), fence.version())));
+        return silentAtNs == NEVER && sides.stream().anyMatch(this::cameTooLate);
+    }
+
+    /** A slot that changes hands was what the hand-off waited for, so the other broker first gets its time to promise. */
+    private boolean cameTooLate(Side side) {
+        Slot slot = side.slot();
+        if (!slot.deposed().isEmpty() || !brokers.isAnswering(slot.broker())) {
+            return false;
+        }
+        return side.isPast()
+                ? side.silentAtNs <= env.nowNs() - BrokerWatch.SILENT_AFTER_NS
+                : brokers.hasMissed(slot.broker(), fence.version());
     }
 
     void onPromise(Link broker, FenceMessage.Promise promise) {

@@ -30,13 +30,15 @@ final class Proposer {
     private final Catalog catalog;
     private final ReplicatedLog log;
     private final Rations rations;
+    private final Placer placer;
     private final SequencedSet<Command> waiting = new LinkedHashSet<>();
     private final Set<Command> inFlight = new LinkedHashSet<>();
     private int entriesInFlight;
     private long submitAtNs;
     private long announceUntilNs;
 
-    Proposer(NodeContext context, Catalog catalog, ReplicatedLog log, Rations rations) {
+    Proposer(NodeContext context, Catalog catalog, ReplicatedLog log, Rations rations, Placer placer) {
+        this.placer = placer;
         this.rations = rations;
         this.context = context;
         this.catalog = catalog;
@@ -79,12 +81,13 @@ final class Proposer {
         return submitAtNs;
     }
 
-    /** The keys, and who votes in the registry, are no part of its state. So the leader says in the command what follows from them. */
+    /** The keys, and who votes in the registry, are no part of its state. So the leader says in the command what follows from them, and where a new room goes. */
     private Command completed(Command command) {
         if (!(command instanceof Command.Call call)) {
             return command;
         }
         return switch (call.write()) {
+            case Write.CreateRoom create -> placer.place(call, create.region());
             case Write.RemoveNode(String name) when log.fellows().lacks(name) -> new Command.Dismiss(call);
             case Write.RemoveParticipant(String name, String participant) -> {
                 Room room = catalog.room(name);
@@ -108,18 +111,15 @@ final class Proposer {
         entriesInFlight++;
         context.env().counters().get("registry_log_entries_total").increment();
         Rations.Batch admitted = rations.admit(batch);
-        log.submit(
-                Command.toLogEntry(
-                        admitted.commands().stream().map(this::completed).toList()),
-                _ -> {
-                    rations.settle(admitted);
-                    entriesInFlight--;
-                    batch.forEach(inFlight::remove);
-                    if (entriesInFlight == 0
-                            && waiting.isEmpty()
-                            && context.env().nowNs() < announceUntilNs) {
-                        log.submit(Command.toLogEntry(List.of()), _ -> {});
-                    }
-                });
+        List<Command> logged = admitted.commands().stream().map(this::completed).toList();
+        log.submit(Command.toLogEntry(logged), _ -> {
+            rations.settle(admitted);
+            logged.forEach(placer::settle);
+            entriesInFlight--;
+            batch.forEach(inFlight::remove);
+            if (entriesInFlight == 0 && waiting.isEmpty() && context.env().nowNs() < announceUntilNs) {
+                log.submit(Command.toLogEntry(List.of()), _ -> {});
+            }
+        });
     }
 }

@@ -81,7 +81,12 @@ public final class Registry implements Machine, Operations {
         log = opener.open(state);
         lineage = new Lineage(context, mesh);
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
-        proposer = new Proposer(context, mesh.catalog(), log, new Rations(mesh.catalog(), mesh.feed()::leastCapacity));
+        proposer = new Proposer(
+                context,
+                mesh.catalog(),
+                log,
+                new Rations(mesh.catalog(), mesh.feed()::leastCapacity),
+                new Placer(mesh.catalog(), state.placement()));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
         voters = new Voters(env, state, brokers);

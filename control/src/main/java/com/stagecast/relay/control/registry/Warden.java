@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry;
 
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.Placement;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -8,9 +9,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +21,10 @@ import java.util.function.Predicate;
  * only while the room's other lane is known to do the same.
  */
 final class Warden {
-    /** How long a broker must have answered before another is deposed in its favour. */
-    private static final long STEADY_NS = 2 * Timing.SECOND;
+    private static final long STEADY_NS = Successors.STEADY_NS;
 
     /** With no successor, a silent broker keeps its slot this long, so that it carries again the moment it is back. */
     private static final long PATIENCE_NS = 5 * Timing.SECOND;
-
-    /** How long an idle broker must have answered before it relieves one that holds several slots. */
-    private static final long REBALANCE_NS = 30 * Timing.SECOND;
 
     private final Env env;
     private final ClusterClock clock;
@@ -40,8 +35,9 @@ final class Warden {
     private final Coverage coverage;
     private final Rolls rolls;
     private final Proposer proposer;
-    private final Map<Integer, String> lastRegions = new HashMap<>();
+    private final Successors successors;
     private final Map<Integer, Tenure> tenures = new HashMap<>();
+    private Optional<Regrouping> regrouping = Optional.empty();
 
     /** What this member has seen of a slot in one epoch. */
     private static final class Tenure {
@@ -73,6 +69,7 @@ final class Warden {
         this.coverage = coverage;
         this.rolls = rolls;
         this.proposer = proposer;
+        successors = new Successors(catalog, placement, brokers, coverage);
     }
 
     /** Every member keeps watch, so that a new leader need not start over. */
@@ -84,26 +81,52 @@ final class Warden {
                         .count());
         for (Slot slot : catalog.slots()) {
             Node holder = catalog.node(slot.broker());
-            if (holder != null) {
-                lastRegions.put(slot.id(), holder.region());
+            if (holder != null && slot.isHeldBy(holder.name())) {
+                successors.onHeld(slot, holder);
                 Tenure tenure = tenure(slot);
                 tenure.reachedCellsNs = coverage.isCutOff(holder) ? tenure.reachedCellsNs : env.nowNs();
-                if (leading && (hasFailed(slot) || reachesNoCell(slot) || mayMove(slot, holder))) {
+                if (leading && (hasFailed(slot) || reachesNoCell(slot))) {
                     deposeUnlessNeeded(slot);
                 }
-            } else if (leading && slot.deposed().isEmpty()) {
-                successor(slot, 0)
-                        .ifPresent(next -> proposer.propose(new Command.Fill(slot.id(), slot.epoch(), next.name())));
+            } else if (leading && slot.broker().isEmpty()) {
+                fill(slot);
             }
         }
+        regrouping = regrouping.filter(each -> leading && (each.isUnderWay() || proposer.isOnItsWay(deposal(each.to))));
+        if (leading && isAllWell()) {
+            planMove();
+        }
+    }
+
+    private void fill(Slot slot) {
+        regrouping
+                .flatMap(each -> each.ownerOf(slot.id()))
+                .filter(brokers::isAnswering)
+                .or(() -> successors.of(slot, 0).map(Node::name))
+                .ifPresent(next -> proposer.propose(
+                        slot.deposed().isEmpty()
+                                ? new Command.Fill(slot.id(), slot.epoch(), next)
+                                : new Command.Nominate(slot.id(), slot.epoch(), next)));
+    }
+
+    /** A slot's barrier has passed. */
+    void onPassed(Fence fence) {
+        regrouping
+                .filter(each -> each.ownerOf(fence.slots().getFirst()).isPresent())
+                .map(each -> each.onPassed(fence))
+                .orElseGet(() -> Optional.of(new Command.Pass(fence.version())))
+                .ifPresent(proposer::propose);
     }
 
     /** Nor while the slot's barrier could not pass. */
     void deposeUnlessNeeded(Slot slot) {
-        Node holder = catalog.node(slot.broker());
-        if (holder != null && voters.areInTouch(slot.lane()) && !isNeeded(slot, holder, List.of())) {
+        if (mayDepose(slot)) {
             proposer.propose(deposal(slot));
         }
+    }
+
+    private boolean mayDepose(Slot slot) {
+        return voters.areInTouch(slot.lane()) && isHeldBy(slot, holder -> !isNeeded(slot, holder, List.of()));
     }
 
     /**
@@ -131,13 +154,14 @@ final class Warden {
 
     private boolean isHeldBy(Slot slot, Predicate<Node> test) {
         Node broker = catalog.node(slot.broker());
-        return broker != null && test.test(broker);
+        return broker != null && slot.isHeldBy(broker.name()) && test.test(broker);
     }
 
     /** It must have answered for as long as the other may have been silent, and speakers and voice servers must have had time to find it. */
     private boolean standsIn(Slot twin, Node holder) {
         Node broker = catalog.node(twin.broker());
         return broker != null
+                && twin.isHeldBy(broker.name())
                 && brokers.steadyNs(broker.name()) >= BrokerWatch.SILENT_AFTER_NS
                 && env.nowNs() - tenure(twin).sinceNs >= STEADY_NS
                 && !proposer.isOnItsWay(deposal(twin))
@@ -152,60 +176,36 @@ final class Warden {
         }
         boolean otherLaneAnswers = catalog.slots().stream()
                 .anyMatch(other -> other.lane() != slot.lane() && brokers.isAnswering(other.broker()));
-        boolean replaceable = successor(slot, STEADY_NS).isPresent();
+        boolean replaceable = successors.of(slot, STEADY_NS).isPresent();
         return otherLaneAnswers ? replaceable || silentNs >= PATIENCE_NS : replaceable && silentNs >= PATIENCE_NS;
     }
 
     private boolean reachesNoCell(Slot slot) {
         return env.nowNs() - tenure(slot).reachedCellsNs >= STEADY_NS
                 && brokers.isAnswering(slot.broker())
-                && successor(slot, STEADY_NS).isPresent();
+                && successors.of(slot, STEADY_NS).isPresent();
     }
 
-    /**
-     * A planned move, off a broker that drains or holds several slots: one at a time, and only when all is well. A speaker
-     * who reaches no other broker holds it up until the drain's deadline.
-     */
-    private boolean mayMove(Slot slot, Node holder) {
-        boolean draining = holder.drainByMs() != 0;
-        if (!draining && slotsOf(holder) < 2) {
-            return false;
+    /** Planned moves go one at a time, and only while every slot has a broker that answers. */
+    private boolean isAllWell() {
+        return catalog.slots().stream()
+                .allMatch(slot -> isHeldBy(slot, holder -> brokers.steadyNs(holder.name()) >= STEADY_NS)
+                        && !proposer.isOnItsWay(deposal(slot)));
+    }
+
+    private void planMove() {
+        List<Slot> wanted = successors.toMove();
+        wanted.stream().filter(this::mayMove).findFirst().ifPresent(slot -> proposer.propose(deposal(slot)));
+        if (wanted.isEmpty() && successors.spanRegions()) {
+            regrouping = Regrouping.find(catalog, placement).filter(each -> mayMove(each.from) && mayMove(each.to));
+            regrouping.ifPresent(each -> List.of(each.from, each.to).forEach(slot -> proposer.propose(deposal(slot))));
         }
-        boolean first = catalog.slots().stream().noneMatch(other -> other.id() < slot.id() && isUnwanted(other));
-        return first
-                && isUnwanted(slot)
-                && catalog.slots().stream().allMatch(each -> brokers.steadyNs(each.broker()) >= STEADY_NS)
-                && ((draining && clock.nowMs() >= holder.drainByMs()) || !rolls.hasHolderToItself(slot));
     }
 
-    private boolean isUnwanted(Slot slot) {
-        Node holder = catalog.node(slot.broker());
-        if (holder == null) {
-            return false;
-        }
-        return holder.drainByMs() != 0
-                ? successor(slot, STEADY_NS)
-                        .filter(next -> next.drainByMs() == 0)
-                        .isPresent()
-                : slotsOf(holder) > 1
-                        && successor(slot, REBALANCE_NS)
-                                .filter(next -> next.drainByMs() == 0 && slotsOf(next) == 0 && !sharesMachine(next))
-                                .isPresent();
-    }
-
-    /**
-     * One that reaches a cell. Prefers, in this order: not draining, apart from the other lane, steady, idle, and where the
-     * last holder was.
-     */
-    private Optional<Node> successor(Slot slot, long steadyNs) {
-        return catalog.nodes(Role.BROKER).stream()
-                .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
-                .filter(node -> brokers.steadyNs(node.name()) >= steadyNs && !coverage.isCutOff(node))
-                .min(Comparator.<Node, Boolean>comparing(node -> node.drainByMs() != 0)
-                        .thenComparing(this::sharesMachine)
-                        .thenComparing(node -> brokers.steadyNs(node.name()) < STEADY_NS)
-                        .thenComparingLong(this::slotsOf)
-                        .thenComparing(node -> !node.region().equals(lastRegions.get(slot.id()))));
+    /** A speaker who reaches no other broker holds a move up, or until the deadline if it is for a drain. */
+    private boolean mayMove(Slot slot) {
+        boolean isOverdue = isHeldBy(slot, holder -> holder.drainByMs() != 0 && clock.nowMs() >= holder.drainByMs());
+        return (isOverdue || !rolls.hasHolderToItself(slot)) && mayDepose(slot);
     }
 
     private Tenure tenure(Slot slot) {
@@ -216,18 +216,5 @@ final class Warden {
 
     private static Command deposal(Slot slot) {
         return new Command.Depose(slot.id(), slot.epoch());
-    }
-
-    private boolean sharesMachine(Node broker) {
-        return catalog.slots().stream()
-                .filter(slot -> slot.lane() != broker.lane())
-                .map(slot -> catalog.node(slot.broker()))
-                .anyMatch(other -> other != null && other.machine().equals(broker.machine()));
-    }
-
-    private long slotsOf(Node broker) {
-        return catalog.slots().stream()
-                .filter(slot -> slot.broker().equals(broker.name()))
-                .count();
     }
 }

@@ -7,14 +7,18 @@ import com.stagecast.relay.protocol.wire.Writer;
 /**
  * A place for one broker in one lane. Rooms name slots, so replacing a broker changes one record.
  *
- * @param broker who holds it, or empty while it is vacant
+ * @param broker who holds it, or is to once the deposed broker's barrier has passed; empty while it is vacant
  * @param epoch the catalog version at which it last changed hands
  * @param deposed the last holder while it may still be heard, or empty once the barrier has passed
  */
 public record Slot(int id, Lane lane, String broker, long epoch, String deposed) implements Entry {
     /** Who may be forwarding for it, or empty. */
     public String lastHolder() {
-        return broker.isEmpty() ? deposed : broker;
+        return deposed.isEmpty() ? broker : deposed;
+    }
+
+    public boolean isHeldBy(String name) {
+        return broker.equals(name) && deposed.isEmpty();
     }
 
     void write(Writer out) {

@@ -92,6 +92,11 @@ public final class Harness implements Hooks {
         };
     }
 
+    /** The log that a role has opened. */
+    public ReplicatedLog logOf(Role role) {
+        return Objects.requireNonNull(logs.get(role));
+    }
+
     @Override
     public Impairment impairment(Role role) {
         return new RaftFaults(this);

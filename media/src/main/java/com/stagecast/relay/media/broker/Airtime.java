@@ -6,7 +6,6 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.env.Env;
@@ -70,13 +69,13 @@ final class Airtime {
     }
 
     /** Says whether the frame's speaker has the turn, and cuts the frame's life to the turn's deadline. */
-    boolean admit(Room room, Slot slot, String speaker, FrameBuffer frame) {
+    boolean admit(Room room, long epoch, String speaker, FrameBuffer frame) {
         if (!room.notice().isGiven()) {
             return room.floor().isHeldBy(speaker) && room.floor().grant() == frame.grant();
         }
         for (Turn turn : turnsOf(room.id())) {
             // The registry asks nothing of a broker that got its slot after the fence.
-            if (turn.open && turn.grant == frame.grant() && turn.speaker.equals(speaker) && slot.epoch() < turn.fence) {
+            if (turn.open && turn.grant == frame.grant() && turn.speaker.equals(speaker) && epoch < turn.fence) {
                 turn.offeredNs = env.nowNs();
                 if (!room.fastHandoff()) {
                     frame.expireBy(turn.deadlineNs);

@@ -25,7 +25,7 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 
 /**
  * Takes speakers' frames and sends one copy to each cell that wants them. This is where the floor is enforced: a frame
- * is admitted only from the speaker whose turn it is, only while this broker holds the room's slot, and only
+ * is admitted only from the speaker whose turn it is, only in this broker's {@linkplain Tenures tenure} of the room's slot, and only
  * under a {@link Lease}, which bounds how stale that catalog can be.
  */
 public final class Broker implements Machine {
@@ -35,6 +35,7 @@ public final class Broker implements Machine {
     private final Node self;
     private final Mesh mesh;
     private final Lease lease;
+    private final Tenures tenures;
     private final Airtime airtime;
     private final Witness witness;
     private final Filing filing;
@@ -49,6 +50,7 @@ public final class Broker implements Machine {
         self = context.self();
         mesh = new Mesh(context, Role.BROKER);
         lease = new Lease(env, mesh, self, context.syncedVersion().getAsLong());
+        tenures = new Tenures(self.name());
         airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
         witness = new Witness(env, mesh.catalog(), airtime);
         filing = new Filing(mesh, self);
@@ -97,10 +99,11 @@ public final class Broker implements Machine {
             return refuse("fenced");
         }
         Slot slot = mesh.catalog().slot(room.slot(self.lane()));
-        if (slot == null || !holds(slot)) {
+        Tenures.Tenure tenure = slot == null ? null : tenures.admit(slot, frame, now);
+        if (tenure == null) {
             return refuse("not_our_slot");
         }
-        if (!airtime.admit(room, slot, speaker, frame)) {
+        if (!airtime.admit(room, tenure.epoch, speaker, frame)) {
             return refuse("fenced");
         }
         if (!lease.isHeld(now)) {
@@ -110,8 +113,9 @@ public final class Broker implements Machine {
             return refuse("too_old");
         }
         witness.onAdmitted(roomId, frame);
+        tenure.onAdmitted(frame);
         admitted.increment();
-        bridges.publish(roomId, frame.via(self.lane(), slot.epoch()));
+        bridges.publish(roomId, frame.via(self.lane(), tenure.epoch));
         return true;
     }
 
@@ -121,7 +125,7 @@ public final class Broker implements Machine {
     }
 
     private boolean holds(Slot slot) {
-        return slot.broker().equals(self.name()) && slot.deposed().isEmpty();
+        return slot.isHeldBy(self.name());
     }
 
     private IntCollection liveSlots() {

@@ -103,6 +103,6 @@ final class Filing {
     long tenure(long id) {
         Room room = mesh.catalog().room(id);
         Slot slot = room == null ? null : mesh.catalog().slot(room.slot(self.lane()));
-        return slot != null && slot.broker().equals(self.name()) ? slot.epoch() : NO_TENURE;
+        return slot != null && slot.isHeldBy(self.name()) ? slot.epoch() : NO_TENURE;
     }
 }

@@ -96,9 +96,7 @@ final class Lease {
 
     /** The barrier does not wait for a lane whose slots are vacant, so a spare says nothing. */
     void vouchToOtherLane(Link broker, long nonce) {
-        if (canVouch()
-                && mesh.catalog().slots().stream()
-                        .anyMatch(slot -> slot.broker().equals(self.name()))) {
+        if (canVouch() && mesh.catalog().slots().stream().anyMatch(slot -> slot.isHeldBy(self.name()))) {
             broker.send(version(nonce));
         }
     }

@@ -21,13 +21,17 @@ public final class CellFeed {
     private static final long DEAD_AFTER_NS = LONGEST_QUIET_NS + 15 * Timing.MS;
 
     private final Mesh mesh;
+    private final DeposedLane deposed;
     private final Subscriber laneA;
     private final Subscriber laneB;
 
     public CellFeed(Env env, Mesh mesh, FrameSink sink) {
         this.mesh = mesh;
-        laneA = new Subscriber(env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), sink);
-        laneB = new Subscriber(env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), sink);
+        deposed = new DeposedLane(env, mesh.catalog(), sink);
+        laneA = new Subscriber(
+                env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), deposed);
+        laneB = new Subscriber(
+                env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), deposed);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() != Role.BRIDGE) {
                 throw new MalformedException("frames come from bridges");
@@ -60,7 +64,7 @@ public final class CellFeed {
     }
 
     public long onTick() {
-        return Math.min(laneA.onTick(), laneB.onTick());
+        return Math.min(deposed.onTick(), Math.min(laneA.onTick(), laneB.onTick()));
     }
 
     /** Rendezvous hashing, so that every server of the cell picks the same bridge and one copy crosses for each lane. */

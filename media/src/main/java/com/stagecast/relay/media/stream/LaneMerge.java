@@ -24,6 +24,8 @@ public final class LaneMerge {
     private final Counter copies;
     private final Counter fenced;
     private final Counter holes;
+    private final long[] epochs = new long[Lane.values().length];
+    private final long[] lastFrameNs = new long[Lane.values().length];
     private boolean afterOutage;
 
     public LaneMerge(Counters counters) {
@@ -41,6 +43,13 @@ public final class LaneMerge {
 
     /** Says whether the frame's turn has come. If it has to wait, a copy is kept for {@link #poll}. */
     public boolean offer(FrameBuffer frame, long nowNs) {
+        int lane = frame.lane().ordinal();
+        if (frame.brokerEpoch() > epochs[lane]) {
+            // A new broker has none of the earlier frames, and the other lane would have brought some by now.
+            afterOutage |= epochs[lane] != 0 && nowNs - lastFrameNs[1 - lane] > HOLD_NS;
+            epochs[lane] = frame.brokerEpoch();
+        }
+        lastFrameNs[lane] = nowNs;
         Sequencer.Verdict passed = sequencer.pass(frame);
         long untilNs = afterOutage ? nowNs : Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
         Counter outcome =

@@ -30,6 +30,8 @@ final class BrokerLine {
     private @Nullable Address broker;
     private @Nullable Session session;
     private @Nullable Dialer dialer;
+    private @Nullable Session former;
+    private long formerUntilNs;
     private long upUntilNs;
     private long pingedNs;
     private boolean answered;
@@ -51,6 +53,10 @@ final class BrokerLine {
         boolean isNew = !address.equals(broker);
         if (isNew) {
             broker = address;
+            leaveFormer();
+            former = session;
+            formerUntilNs = env.nowNs() + Timing.MAX_AGE_NS;
+            session = null;
             redial();
         }
         return isNew;
@@ -94,6 +100,21 @@ final class BrokerLine {
     void send(Writer message) {
         if (session != null) {
             session.send(env, message);
+        }
+    }
+
+    /** A deposed broker carries the lane until the frames that it has forwarded expire, and its successor starts only then. */
+    void sendToFormerToo(Writer message) {
+        send(message);
+        if (former != null) {
+            former.send(env, message);
+        }
+    }
+
+    private void leaveFormer() {
+        if (former != null) {
+            former.send(env, SpeakMessage.GOODBYE.start(new Writer()));
+            former = null;
         }
     }
 
@@ -149,6 +170,9 @@ final class BrokerLine {
 
     long onTick() {
         long now = env.nowNs();
+        if (now >= formerUntilNs) {
+            leaveFormer();
+        }
         if (dialer != null && (dialer.busyForNs() > 0 || now - dialer.startedNs() > DIAL_FOR_NS)) {
             dialAtNs = now + dialer.busyForNs();
             dialer = null;

@@ -392,8 +392,8 @@ public final class SpeakerMachine implements Machine {
     }
 
     private void sendToBoth(Writer message) {
-        lines.get(0).send(message);
-        lines.get(1).send(message);
+        lines.get(0).sendToFormerToo(message);
+        lines.get(1).sendToFormerToo(message);
     }
 
     private void end(Reason reason) {

@@ -57,6 +57,8 @@ final class Departure {
                 // A speaker may have come in, or been given the floor, after the drain was accepted.
                 && onAir.value() == 0
                 // With no other broker to take its slot, leaving would cost a lane.
-                && catalog.slots().stream().noneMatch(slot -> slot.broker().equals(name));
+                && catalog.slots().stream()
+                        .noneMatch(slot ->
+                                slot.broker().equals(name) || slot.deposed().equals(name));
     }
 }

@@ -81,6 +81,9 @@ class DepartureTest {
         assertThat(departure.isDue(catalog, AFTER_MS)).isFalse();
 
         catalog.append(new Slot(1, Lane.A, "spare", 4, "self"));
+        assertThat(departure.isDue(catalog, AFTER_MS)).isFalse();
+
+        catalog.append(new Slot(1, Lane.A, "spare", 5, ""));
         assertThat(departure.isDue(catalog, AFTER_MS)).isTrue();
     }
 

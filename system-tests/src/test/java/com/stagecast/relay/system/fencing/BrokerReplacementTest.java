@@ -10,7 +10,7 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,6 @@ class BrokerReplacementTest {
     }
 
     @Test
-    @KnownIssue("the gap in a move")
     void staysUnder500MsWhenTheOtherLanesBridgeIsLostInAPlannedMove() {
         stage.harm((from, to, _) -> from.equals("broker-b2") || to.equals("broker-b2") ? 40 * MS : 0);
         stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-b1", 60_000));
@@ -235,7 +234,8 @@ class BrokerReplacementTest {
         stage.deafen("ann"); // so that she goes on sending to it
 
         stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 1000));
-        stage.world.runFor(100 * MS);
+        stage.world.runUntil(() -> !stage.slot(Lane.A).deposed().isEmpty(), 100 * MS);
+        stage.world.runFor(Timing.MAX_AGE_NS + 5 * MS); // by when the frames from before that have expired
 
         assertThat(stage.admittedInASecond("broker-a1")).isZero();
     }

@@ -88,6 +88,15 @@ public sealed interface Command {
 
     record Fill(int slot, long epoch, String broker) implements Command {}
 
+    /** Names the broker that gets a slot as its barrier passes, so that speakers and bridges can connect to it beforehand. */
+    record Nominate(int slot, long epoch, String broker) implements Command {}
+
+    /** A call that creates a room, on the slots that the leader has chosen. */
+    record Place(Call call, int slotA, int slotB) implements Command {}
+
+    /** The barriers of two slots of one lane have passed, and these rooms go from the first slot to the second. */
+    record Regroup(long fromFence, long toFence, List<Long> rooms) implements Command {}
+
     /** Makes a bridge its cell's voter in its lane. */
     record Enlist(String bridge) implements Command {}
 
@@ -181,6 +190,14 @@ public sealed interface Command {
             case Depose(int slot, long epoch) -> out.u8(5).varint(slot).varint(epoch);
             case Fill(int slot, long epoch, String broker) ->
                 out.u8(6).varint(slot).varint(epoch).text(broker);
+            case Nominate(int slot, long epoch, String broker) ->
+                out.u8(120).varint(slot).varint(epoch).text(broker);
+            case Place(Call call, int slotA, int slotB) -> {
+                write(out.u8(121), call);
+                out.varint(slotA).varint(slotB);
+            }
+            case Regroup(long fromFence, long toFence, List<Long> rooms) ->
+                out.u8(122).varint(fromFence).varint(toFence).list(rooms, Writer::varint);
             case Enlist(String bridge) -> out.u8(7).text(bridge);
             case Appoint(String cell, Lane lane, List<String> seconds) ->
                 out.u8(70).text(cell).choice(lane).list(seconds, Writer::text);
@@ -241,6 +258,9 @@ public sealed interface Command {
             case 90 -> new AwaitBrokers(in.list(Reader::text), in.list(Reader::text));
             case 91 -> new BrokerSynced(in.text(), in.varint());
             case 92 -> new PassRestore(in.varint());
+            case 120 -> new Nominate(in.count(), in.varint(), in.text());
+            case 121 -> new Place(readInnerCall(in), in.count(), in.count());
+            case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
             default -> OldLog.read(tag, in);
         };
     }

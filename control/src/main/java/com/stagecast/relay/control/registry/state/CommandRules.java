@@ -62,6 +62,9 @@ final class CommandRules {
             case Command.Pass(long version) -> pass(version);
             case Command.Depose(int slot, long epoch) -> state.slots.depose(slot, epoch);
             case Command.Fill(int slot, long epoch, String broker) -> state.slots.fill(slot, epoch, broker);
+            case Command.Nominate(int slot, long epoch, String broker) -> state.slots.nominate(slot, epoch, broker);
+            case Command.Place place -> answer(place.call(), command);
+            case Command.Regroup regroup -> regroup(regroup);
             case Command.Enlist(String bridge) -> state.cluster.enlist(bridge);
             case Command.Appoint(String cell, Lane lane, List<String> seconds) ->
                 state.cluster.appoint(cell, lane, seconds);
@@ -105,11 +108,25 @@ final class CommandRules {
         }
     }
 
+    /** Nothing of either slot's broker can be played any more, and both slots get higher epochs, so the rooms need no fence of their own. */
+    private void regroup(Command.Regroup command) {
+        Fence from = state.fences.at(command.fromFence());
+        Fence to = state.fences.at(command.toFence());
+        if (from != null && to != null) {
+            command.rooms()
+                    .forEach(room -> state.rooms.changeSlot(
+                            room, from.slots().getFirst(), to.slots().getFirst()));
+            pass(from.version());
+            pass(to.version());
+        }
+    }
+
     private Result resultOf(Command.Call call, Command form) {
         long atMs = call.atMs();
         try {
             return switch (call.write()) {
-                case Write.CreateRoom w -> new Result.RoomIs(state.rooms.create(w, atMs));
+                case Write.CreateRoom w ->
+                    new Result.RoomIs(state.rooms.create(w, form instanceof Command.Place place ? place : null, atMs));
                 case Write.EndRoom w ->
                     new Result.RoomIs(state.checkpoints.onEnded(state.speakers.onEnded(state.rooms.end(w, atMs))));
                 case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));

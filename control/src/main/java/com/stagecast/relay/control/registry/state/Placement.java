@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Picks the broker slots of new rooms. */
+/** How many rooms each pair of slots carries. A room's two slots are each other's twins. */
 public final class Placement {
     private static final Int2IntOpenHashMap NO_ROOMS = new Int2IntOpenHashMap();
 
@@ -38,8 +38,28 @@ public final class Placement {
         return catalog.slots().stream().filter(twin -> rooms.get(twin.id()) > 0).toList();
     }
 
-    /** Prefers, in this order: a slot that is held, not on the other lane's machine, in the region, and little used. */
-    Slot pick(Lane lane, String region, @Nullable Slot otherLane) {
+    /** The twins whose brokers are in a region. */
+    public List<Slot> twinsIn(String region, Slot slot) {
+        return twins(slot).stream()
+                .filter(twin -> {
+                    Node broker = catalog.node(twin.broker());
+                    return broker != null && broker.region().equals(region);
+                })
+                .toList();
+    }
+
+    /** How many of a slot's rooms have their other lane in a region. */
+    public int roomsWithTwinIn(String region, Slot slot) {
+        return twinsIn(region, slot).stream()
+                .mapToInt(twin -> byTwin(slot).get(twin.id()))
+                .sum();
+    }
+
+    /**
+     * For a logged creation that names no slots, so this must never change. Prefers, in this order: a slot that is held, not
+     * on the other lane's machine, in the region, and little used.
+     */
+    Slot pickAsOldLogsDid(Lane lane, String region, @Nullable Slot otherLane) {
         Node twin = otherLane == null ? null : catalog.node(otherLane.broker());
         return catalog.slots().stream()
                 .filter(slot -> slot.lane() == lane)

@@ -11,7 +11,6 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -54,7 +53,8 @@ public final class RoomRules {
         this.restoreBarrier = restoreBarrier;
     }
 
-    Room create(Write.CreateRoom write, long atMs) {
+    /** @param place null in older logs, and while a lane has no slot */
+    Room create(Write.CreateRoom write, Command.@Nullable Place place, long atMs) {
         if (catalog.room(write.room()) != null) {
             throw new RefusedException(Problem.ALREADY_EXISTS, "room \"" + write.room() + "\" exists already");
         }
@@ -62,10 +62,16 @@ public final class RoomRules {
             throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_ROOMS + " rooms already");
         }
         requireCells(write.cells());
-        Slot a = placement.pick(Lane.A, write.region(), null);
-        Slot b = placement.pick(Lane.B, write.region(), a);
+        int a = place != null
+                ? place.slotA()
+                : placement.pickAsOldLogsDid(Lane.A, write.region(), null).id();
+        int b = place != null
+                ? place.slotB()
+                : placement
+                        .pickAsOldLogsDid(Lane.B, write.region(), catalog.slot(a))
+                        .id();
         boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
-        Room room = new Room(nextVersion(), write.room(), write.cells(), a.id(), b.id(), fast, Floor.FREE);
+        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE);
         placement.count(room, 1);
         feed.publish(room);
         return announce(Event.Type.ROOM_CREATED, room, "", atMs);
@@ -96,6 +102,18 @@ public final class RoomRules {
         feed.publish(room);
         assignedAt.put(room.id(), catalog.version());
         return announce(Event.Type.CELLS_ASSIGNED, room, "", atMs);
+    }
+
+    void changeSlot(long id, int from, int to) {
+        Room old = catalog.room(id);
+        if (old != null) {
+            int a = old.slotA() == from ? to : old.slotA();
+            int b = old.slotB() == from ? to : old.slotB();
+            Room room = new Room(id, old.name(), old.cells(), a, b, old.fastHandoff(), old.floor(), old.notice());
+            placement.count(old, -1);
+            placement.count(room, 1);
+            feed.publish(room);
+        }
     }
 
     boolean isAssignedSince(Room room, long version) {

@@ -7,8 +7,9 @@ import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A slot's life: held, then deposed while its barrier runs, then vacant, then held again. No step is skipped. */
+/** A slot's life: held, then deposed while its barrier runs, then held by its nominee, or vacant until it is filled. */
 final class SlotRules {
     private final Catalog catalog;
     private final CatalogFeed feed;
@@ -26,7 +27,12 @@ final class SlotRules {
 
     void depose(int id, long epoch) {
         Slot slot = catalog.slot(id);
-        if (slot != null && slot.epoch() == epoch && !slot.broker().isEmpty()) {
+        if (slot == null || slot.epoch() != epoch || slot.broker().isEmpty()) {
+            return;
+        }
+        if (!slot.deposed().isEmpty()) {
+            feed.publish(new Slot(id, slot.lane(), "", epoch, slot.deposed())); // a nominee has forwarded nothing
+        } else {
             long version = catalog.version() + 1;
             fences.add(new Fence(version, 0, "", List.of(id), false));
             feed.publish(new Slot(id, slot.lane(), "", version, slot.broker()));
@@ -43,21 +49,35 @@ final class SlotRules {
     void pass(Fence fence) {
         Slot slot = catalog.slot(fence.slots().getFirst());
         if (slot != null) {
-            feed.publish(new Slot(slot.id(), slot.lane(), "", slot.epoch(), ""));
+            long epoch = slot.broker().isEmpty() ? slot.epoch() : catalog.version() + 1;
+            feed.publish(new Slot(slot.id(), slot.lane(), slot.broker(), epoch, ""));
+        }
+    }
+
+    void nominate(int id, long epoch, String broker) {
+        Slot slot = openTo(broker, id, epoch);
+        if (slot != null && !slot.deposed().isEmpty()) {
+            feed.publish(new Slot(id, slot.lane(), broker, epoch, slot.deposed()));
         }
     }
 
     void fill(int id, long epoch, String broker) {
-        Slot slot = catalog.slot(id);
-        Node node = catalog.node(broker);
-        if (slot != null
-                && slot.epoch() == epoch
-                && slot.broker().isEmpty()
-                && slot.deposed().isEmpty()
-                && node != null
-                && node.has(Role.BROKER)
-                && node.lane() == slot.lane()) {
+        Slot slot = openTo(broker, id, epoch);
+        if (slot != null && slot.deposed().isEmpty()) {
             feed.publish(new Slot(id, slot.lane(), broker, catalog.version() + 1, ""));
         }
+    }
+
+    /** The slot, if it is in that epoch, names no broker, and could be given to this one. */
+    private @Nullable Slot openTo(String broker, int id, long epoch) {
+        Slot slot = catalog.slot(id);
+        Node node = catalog.node(broker);
+        boolean isOpen = slot != null
+                && slot.epoch() == epoch
+                && slot.broker().isEmpty()
+                && node != null
+                && node.has(Role.BROKER)
+                && node.lane() == slot.lane();
+        return isOpen ? slot : null;
     }
 }

@@ -106,6 +106,11 @@ public final class SimNode {
         return type.cast(Objects.requireNonNull(machine, () -> node.name() + " is down"));
     }
 
+    /** For entries that no call would make, such as an earlier release's. */
+    public ReplicatedLog log() {
+        return Objects.requireNonNull(life).harness().logOf(role());
+    }
+
     /** A counter of its role, over all of its lives. */
     public long counter(String name) {
         return usage().counters().getOrDefault(Status.key(role(), name), 0L);

@@ -1,0 +1,154 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Lane;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Wherever brokers run in two regions, no room has both lanes in one. In the usual layout here, slots 1 and 2 and the
+ * spares are in "eu", and slots 3 and 4 in "us". Odd slots are lane A's.
+ */
+class LanesApartTest {
+    private static final List<String> BOTH_LANES_IN_EACH = List.of("eu", "eu", "us", "us");
+
+    @Test
+    void givesARoomOneLaneInItsRegionAndOneElsewhere() {
+        Stage stage = stage(4, List.of("eu", "eu", "us", "asia"));
+
+        for (String region : List.of("eu", "eu", "eu", "us", "us", "asia", "asia")) {
+            RoomInfo room = stage.cluster.ok(creation("room-" + stage.world.nowNs(), region));
+            assertThat(regionsOf(stage, room.name())).contains(region).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void spreadsRoomsThatAreCreatedTogether() {
+        Stage stage = stage(4, BOTH_LANES_IN_EACH);
+        IntStream.range(1, 100).forEach(n -> stage.begin(creation("room-" + n, "eu")));
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.cluster.ok(new Read.GetCluster()).slots()).allMatch(slot -> slot.rooms() == 50);
+    }
+
+    @Test
+    void losesNoAudioWithARegionsBrokersAndPartsTheLanesWhenTheyReturn() {
+        Stage stage = stage(4, BOTH_LANES_IN_EACH);
+        List<String> european = List.of("broker-a1", "broker-b1", "broker-a3", "broker-b3");
+        european.forEach(stage::kill);
+        stage.world.runFor(5 * SECOND);
+        assertThat(stage.longestGapNs("cell-3")).isLessThan(100 * MS);
+        assertThat(regionsOf(stage, Stage.ROOM)).containsExactly("us", "us");
+
+        european.forEach(stage::start);
+        stage.world.runFor(5 * SECOND);
+
+        assertThat(regionsOf(stage, Stage.ROOM)).doesNotHaveDuplicates();
+        assertThat(stage.longestGapNs("cell-3")).isLessThan(100 * MS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    @Test
+    void passesOverASpareInTheOtherLanesRegion() {
+        Stage stage = stage(4, BOTH_LANES_IN_EACH);
+        assertThat(regionsOf(stage, Stage.ROOM)).containsExactly("eu", "us");
+        stage.cluster.ok(
+                new Write.PutNode(in("us", stage.cluster.node("broker-b1").node())));
+
+        stage.kill("broker-b2");
+        stage.world.runUntil(
+                () -> !List.of("", "broker-b2").contains(stage.catalog().slot(4).broker()), 5 * SECOND);
+
+        assertThat(stage.catalog().slot(4).broker()).isEqualTo("broker-b1");
+        assertThat(stage.world.runUntil(() -> stage.catalog().slot(4).broker().isEmpty(), 35 * SECOND))
+                .as("the slot is moved to the idle spare")
+                .isFalse();
+    }
+
+    @Test
+    void movesALaneToASpareWhenOnlySparesAreInTheSecondRegion() {
+        Stage stage = stage(3, BOTH_LANES_IN_EACH);
+
+        assertThat(regionsOf(stage, Stage.ROOM)).containsExactlyInAnyOrder("eu", "us");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(100 * MS);
+    }
+
+    /** Every slot has rooms whose lanes are apart already, so moving whole slots would not do. */
+    @Test
+    void partsTheLanesOfRoomsThatAnEarlierReleasePlaced() {
+        Stage stage = stage(4, BOTH_LANES_IN_EACH);
+        List<String> apart = List.of("side-1", "side-2");
+        apart.forEach(name -> stage.cluster.ok(creation(name, "")));
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.kill("cell-4-bridge-a1"); // so that nothing moves before the room is on air
+        stage.kill("cell-3-bridge-b1");
+        stage.world.runFor(2 * SECOND);
+        createAsOldLogsDo(stage, creation(Stage.ROOM, "eu"));
+        createAsOldLogsDo(stage, creation("old", "us"));
+        stage.cluster.ok(new Write.GrantFloor(Stage.ROOM, "dan"));
+        stage.played.clear();
+        stage.speak("dan");
+        stage.listen("fan", "cell-1");
+        stage.world.runFor(2 * SECOND);
+        assertThat(regionsOf(stage, Stage.ROOM)).containsExactly("eu", "eu");
+        assertThat(regionsOf(stage, "old")).containsExactly("us", "us");
+
+        List.of("cell-4-bridge-a1", "cell-3-bridge-b1").forEach(stage::start);
+        for (int step = 0; step < 120; step++) {
+            stage.world.runFor(100 * MS);
+            apart.forEach(name -> assertThat(regionsOf(stage, name)).doesNotHaveDuplicates());
+        }
+
+        assertThat(stage.catalog().rooms().keySet())
+                .allSatisfy(name -> assertThat(regionsOf(stage, name)).containsExactlyInAnyOrder("eu", "us"));
+        assertThat(stage.catalog().slots()).extracting(Slot::broker).doesNotHaveDuplicates();
+        List.of("broker-a1", "broker-b1", "broker-a3", "broker-b3").forEach(stage::kill);
+        stage.world.runFor(SECOND);
+        assertThat(stage.longestGapNs("fan")).isLessThan(100 * MS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    private static void createAsOldLogsDo(Stage stage, Write.CreateRoom write) {
+        SimNode leader = stage.cluster.node(stage.leader());
+        Command call = new Command.Call(1, new UUID(1, stage.world.nowNs()), stage.cluster.wallMs(), write);
+        leader.process().post(() -> leader.log().submit(Command.toLogEntry(List.of(call)), _ -> {}));
+        stage.world.runFor(20 * MS);
+    }
+
+    private static Stage stage(int cells, List<String> regions) {
+        return new Stage(new Scale(cells, 2, 100, regions, 0, 0, 0, Servers.DEFAULT), 1, RoomInfo.Handoff.BARRIER);
+    }
+
+    private static Write.CreateRoom creation(String name, String region) {
+        return new Write.CreateRoom(name, List.of(), RoomInfo.Handoff.BARRIER, region);
+    }
+
+    private static List<String> regionsOf(Stage stage, String room) {
+        Catalog catalog = stage.catalog();
+        return Stream.of(Lane.values())
+                .flatMap(lane -> Stream.ofNullable(catalog.broker(catalog.room(room), lane)))
+                .map(Node::region)
+                .toList();
+    }
+
+    private static Node in(String region, Node node) {
+        return new Node(
+                node.name(), node.roles(), "", node.lane(), node.spare(), region, node.machine(), node.address(), 0, 0);
+    }
+}

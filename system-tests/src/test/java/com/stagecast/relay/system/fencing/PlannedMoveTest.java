@@ -1,0 +1,77 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.testing.Slow;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A room has only one lane to rely on while a slot moves, and that lane may be lost just then. */
+class PlannedMoveTest {
+    @ParameterizedTest
+    @Slow
+    @CsvSource({
+        "cell-1-bridge-a1, 0, 200",
+        "cell-1-bridge-a1, 80, 100",
+        "cell-1-bridge-a1, 150, 40",
+        "broker-a1, 0, 200",
+        "broker-a1, 80, 100",
+        "broker-a1, 150, 40"
+    })
+    void staysUnder500MsWheneverTheOtherLaneIsLost(String lost, int laneRoundTripMs, int phoneRoundTripMs) {
+        for (long atNs = 0; atNs < 500 * MS; atNs += 55 * MS) {
+            Stage stage = beginMove(laneRoundTripMs, phoneRoundTripMs, atNs);
+            stage.world.runFor(atNs);
+            stage.kill(lost);
+            stage.world.runFor(2 * SECOND);
+
+            String when = "lost %d ms into the move".formatted(atNs / MS);
+            assertThat(stage.longestGapNs("cell-1")).as(when).isLessThan(500 * MS);
+            assertThat(stage.longestGapNs("phone")).as(when).isLessThan(500 * MS);
+            assertThat(stage.fencedFrames()).as(when).isEmpty();
+        }
+    }
+
+    /** The first copy of a frame wins, and the deposed broker's last ones do not live long enough to reach a far listener. */
+    @Test
+    void costsAFarListenerNoFrameWhenTheFasterLaneMoves() {
+        Stage stage = new Stage(3, 1);
+        stage.delay("broker-b1", 30 * MS);
+        stage.world.runFor(SECOND);
+        stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 60_000));
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.slot(Lane.A).broker()).isEqualTo("broker-a2");
+        List<Stage.Played> heard = stage.heardBy(Stage.FAR);
+        assertThat(heard.getLast().frame().sequence() - heard.getFirst().frame().sequence() + 1)
+                .isEqualTo(heard.size());
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    /** Lane B's brokers are in another region than the speaker, the registry's leader and the listeners. */
+    private static Stage beginMove(int laneRoundTripMs, int phoneRoundTripMs, long seed) {
+        Scale scale = new Scale(3, 2, 100, List.of("home", "abroad"), 0, 0, 0, Servers.DEFAULT);
+        Stage stage = new Stage(scale, seed, RoomInfo.Handoff.BARRIER);
+        stage.harm((from, to, _) -> {
+            if (from.equals("phone") || to.equals("phone")) {
+                return phoneRoundTripMs * MS / 2;
+            }
+            return from.startsWith("broker-b") != to.startsWith("broker-b") ? laneRoundTripMs * MS / 2 : 0;
+        });
+        stage.listen("phone", "cell-1");
+        stage.world.runFor(3 * SECOND);
+        stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-b1", 60_000));
+        assertThat(stage.world.runUntil(() -> stage.slot(Lane.B).broker().isEmpty(), 5 * SECOND))
+                .isTrue();
+        return stage;
+    }
+}
