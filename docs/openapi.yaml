@@ -518,7 +518,7 @@ components:
     RequestId:
       name: Idempotency-Key
       in: header
-      description: A write that is sent again under the same key applies once, and gets the first answer again, or 422 once that is forgotten. A UUID of version 7 never applies twice; any other key is known for about 2 million writes.
+      description: A write that is sent again under the same key applies once, and gets the first answer again, or 422 once that is forgotten. Every key is remembered for at least 15 minutes.
       schema: { type: string, maxLength: 128 }
 
   responses:

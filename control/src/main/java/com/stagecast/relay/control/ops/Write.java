@@ -13,21 +13,25 @@ public sealed interface Write<A> extends Request<A> {
         return this instanceof Drain || this instanceof RemoveNode || this instanceof RemoveCell;
     }
 
+    /** A write to one room. */
+    sealed interface OfRoom extends Write<RoomInfo> {
+        String room();
+    }
+
     /**
      * Opens a room.
      *
      * @param cells where its listeners may sit, or empty for any cell
      * @param region where its speakers are, or empty
      */
-    record CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region)
-            implements Write<RoomInfo> {
+    record CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region) implements OfRoom {
         public CreateRoom(String room) {
             this(room, List.of(), RoomInfo.Handoff.BARRIER, "");
         }
     }
 
     /** With an id other than {@link #ANY_ID}, it spares a later room of the same name. */
-    record EndRoom(String room, long expectedId) implements Write<RoomInfo> {
+    record EndRoom(String room, long expectedId) implements OfRoom {
         public static final long ANY_ID = -1;
 
         public EndRoom(String room) {
@@ -35,27 +39,27 @@ public sealed interface Write<A> extends Request<A> {
         }
     }
 
-    record AssignCells(String room, List<String> cells) implements Write<RoomInfo> {}
+    record AssignCells(String room, List<String> cells) implements OfRoom {}
 
     /**
      * Answers once the barrier has passed. A speaker who has the floor already keeps the grant. Of two that contest
      * the floor both succeed, and the higher grant holds it.
      */
-    record GrantFloor(String room, String speaker, long expectedGrant) implements Write<RoomInfo> {
+    record GrantFloor(String room, String speaker, long expectedGrant) implements OfRoom {
         public GrantFloor(String room, String speaker) {
             this(room, speaker, ANY_GRANT);
         }
     }
 
     /** Answers once the barrier has passed. A floor that is free already keeps its grant. */
-    record RevokeFloor(String room, long expectedGrant) implements Write<RoomInfo> {
+    record RevokeFloor(String room, long expectedGrant) implements OfRoom {
         public RevokeFloor(String room) {
             this(room, ANY_GRANT);
         }
     }
 
     /** Unseats a participant, takes the floor from them, and voids the tokens that they have for the room. */
-    record RemoveParticipant(String room, String participant) implements Write<RoomInfo> {}
+    record RemoveParticipant(String room, String participant) implements OfRoom {}
 
     /** Adds a node, and its cell if that is new, or changes the address, place or seats of one. */
     record PutNode(Node node) implements Write<Change> {}

@@ -12,7 +12,6 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.ClusterClock;
-import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -39,9 +38,6 @@ final class Calls {
     private static final long READ_TIMEOUT_NS = 2 * Timing.SECOND;
     static final long WRITE_TIMEOUT_NS = 4500 * Timing.MS; // a hand-off may have to depose a broker first
 
-    /** No registry takes the two million writes in this time that make it forget a request id. */
-    private static final long SURELY_KNOWN_MS = Claims.LEEWAY_MS + 10_000;
-
     private final Env env;
     private final ClusterClock clock;
     private final RegistryState state;
@@ -49,6 +45,7 @@ final class Calls {
     private final Judge judge;
     private final Barrier barrier;
     private final EndedNames endedNames;
+    private final KeyBudget keys;
     private final Leader leader;
     private final Set<Open> beingJudged = new LinkedHashSet<>();
     private final Map<Long, Open> unapplied = new LinkedHashMap<>();
@@ -118,7 +115,9 @@ final class Calls {
             Judge judge,
             Barrier barrier,
             EndedNames endedNames,
+            KeyBudget keys,
             Leader leader) {
+        this.keys = keys;
         this.endedNames = endedNames;
         this.env = env;
         this.clock = clock;
@@ -140,20 +139,18 @@ final class Calls {
                 : UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
         Command.Call call = new Command.Call(env.random().nextLong(), id, dateOf(write), write);
         Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
-        long usedFromMs = RequestIds.earliestUseMs(requestId);
-        if (inquiry == null && usedFromMs > clock.nowMs() - SURELY_KNOWN_MS) {
+        keys.admit(id, write, () -> begin(open, call, inquiry), refusal -> finish(open, refusal.toAnswer()));
+    }
+
+    private void begin(Open open, Command.Call call, Judge.@Nullable Inquiry inquiry) {
+        if (inquiry == null) {
             open(open);
             return;
         }
-        open.judgement = inquiry == null ? () -> open(open) : () -> inquire(open, call, inquiry);
+        open.judgement = () -> inquire(open, call, inquiry);
         catchUp(caughtUp -> {
             if (caughtUp instanceof Answer.Failed<Object>) {
                 finish(open, caughtUp);
-            } else if (state.forgetsUpToMs() > 0 && usedFromMs <= state.forgetsUpToMs()) {
-                String why =
-                        "this request id is older than those that are remembered, and may have been used. Nothing was done";
-                open.command = new Command.Refuse(call, Problem.REQUEST_ID_REUSED, why);
-                open(open);
             } else {
                 open.judgement.run();
             }

@@ -15,6 +15,7 @@ import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -46,6 +47,7 @@ public final class Registry implements Machine, Operations {
     private final Lineage lineage;
     private final RestoreWatch restoreWatch;
     private final Proposer proposer;
+    private final KeyBudget keys;
     private final Calls calls;
     private final RoomShares shares;
     private final Enrolment enrolment;
@@ -99,6 +101,11 @@ public final class Registry implements Machine, Operations {
         turnstile = new Turnstile(env, state, proposer);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
+        keys = new KeyBudget(
+                env,
+                state,
+                new LargeRooms(env, mesh.catalog(), survey),
+                () -> Capacity.spare(context.self(), context.heapBytes(), mesh.catalog()));
         calls = new Calls(
                 env,
                 mesh.clock(),
@@ -107,6 +114,7 @@ public final class Registry implements Machine, Operations {
                 judge,
                 barrier,
                 new EndedNames(env, mesh.feed(), state),
+                keys,
                 new ToLeader());
         shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);
         enrolment = new Enrolment(context, mesh, calls, this);
@@ -224,6 +232,7 @@ public final class Registry implements Machine, Operations {
     private long tend(long now) {
         if (now >= tendAtNs) {
             tendAtNs = now + BrokerWatch.PROBE_INTERVAL_NS / 2;
+            keys.tend(now, leading, proposer);
             if (state.restoreBarrier().isUp()) {
                 if (leading) {
                     restoreWatch.tend(now, proposer);
@@ -406,6 +415,7 @@ public final class Registry implements Machine, Operations {
 
         @Override
         public void onResult(long nonce, Result result) {
+            keys.onApplied();
             calls.onResult(nonce, result);
         }
 

@@ -31,6 +31,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.Slow;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -38,6 +39,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -316,31 +318,28 @@ class CellSurveyTest {
         assertThat(ok(new Read.GetRoom("final")).cells()).containsExactly("west");
     }
 
+    @Slow
     @Test
-    void appliesNoWriteAgainWhoseDatedKeyIsForgotten() {
-        Write<RoomInfo> write = new Write.AssignCells("final", List.of("east"));
-        String key = datedKey();
-        assertThat(call(key, write)).isInstanceOf(Answer.Ok.class);
-        ok(new Write.AssignCells("final", List.of("west")));
-        long atMs = member.env().wallMs();
-        for (int n = 0; n < 2400; n++) {
-            int entry = n;
+    void takesALargeRoomsWritesThoughSmallRoomsKeysFillItsMemory() {
+        long small = ok(new Write.CreateRoom("small")).id();
+        east.crowds.putAll(Map.of(room, 600L, small, 999L));
+        west.crowds.put(room, 400L);
+        for (int entry = 0; entry < 10_700; entry++) {
             registryState.apply(Command.toLogEntry(IntStream.range(0, 1000)
-                    .<Command>mapToObj(each ->
-                            new Command.Call(1, new UUID(0, entry * 1000 + each), atMs, new Write.RevokeFloor("final")))
+                    .<Command>mapToObj(_ -> new Command.Call(
+                            1, new UUID(0, world.random().nextLong()), 0, new Write.RevokeFloor("small")))
                     .toList()));
         }
-        world.runFor(70 * SECOND);
 
-        assertThat(call(key, write)).asString().contains("REQUEST_ID_REUSED");
-        assertThat(ok(new Read.GetRoom("final")).cells()).containsExactly("west");
-        String unused = datedKey();
-        world.runFor(70 * SECOND);
-        assertThat(call(unused, write)).isInstanceOf(Answer.Ok.class);
-    }
+        assertThat(call("a", new Write.RevokeFloor("small"))).asString().contains("OVERLOADED");
+        assertThat(call("b", new Write.GrantFloor("final", "ann"))).isInstanceOf(Answer.Ok.class);
+        ((SimProcess) west.env).kill();
+        world.runFor(10 * SECOND);
+        assertThat(call("a", new Write.RevokeFloor("small"))).asString().contains("OVERLOADED");
+        assertThat(call("c", new Write.GrantFloor("final", "ann"))).isInstanceOf(Answer.Ok.class);
 
-    private String datedKey() {
-        return new UUID(member.env().wallMs() << 16 | 0x7000, Long.MIN_VALUE).toString();
+        world.runFor(920 * SECOND);
+        assertThat(call("a", new Write.RevokeFloor("small"))).isInstanceOf(Answer.Ok.class);
     }
 
     /** Going through all nodes for each shows in what is allocated, which unlike the time taken is the same in every run. */

@@ -28,8 +28,13 @@ public record Capacity(long bytes, String node) implements Comparable<Capacity> 
      * eighth which is for removals, and may always grow to the least.
      */
     public static long forAssignments(Node node, long heapBytes, Catalog catalog) {
+        return reserved(Role.DIRECTORY) + spare(node, heapBytes, catalog);
+    }
+
+    /** The heap that neither the node's roles nor their catalogs need. */
+    public static long spare(Node node, long heapBytes, Catalog catalog) {
         long kept = Math.max(LEAST, catalog.weight() / 7 * 8);
-        return reserved(Role.DIRECTORY) + Math.max(0, unreserved(node, heapBytes) - copies(node) * kept);
+        return Math.max(0, unreserved(node, heapBytes) - copies(node) * kept);
     }
 
     /** A quarter of the heap is left for the collector to work in. */

@@ -135,6 +135,9 @@ public sealed interface Command {
     /** Nothing from before the restore at this version can be played any more. */
     record PassRestore(long version) implements Command {}
 
+    /** Another {@link SpentKeys#TICK_NS} has passed. */
+    record AgeKeys(long tick) implements Command {}
+
     /** A command that only an earlier release wrote, as {@link OldLog} reads it. */
     record Obsolete(Consumer<RegistryState> effect) implements Command {}
 
@@ -214,6 +217,7 @@ public sealed interface Command {
             case BrokerSynced(String broker, long version) ->
                 out.u8(91).text(broker).varint(version);
             case PassRestore(long version) -> out.u8(92).varint(version);
+            case AgeKeys(long tick) -> out.u8(93).varint(tick);
             case Obsolete _ -> throw new IllegalArgumentException("an obsolete command is only read");
             case Sealed(Call call, long seal) -> {
                 write(out.u8(44), call);
@@ -257,6 +261,7 @@ public sealed interface Command {
             case 73 -> new File(in.choice(Lane.values()), OldBookmarks.Row.read(in));
             case 90 -> new AwaitBrokers(in.list(Reader::text), in.list(Reader::text));
             case 91 -> new BrokerSynced(in.text(), in.varint());
+            case 93 -> new AgeKeys(in.varint());
             case 92 -> new PassRestore(in.varint());
             case 120 -> new Nominate(in.count(), in.varint(), in.text());
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());

@@ -82,6 +82,7 @@ final class CommandRules {
                     List.copyOf(state.fences.all()).forEach(fence -> pass(fence.version()));
                 }
             }
+            case Command.AgeKeys(long tick) -> state.spentKeys().advanceTo(tick);
             case Command.Obsolete obsolete -> obsolete.effect().accept(state);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
                 state.webhooks.delivered(webhook, event, nextEvents);

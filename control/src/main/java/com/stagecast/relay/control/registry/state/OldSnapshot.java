@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.log.TaggedSnapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -52,7 +53,7 @@ final class OldSnapshot {
                 () -> in.list(_ -> Map.entry(in.text(), in.count()))
                         .forEach(page -> pageEvents.put(page.getKey(), page.getValue())),
                 () -> one(SnapshotFormat.EVENT_ORIGIN, VARINT),
-                () -> list(SnapshotFormat.SPENT_KEYS, listOf(U64)),
+                this::spentKeys,
                 () -> list(SnapshotFormat.BOOKMARKS_A, BOOKMARK),
                 () -> list(SnapshotFormat.BOOKMARKS_B, BOOKMARK),
                 () -> list(SnapshotFormat.NOTICE_LEAVERS, VARINT, VARINT, TEXT, VARINT),
@@ -71,6 +72,23 @@ final class OldSnapshot {
             rows.add(
                     SnapshotFormat.WEBHOOKS,
                     new Writer().raw(webhook).varint(events).bool(false).toBytes());
+        }
+    }
+
+    /** They were kept in blocks of 65,536 digests, and a full block could end in a time. */
+    private void spentKeys() {
+        SpentKeys keys = new SpentKeys();
+        for (int left = in.count(); left > 0; left--) {
+            in.list(Reader::u64).stream().limit(1 << 16).forEach(keys::add);
+        }
+        addAll(SnapshotFormat.SPENT_KEYS, keys.table());
+    }
+
+    private <T> void addAll(int tag, Table<T> table) {
+        for (T row : table.copy().get()) {
+            Writer out = new Writer();
+            table.write().accept(out, row);
+            rows.add(tag, out.toBytes());
         }
     }
 

@@ -58,7 +58,7 @@ final class RecentWrites {
         while (byId.size() > KEPT || bytes > KEPT_BYTES) {
             Done oldest = byId.pollFirstEntry().getValue();
             bytes -= oldest.result.length;
-            spent.add(oldest.id, call.atMs());
+            spent.add(oldest.id);
         }
         return result;
     }

@@ -137,9 +137,8 @@ public final class RegistryState implements ReplicatedState {
         return hasAnswered(requestId) || recentWrites.spent.has(requestId);
     }
 
-    /** A request id that was first used after this time is known. */
-    public long forgetsUpToMs() {
-        return recentWrites.spent.forgetsUpToMs();
+    public SpentKeys spentKeys() {
+        return recentWrites.spent;
     }
 
     /** A catalog version that has every write so far that {@linkplain Write#withdraws withdraws} nodes. */

@@ -41,6 +41,7 @@ final class SnapshotFormat {
     static final int REMOVED_CELLS = 20;
     static final int RESTORE_VERSION = 21;
     static final int AWAITED_BROKERS = 22;
+    static final int SPENT_KEYS_TICK = 23;
 
     private SnapshotFormat() {}
 
@@ -61,6 +62,7 @@ final class SnapshotFormat {
                 .with(NOTICE_LEAVERS, state.fences.leaversTable())
                 .with(NOTICE_WAITS, state.fences.waitsTable())
                 .with(RECENT_WRITES, state.recentWrites.table())
+                .with(SPENT_KEYS_TICK, state.recentWrites.spent.tickTable())
                 .with(SPENT_KEYS, state.recentWrites.spent.table())
                 .with(LAST_FORGOTTEN_EVENT, state.events.forgottenTable())
                 .with(EVENTS, state.events.table())

@@ -2,84 +2,164 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
-/** The request ids whose answers are no longer kept, in eight bytes each. It is enough to know not to apply them again. */
-final class SpentKeys {
-    private static final int BLOCK = 1 << 16;
+/**
+ * The request ids whose answers are no longer kept, in eight bytes each. It is enough to know not to apply them again.
+ *
+ * <p>An id is forgotten only by age, however many there are. Age is counted in ticks that the leader logs, so it needs no wall
+ * clock and outlives restarts. The low 16 bits of an id's digest pick its bucket, and the stored entry has its tick in their place.
+ */
+public final class SpentKeys {
+    /** The least time between two ticks. */
+    public static final long TICK_NS = 5 * Timing.SECOND;
 
-    /** At least this many are known, in 16 MiB. */
-    static final int KEPT = 32 * BLOCK;
+    /** Fifteen minutes, and one tick for an id that came just before it. */
+    private static final int YOUNG_TICKS = 181;
 
-    /** Oldest first. Each is sorted, and never changes. After its digests comes the time of the write that filled it. */
-    private final Deque<long[]> blocks = new ArrayDeque<>();
+    private static final int BUCKETS = 1 << 16;
+    private static final long LOW_BITS = BUCKETS - 1;
 
-    private final LongSet newest = new LongOpenHashSet();
+    /** A bucket keeps this many whatever their age, so a registry that is not busy knows about two million. */
+    private static final int KEPT_IN_BUCKET = 32;
 
-    void add(UUID id, long nowMs) {
-        newest.add(digest(id));
-        if (newest.size() == BLOCK) {
-            long[] block = Arrays.copyOf(sortedNewest(), BLOCK + 1);
-            block[BLOCK] = nowMs;
-            blocks.add(block);
-            newest.clear();
-            if (blocks.size() > KEPT / BLOCK) {
-                blocks.remove();
-            }
+    /** Spreads the freeing of memory over 64 ticks, so that none holds up the registry's thread. */
+    private static final int SWEPT_IN_TICK = BUCKETS / 64;
+
+    private static final long[] EMPTY = {};
+
+    /** Oldest first. A bucket is replaced and never changed, so a snapshot shares it. */
+    private final long[][] buckets = new long[BUCKETS][];
+
+    private final long[] youngByTick = new long[YOUNG_TICKS];
+    private long tick;
+    private long young;
+    private long size;
+
+    private record Row(int bucket, long[] entries) {
+        static void write(Writer out, Row row) {
+            out.u16(row.bucket).varint(row.entries.length);
+            Arrays.stream(row.entries).forEach(out::u64);
         }
+
+        static Row read(Reader in) {
+            return new Row(
+                    in.u16(),
+                    IntStream.range(0, in.count()).mapToLong(_ -> in.u64()).toArray());
+        }
+    }
+
+    SpentKeys() {
+        Arrays.fill(buckets, EMPTY);
+    }
+
+    public long tick() {
+        return tick;
+    }
+
+    /** How many may not be forgotten yet. */
+    public long young() {
+        return young;
+    }
+
+    /** Whether further ticks can free any. */
+    public boolean needsTicks() {
+        return young > 0 || size > (long) KEPT_IN_BUCKET * BUCKETS;
+    }
+
+    void add(UUID id) {
+        add(digest(id));
+    }
+
+    void add(long digest) {
+        int at = (int) (digest & LOW_BITS);
+        long[] grown = Arrays.copyOfRange(buckets[at], expiredIn(buckets[at]), buckets[at].length + 1);
+        grown[grown.length - 1] = (digest & ~LOW_BITS) | (tick & LOW_BITS);
+        put(at, grown);
+        countYoung(0);
     }
 
     boolean has(UUID id) {
         long digest = digest(id);
-        return newest.contains(digest)
-                || blocks.stream().anyMatch(block -> Arrays.binarySearch(block, 0, BLOCK, digest) >= 0);
+        for (long entry : buckets[(int) (digest & LOW_BITS)]) {
+            if (((entry ^ digest) & ~LOW_BITS) == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** A time by which every id had been used that is forgotten, or is next to be; 0 if there is none. */
-    long forgetsUpToMs() {
-        return blocks.size() < KEPT / BLOCK
-                ? 0
-                : blocks.stream()
-                        .filter(block -> block.length > BLOCK) // an older snapshot's have no time
-                        .mapToLong(block -> block[BLOCK])
-                        .findFirst()
-                        .orElse(0);
+    void advanceTo(long next) {
+        if (next != tick + 1) {
+            return;
+        }
+        tick = next;
+        young -= youngByTick[(int) (tick % YOUNG_TICKS)];
+        youngByTick[(int) (tick % YOUNG_TICKS)] = 0;
+        int first = (int) (tick * SWEPT_IN_TICK % BUCKETS);
+        for (int at = first; at < first + SWEPT_IN_TICK; at++) {
+            int expired = expiredIn(buckets[at]);
+            if (expired > 0) {
+                put(at, Arrays.copyOfRange(buckets[at], expired, buckets[at].length));
+            }
+        }
+    }
+
+    /** It must be restored before {@link #table}. */
+    Table<?> tickTable() {
+        return Table.ofNumber(() -> tick, stored -> tick = stored);
     }
 
     Table<?> table() {
-        return new Table<long[]>(
-                this::copy,
-                (out, block) -> Arrays.stream(block).forEach(out.varint(block.length)::u64),
-                in -> in.list(Reader::u64).stream().mapToLong(Long::longValue).toArray(),
+        return new Table<Row>(
+                () -> IntStream.range(0, size == 0 ? 0 : BUCKETS)
+                        .filter(at -> buckets[at].length > 0)
+                        .mapToObj(at -> new Row(at, buckets[at]))
+                        .toList(),
+                Row::write,
+                Row::read,
                 this::replace);
     }
 
-    private List<long[]> copy() {
-        List<long[]> all = new ArrayList<>(blocks);
-        if (!newest.isEmpty()) {
-            all.add(sortedNewest());
-        }
-        return all;
-    }
-
-    private void replace(List<long[]> stored) {
-        blocks.clear();
-        newest.clear();
-        blocks.addAll(stored);
-        if (!blocks.isEmpty() && blocks.getLast().length < BLOCK) {
-            Arrays.stream(blocks.removeLast()).forEach(newest::add);
+    private void replace(List<Row> rows) {
+        Arrays.fill(buckets, EMPTY);
+        Arrays.fill(youngByTick, 0);
+        young = size = 0;
+        for (Row row : rows) {
+            put(row.bucket, row.entries);
+            Arrays.stream(row.entries)
+                    .map(this::age)
+                    .filter(age -> age < YOUNG_TICKS)
+                    .forEach(this::countYoung);
         }
     }
 
-    private long[] sortedNewest() {
-        return newest.longStream().sorted().toArray();
+    private void put(int at, long[] bucket) {
+        size += bucket.length - buckets[at].length;
+        buckets[at] = bucket;
+    }
+
+    private void countYoung(long age) {
+        youngByTick[Math.floorMod(tick - age, YOUNG_TICKS)]++;
+        young++;
+    }
+
+    private int expiredIn(long[] bucket) {
+        int expired = 0;
+        while (bucket.length - expired > KEPT_IN_BUCKET && age(bucket[expired]) >= YOUNG_TICKS) {
+            expired++;
+        }
+        return expired;
+    }
+
+    /** It wraps after four days, which can only keep an old id for a little longer. */
+    private long age(long entry) {
+        return (tick - entry) & LOW_BITS;
     }
 
     private static long digest(UUID id) {
