@@ -17,6 +17,7 @@ final class Stage {
     final Rig rig;
     final Scenario scenario;
     final Programme programme;
+    final Geography geography;
     final Census census = new Census();
 
     /** The names of the cells, new ones last. Any thread. */
@@ -43,6 +44,7 @@ final class Stage {
         this.rig = rig;
         this.scenario = scenario;
         wrapsStamps = scenario.habits().clients().has(Client.WHEP);
+        geography = new Geography(scenario.scale(), rig.nodes());
         programme = new Programme(scenario);
         cells = new CopyOnWriteArrayList<>(rig.nodes().stream()
                 .map(Node::cell)

@@ -53,6 +53,7 @@ final class Talker implements SpeakerEvents, Device.Watcher {
     private final RandomGenerator random;
     private final ObjLongConsumer<String> onFloor;
     private final LinkModel link;
+    private final String region;
     private @Nullable Line line;
 
     private long sentGrant;
@@ -89,6 +90,7 @@ final class Talker implements SpeakerEvents, Device.Watcher {
         this.random = random;
         this.onFloor = onFloor;
         link = Crew.draw(crew.stage.scenario.speakerLink(), random);
+        region = crew.stage.geography.regionOfCell(nearestCell());
     }
 
     static String nameOf(int index) {
@@ -100,6 +102,7 @@ final class Talker implements SpeakerEvents, Device.Watcher {
             return;
         }
         Device device = crew.open(link, random, this);
+        device.setDistances(server -> crew.stage.geography.oneWayNs(region, server));
         String token = crew.stage.rig.token(nameOf(index), room.name(), Claims.Access.SPEAKER);
         SpeakerOptions options =
                 room.group().turns().nearWrap() ? SpeakerOptions.startingNearWrap() : SpeakerOptions.DEFAULT;
@@ -117,7 +120,7 @@ final class Talker implements SpeakerEvents, Device.Watcher {
 
     /** How long a frame may take to reach the brokers, with its first repeat. */
     long uplinkNs() {
-        return link.rttNs() + link.jitterNs() + 2 * Script.SLOT_NS;
+        return link.rttNs() + crew.stage.geography.toFurthestRegionNs(region) + link.jitterNs() + 2 * Script.SLOT_NS;
     }
 
     void mustTalkBy(long timeNs) {
@@ -252,12 +255,16 @@ final class Talker implements SpeakerEvents, Device.Watcher {
         if (!room.group().turns().speakersInDifferentCells()) {
             return relay;
         }
-        String cell = crew.stage.cells.get(index % crew.stage.scenario.scale().cells());
+        String cell = crew.stage.cells.get(nearestCell());
         List<Address> doors = crew.stage.rig.nodes().stream()
                 .filter(node -> node.has(Role.VOICE) && node.cell().equals(cell))
                 .map(node -> node.addressOf(Role.VOICE))
                 .toList();
         return new Relay(doors, relay.trust());
+    }
+
+    private int nearestCell() {
+        return room.group().turns().speakersInDifferentCells() ? index % crew.stage.scenario.scale().cells() : 0;
     }
 
     private long graceNs() {

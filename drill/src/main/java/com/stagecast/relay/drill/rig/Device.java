@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.rig;
 
+import com.stagecast.relay.protocol.env.Address;
+import java.util.function.ToLongFunction;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 
@@ -53,6 +55,9 @@ public interface Device {
 
     /** Adds loss and a one-way delay to its link, for a fault. Zeroes undo it. */
     void impair(double loss, long delayNs);
+
+    /** Adds, in both directions, the one-way delay from its link's far end to each server. */
+    void setDistances(ToLongFunction<Address> oneWayNs);
 
     /** Stops the machine, with no goodbye. The watcher still hears of audio that is sent to it. */
     void close();

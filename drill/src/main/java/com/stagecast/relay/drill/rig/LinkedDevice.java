@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.rig;
 
+import java.util.function.ToLongFunction;
 import com.stagecast.relay.drill.fault.DelayLine;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.swarm.Delaying;
@@ -43,6 +44,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     private long stallUntilNs = Long.MIN_VALUE;
     private double extraLoss;
     private long extraDelayNs;
+    private ToLongFunction<Address> distanceNs = _ -> 0;
     private boolean exchangingKeys;
     private boolean closed;
     private long delayNs;
@@ -102,6 +104,11 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     }
 
     @Override
+    public void setDistances(ToLongFunction<Address> oneWayNs) {
+        distanceNs = oneWayNs;
+    }
+
+    @Override
     public void close() {
         if (!closed) {
             closed = true;
@@ -126,7 +133,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         }
         long cameNs = nowNs - port.unreadNs();
         for (int copies = down.duplicates() ? 2 : 1; copies > 0; copies--) {
-            long dueNs = down.dueNs(afterStallNs(nowNs)) + extraDelayNs;
+            long dueNs = down.dueNs(afterStallNs(nowNs)) + extraDelayNs + distanceNs.applyAsLong(from);
             if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty()) {
                 delayNs = 0;
                 arrivedNs = cameNs;
@@ -185,7 +192,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
             return;
         }
         for (int copies = up.duplicates() ? 2 : 1; copies > 0; copies--) {
-            long dueNs = up.dueNs(afterStallNs(nowNs)) + extraDelayNs;
+            long dueNs = up.dueNs(afterStallNs(nowNs)) + extraDelayNs + distanceNs.applyAsLong(to);
             if (dueNs <= nowNs && outbound.isEmpty()) {
                 transmit(to, datagram, length);
             } else {
