@@ -59,6 +59,16 @@ groups:
         for: 10s
         labels: {severity: page}
         annotations: {summary: "Frames reach {{ $labels.cell }} over 400 ms old ({{ $labels.reason }})"}
+      - alert: ClockDistrusted
+        expr: max by (node) (stagecast_wall_clock_distrusted) == 1
+        for: 10s
+        labels: {severity: ticket}
+        annotations: {summary: "The wall clock of {{ $labels.node }} is over 20 ms off, so it is not used to date audio"}
+      - alert: ClocksDisagree
+        expr: max(stagecast_wall_clock_skew_ms) > 20
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "Two servers' wall clocks seem {{ $value }} ms apart, and far listeners rely on 20 at most"}
       - alert: BrokerSlotVacant
         expr: max(stagecast_slots_vacant) > 0 or min(stagecast_slots_unanswered) > 0
         for: 15s

@@ -1,5 +1,7 @@
 import { type Frame, LANE_B, MAX_AGE_MS } from "./frame.js";
 
+const SERVER_SKEW_MS = 20;
+
 export type Verdict = "play" | "duplicate" | "fenced" | "old" | "expired";
 
 /** "The last gate" of docs/protocol-listen.md. A listener has one for life, whichever server it is on. */
@@ -8,7 +10,8 @@ export class Gate {
   mark = { grant: 0, sequence: 0 };
   private readonly epochs: [number, number] = [0, 0];
 
-  judge(frame: Frame, ageMs: number): Verdict {
+  judge(frame: Frame, apparentAgeMs: number): Verdict {
+    const ageMs = apparentAgeMs + SERVER_SKEW_MS;
     const lane = frame.flags & LANE_B ? 1 : 0;
     this.epochs[lane] = Math.max(this.epochs[lane], frame.brokerEpoch);
     if (frame.lifeUs !== undefined && ageMs >= frame.lifeUs / 1000) return "expired";

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.Build;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.time.WallCredit;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -45,6 +46,9 @@ public final class Link {
     private @Nullable Credential displacedCredential;
     private int vettedSerial;
     private PeerClock clock = new PeerClock();
+    private WallCredit wall = new WallCredit(clock);
+    private final ClockHistory history = new ClockHistory();
+    private long creditNs;
     private long heardNs;
     private long catalogVersion = UNCLAIMED;
     private long rememberedVersion = UNCLAIMED;
@@ -103,6 +107,27 @@ public final class Link {
 
     public PeerClock clock() {
         return clock;
+    }
+
+    /** See {@link WallCredit}. It is 0 unless both ends trust their wall clocks. */
+    public long creditNs() {
+        return creditNs;
+    }
+
+    public ClockHistory history() {
+        return history;
+    }
+
+    WallCredit wall() {
+        return wall;
+    }
+
+    void onClocks(long askedNs, long run, long peerUs, long peerWallMs, boolean bothTrusted) {
+        long nowNs = env.nowNs();
+        clock.onAnswer(askedNs, peerUs, nowNs);
+        wall.onAnswer(peerUs, peerWallMs, nowNs, env.wallMs());
+        creditNs = bothTrusted ? wall.creditNs() : 0;
+        history.onAnswer(run, peerUs, clock.earliestLocalNs(peerUs, nowNs) + creditNs);
     }
 
     /** The catalog version that the other end last claimed to have. */
@@ -216,6 +241,8 @@ public final class Link {
         renew(newCredential);
         session = newSession;
         clock = new PeerClock();
+        wall = new WallCredit(clock);
+        creditNs = 0;
         catalogVersion = UNCLAIMED;
         rememberedVersion = UNCLAIMED;
         heardOfVersion = 0;

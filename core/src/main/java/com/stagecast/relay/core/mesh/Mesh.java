@@ -55,6 +55,7 @@ public final class Mesh implements Machine {
     private final Vetting vetting;
     private final CatalogFeed feed;
     private final ClusterClock clock;
+    private final WallClocks wallClocks;
     private final Histories histories;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
     private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
@@ -86,6 +87,7 @@ public final class Mesh implements Machine {
         this.role = role;
         handshakes = new Handshakes(context, role, this::onArrival);
         feed = new CatalogFeed(context, role, links.values());
+        wallClocks = new WallClocks(env, context.self(), links.values());
         clock = new ClusterClock(env, context.self().name(), role, feed.catalog());
         histories = new Histories(role, feed.catalog());
         feed.watch(change -> {
@@ -107,6 +109,10 @@ public final class Mesh implements Machine {
 
     public CatalogFeed feed() {
         return feed;
+    }
+
+    public WallClocks wallClocks() {
+        return wallClocks;
     }
 
     public ClusterClock clock() {
@@ -291,6 +297,7 @@ public final class Mesh implements Machine {
         saidBehind = catalog().isBehind();
         handshakes.expire();
         clock.settle();
+        wallClocks.review();
         List<Node> sought = Stream.concat(membersToSeek().stream(), sourcesToSeek().stream())
                 .distinct()
                 .toList();
@@ -416,8 +423,8 @@ public final class Mesh implements Machine {
     }
 
     private void onPing(Link link, Reader in) {
-        out.clear().choice(Topic.PONG).varint(in.varint()).varint(env.nowNs() / 1000);
-        link.send(clock.tell(link, out.u64(env.wallMs())));
+        out.clear().choice(Topic.PONG).varint(in.varint());
+        link.send(clock.tell(link, wallClocks.tell(out)));
         long version = in.varint();
         link.claimsNoMoreThan(version);
         feed.onClaim(link, version);
@@ -431,8 +438,7 @@ public final class Mesh implements Machine {
 
     private void onPong(Link link, Reader in) {
         long askedNs = in.varint();
-        link.clock().onAnswer(askedNs, in.varint(), env.nowNs());
-        link.clock().onWallClocks(askedNs, in.u64() - env.wallMs(), env.nowNs());
+        wallClocks.onAnswer(link, askedNs, in);
         clock.onAnswer(link, askedNs, in);
         link.answers().onAnswer();
     }

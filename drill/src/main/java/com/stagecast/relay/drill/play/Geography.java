@@ -1,11 +1,12 @@
 package com.stagecast.relay.drill.play;
 
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Harness;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.env.Address;
 import java.util.List;
 import java.util.Map;
-import com.stagecast.relay.drill.fault.Harness;
-import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.drill.rig.Scale;
+
 /** Where speakers are, and how far each server is from them. A listener is always taken to be beside its cell. */
 final class Geography {
     private final Scale scale;
@@ -27,6 +28,9 @@ final class Geography {
     }
 
     long toFurthestRegionNs(String region) {
-        return scale.regions().stream().mapToLong(other -> scale.oneWayNs(region, other)).max().orElse(0);
+        return scale.regions().stream()
+                .mapToLong(other -> scale.oneWayNs(region, other))
+                .max()
+                .orElse(0);
     }
 }

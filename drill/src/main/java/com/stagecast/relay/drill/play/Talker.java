@@ -264,7 +264,9 @@ final class Talker implements SpeakerEvents, Device.Watcher {
     }
 
     private int nearestCell() {
-        return room.group().turns().speakersInDifferentCells() ? index % crew.stage.scenario.scale().cells() : 0;
+        return room.group().turns().speakersInDifferentCells()
+                ? index % crew.stage.scenario.scale().cells()
+                : 0;
     }
 
     private long graceNs() {

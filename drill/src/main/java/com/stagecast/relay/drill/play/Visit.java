@@ -64,6 +64,7 @@ final class Visit implements ListenerEvents {
         answeredNs = startNs;
         troubled = place.link.loss() > 0;
         ear = new Ear(stage.programme, tally, room, place.number, !troubled, event, startNs);
+        ear.link().setRoundTripNs(place.link.rttNs());
         if (stage.scenario.habits().clients().hasBrowsers()) {
             ear.uses(place.client);
         }

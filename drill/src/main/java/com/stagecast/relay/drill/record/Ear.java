@@ -299,6 +299,9 @@ public final class Ear {
         Period ending = lastCell.period(period);
         Situation situation = situation(nowNs);
         long gapNs = asHeardNs - ownNs;
+        if (!cleanLink) {
+            tally.measure(Key.OUTAGE_EXTRA_MS, Math.max(0, gapNs - link.roundTripNs()) / 1e6, nowNs, lastWho);
+        }
         if (kind != null) {
             kind.longestGapNs = Math.max(kind.longestGapNs, gapNs);
         }

@@ -30,6 +30,10 @@ public final class OwnLink {
     private int framesInLastDatagram = 1;
     private int framesInThisDatagram;
 
+    public void setRoundTripNs(long ns) {
+        roundTripNs = ns;
+    }
+
     /** The link loses everything for this stretch, in one direction or the other. */
     public void onBurst(long fromNs, long untilNs) {
         hasHistory = true;

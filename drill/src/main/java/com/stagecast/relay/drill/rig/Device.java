@@ -1,9 +1,9 @@
 package com.stagecast.relay.drill.rig;
 
 import com.stagecast.relay.protocol.env.Address;
-import java.util.function.ToLongFunction;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import java.util.function.ToLongFunction;
 
 /** A simulated client's phone: an address, a clock, and a link below the SDK. It belongs to its shard's thread. */
 public interface Device {

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.rig;
 
-import java.util.function.ToLongFunction;
 import com.stagecast.relay.drill.fault.DelayLine;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.swarm.Delaying;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

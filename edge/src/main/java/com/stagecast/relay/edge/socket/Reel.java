@@ -78,8 +78,8 @@ final class Reel {
 
     private static void write(Frame frame, ByteBuffer out) {
         Framing.startBinary(HEADER_BYTES + frame.payload().length, out);
-        // A browser knows only the rule of 400 ms, so a frame that was cut short is dated that much earlier.
-        long datedNs = frame.expiresNs() - Timing.MAX_AGE_NS;
+        // A browser knows only the rule of 400 ms, so a shorter life and the servers' skew go into the date.
+        long datedNs = frame.expiresNs() - Timing.MAX_AGE_NS - Timing.WALL_SKEW_NS;
         out.putLong(frame.grant()).putLong(frame.sequence()).putLong(datedNs / 1000);
         out.putInt(frame.durationUs()).put(frame.payload());
     }

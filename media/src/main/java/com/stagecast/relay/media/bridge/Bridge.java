@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Bridge implements Machine, FrameSink {
     private static final long BROKER_DEAD_AFTER_NS = 450 * Timing.MS;
 
-    /** Between regions, each direction is assumed to take at least a third of the best round trip, up to this. */
-    private static final long MAX_ASSUMED_ONE_WAY_NS = 50 * Timing.MS;
-
     private final Env env;
     private final Node self;
     private final Mesh mesh;
@@ -65,7 +62,13 @@ public final class Bridge implements Machine, FrameSink {
         Bookmarks bookmarks = new Bookmarks(mesh);
         brokers = new Subscriber(env, mesh, bookmarks, Role.BROKER, self.lane(), this::brokerOf, this);
         voiceServers = new Publisher(
-                env, mesh.catalog(), bookmarks, CellFeed.LONGEST_QUIET_NS, this::liveSlots, this::onDemand);
+                env,
+                mesh.catalog(),
+                bookmarks,
+                CellFeed.LONGEST_QUIET_NS,
+                this::liveSlots,
+                () -> Publisher.NO_LEASE,
+                this::onDemand);
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         mesh.on(Topic.ROLL, rollCall::onAnswer);
@@ -73,7 +76,6 @@ public final class Bridge implements Machine, FrameSink {
         mesh.on(Topic.DIRECTORY, this::onMissing);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() == Role.BROKER) {
-                creditDistance(from);
                 brokers.onMessage(from, message);
             } else {
                 voiceServers.onMessage(from, message);
@@ -165,13 +167,5 @@ public final class Bridge implements Machine, FrameSink {
             }
         }
         return live;
-    }
-
-    /** With no assumption a hop is charged its whole round trip, which would expire healthy audio from far away. */
-    private void creditDistance(Link broker) {
-        Node node = mesh.catalog().node(broker.node());
-        if (node != null && !node.region().equals(self.region())) {
-            broker.clock().assumeOneWayNs(Math.min(broker.clock().bestRttNs() / 3, MAX_ASSUMED_ONE_WAY_NS));
-        }
     }
 }

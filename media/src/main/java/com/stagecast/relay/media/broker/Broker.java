@@ -56,7 +56,13 @@ public final class Broker implements Machine {
         filing = new Filing(mesh, self);
         CellCopies cells = new CellCopies(context, mesh);
         bridges = new Publisher(
-                env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, Publisher.Demand.IGNORED);
+                env,
+                mesh.catalog(),
+                cells.bookmarks,
+                LONGEST_QUIET_NS,
+                this::liveSlots,
+                lease::askedNs,
+                Publisher.Demand.IGNORED);
         Triage triage = new Triage(env, mesh.catalog(), airtime, bridges);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
         speakers = new Speakers(context, mesh, lease, airtime, microphones, triage, bridges.homecoming(), this::admit);

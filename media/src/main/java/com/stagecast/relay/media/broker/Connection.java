@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.time.WallCredit;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class Connection {
     /** Counts the frames that have expired by the time they get here. */
     final Lateness expiry = new Lateness();
 
+    final WallCredit wall = new WallCredit(clock);
     long heardNs;
     Supply supply;
     boolean rests;

@@ -67,7 +67,12 @@ final class Lease {
 
     /** Whether the lease was asked for after this moment, so that the catalog has all that its grantors had by then. */
     boolean isRenewedSince(long ns) {
-        return untilNs - Timing.BROKER_LEASE_NS >= ns;
+        return askedNs() >= ns;
+    }
+
+    /** When the lease was asked for. */
+    long askedNs() {
+        return untilNs - Timing.BROKER_LEASE_NS;
     }
 
     void onGrant(Link from, FenceMessage.LeaseGrant grant) {

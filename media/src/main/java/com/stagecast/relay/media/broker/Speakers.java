@@ -3,6 +3,7 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.WallClocks;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.protocol.env.Address;
@@ -30,6 +31,7 @@ final class Speakers implements Guests {
 
     private final Env env;
     private final Microphones microphones;
+    private final WallClocks wallClocks;
     private final Triage triage;
     private final Homecoming homecoming;
     private final Uplinks uplinks;
@@ -51,6 +53,7 @@ final class Speakers implements Guests {
             Uplinks.Gate gate) {
         this.env = context.env();
         this.microphones = microphones;
+        wallClocks = mesh.wallClocks();
         this.triage = triage;
         this.homecoming = homecoming;
         uplinks = new Uplinks(env, gate);
@@ -105,11 +108,7 @@ final class Speakers implements Guests {
         connection.onHeard(now);
         switch (in.choice(MESSAGES)) {
             case FRAMES -> uplinks.onFrames(connection, in, now);
-            case CLOCK -> {
-                long askedNs = in.u64();
-                connection.onClock(from, askedNs, in.varint(), now);
-                statuses.onEcho(connection, askedNs);
-            }
+            case CLOCK -> onClock(connection, from, in, now);
             case PING -> {
                 connection.onPing(SpeakMessage.Ping.read(in));
                 statuses.claim(connection, from);
@@ -118,6 +117,19 @@ final class Speakers implements Guests {
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");
         }
+    }
+
+    private void onClock(Connection connection, Address from, Reader in, long nowNs) {
+        long askedNs = in.u64();
+        long readingUs = in.varint();
+        long serversMs = in.remaining() > 0 ? in.varint() : 0;
+        connection.onClock(from, askedNs, readingUs, nowNs);
+        if (serversMs != 0 && wallClocks.isOwnTrusted()) {
+            connection.wall.onAnswer(readingUs, serversMs, nowNs, env.wallMs());
+        } else {
+            connection.wall.forget();
+        }
+        statuses.onEcho(connection, askedNs);
     }
 
     long onTick() {

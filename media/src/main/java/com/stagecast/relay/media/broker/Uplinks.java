@@ -33,7 +33,7 @@ final class Uplinks {
             return;
         }
         while (in.remaining() > 0) {
-            frame.read(in, connection.clock, now);
+            frame.read(in, connection.clock, now).shiftCapture(connection.wall.creditNs(), now);
             if (!microphone.isNew(frame) || !connection.spend(now)) {
                 continue;
             }

@@ -40,6 +40,7 @@ public final class Door {
     private final Catalog catalog;
     private final String cell;
     private final Peers peers;
+    private final TimeService time;
     private final RandomGenerator random; // Hints are no secret, and the environment's generator is costly.
     private final Arrivals fromOutside = new Arrivals();
     private final Arrivals toThisCell = new Arrivals();
@@ -56,6 +57,7 @@ public final class Door {
         catalog = mesh.catalog();
         cell = context.self().cell();
         this.peers = peers;
+        time = new TimeService(context, mesh.wallClocks());
         random = new SplittableRandom(env.random().nextLong());
         answered = env.counters().get("locates_total");
         unanswered = env.counters().dropped("door_busy");
@@ -75,6 +77,15 @@ public final class Door {
         (locate == null ? new Route.Unknown(Reason.WRONG_SERVER) : route(locate)).write(out, nonce);
         env.send(from, out.array(), out.length());
         answered.increment();
+    }
+
+    /** Answers a {@code TIME_QUERY} whose type and nonce have been read. */
+    public void onTimeQuery(Address from, long nonce, Reader in) {
+        if (allowance.trySpend(env.nowNs())) {
+            time.onQuery(from, nonce, in);
+        } else {
+            unanswered.increment();
+        }
     }
 
     /** The answer to a question, for an edge that asks on behalf of a client of its own. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +27,9 @@ import java.util.function.Supplier;
 public final class Publisher {
     /** The counter of datagrams that hold frames. */
     public static final String FRAME_DATAGRAMS = "frame_datagrams_total";
+
+    /** In place of the time at which a lease to forward was asked for, at a sender that needs none. */
+    public static final long NO_LEASE = 0;
 
     /** Outlasts three lost renewals. With the bridge's own lease behind it, a dead cell is left alone within 10 s. */
     static final long LEASE_NS = 4 * Timing.SECOND;
@@ -46,6 +50,7 @@ public final class Publisher {
     private final Bookmarks bookmarks;
     private final long longestQuietNs;
     private final Supplier<IntCollection> liveSlots;
+    private final LongSupplier leaseAskedNs;
     private final Demand demand;
     private final Homecoming homecoming;
     private final Long2ObjectMap<List<Lease>> leasesByRoom = new Long2ObjectLinkedOpenHashMap<>();
@@ -92,13 +97,18 @@ public final class Publisher {
         }
     }
 
-    /** No subscriber goes longer than {@code longestQuietNs} without a datagram. */
+    /**
+     * No subscriber goes longer than {@code longestQuietNs} without a datagram.
+     *
+     * @param leaseAskedNs when a broker asked for the lease under which it forwards now
+     */
     public Publisher(
             Env env,
             Catalog catalog,
             Bookmarks bookmarks,
             long longestQuietNs,
             Supplier<IntCollection> liveSlots,
+            LongSupplier leaseAskedNs,
             Demand demand) {
         this.env = env;
         this.catalog = catalog;
@@ -107,6 +117,7 @@ public final class Publisher {
                 leasesByRoom.getOrDefault(room, List.of()).forEach(lease -> sendBookmark(lease.outlet.link, room)));
         this.longestQuietNs = longestQuietNs;
         this.liveSlots = liveSlots;
+        this.leaseAskedNs = leaseAskedNs;
         this.demand = demand;
         homecoming = new Homecoming(env, catalog);
         framesSent = env.counters().get("frames_sent_total");
@@ -183,6 +194,9 @@ public final class Publisher {
             Outlet outlet = leases.get(i).outlet;
             if (outlet.frames.length() + out.length() > Datagram.MAX_MESSAGE_BYTES) {
                 flush(outlet, now);
+            }
+            if (outlet.frames.length() == StreamMessage.HEADER_BYTES) {
+                outlet.frames.varint(leaseAskedNs.getAsLong() / 1000);
             }
             outlet.frames.raw(out.array(), 0, out.length());
             outlet.framesSincePulse += owed;

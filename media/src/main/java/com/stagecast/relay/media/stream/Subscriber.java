@@ -6,6 +6,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -149,9 +150,10 @@ public final class Subscriber {
 
     private void onFrames(Link from, SourceHealth health, Reader in) {
         long now = env.nowNs();
+        long leaseAskedUs = in.varint();
         while (in.remaining() > 0) {
             long room = in.varint();
-            frame.read(in, from.clock(), now);
+            readFrame(from, leaseAskedUs, in, now);
             framesReceived.increment();
             if (frame.isTooOld(now)) {
                 expired.increment();
@@ -161,6 +163,18 @@ public final class Subscriber {
             if (wanted.contains(room)) {
                 pass(room);
             }
+        }
+    }
+
+    /**
+     * A broker's frame is dated only by what its clock showed before it asked for its lease, so that a pause which the
+     * broker cannot see lengthens no lease. The deadline of a frame that is cut short may have been promised earlier still.
+     */
+    private void readFrame(Link from, long leaseAskedUs, Reader in, long nowNs) {
+        frame.read(in, from.clock(), nowNs).shiftCapture(from.creditNs(), nowNs);
+        if (leaseAskedUs != Publisher.NO_LEASE) {
+            long earlierUs = frame.lifeUs() < Frame.FULL_LIFE_US ? Timing.BROKER_LEASE_NS / 1000 : 0;
+            frame.shiftCapture(-from.history().gainSinceNs(leaseAskedUs - earlierUs), nowNs);
         }
     }
 

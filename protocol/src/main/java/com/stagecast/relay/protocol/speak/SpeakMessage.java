@@ -12,7 +12,10 @@ public enum SpeakMessage {
     PING,
     /** Broker to speaker: a {@link Status}, in answer to a ping or when the floor changes. */
     STATUS,
-    /** Speaker to broker, for each status: its {@code askedNs}, and the speaker's monotonic clock in microseconds. */
+    /**
+     * Speaker to broker, for each status: its {@code askedNs}, and the speaker's monotonic clock in microseconds. It may
+     * go on with the least that a server's wall clock read then, in milliseconds, or 0.
+     */
     CLOCK,
     /** Speaker to broker: frames, oldest first, up to the end of the message. */
     FRAMES,

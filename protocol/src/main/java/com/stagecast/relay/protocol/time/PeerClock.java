@@ -8,18 +8,12 @@ import com.stagecast.relay.protocol.wire.Timing;
  * is split between the two directions. The error, which is the question's travel time, counts against the frame.
  */
 public final class PeerClock {
-    private static final long MAX_READING_US = Long.MAX_VALUE / 4000;
-
-    /** How far apart servers' wall clocks are, at most, while NTP keeps them. */
-    private static final long WALL_ERROR_NS = 20 * Timing.MS;
+    static final long MAX_READING_US = Long.MAX_VALUE / 4000;
 
     private boolean known;
     private long offsetNs;
     private long offsetAtNs;
     private long forgottenAtNs;
-    private long creditNs;
-    private long witnessedNs = Timing.SECOND;
-    private long witnessedAtNs;
     private long bestRttNs = Long.MAX_VALUE;
     private long rttNs;
 
@@ -47,24 +41,6 @@ public final class PeerClock {
         forgottenAtNs = nowNs;
     }
 
-    /** Assumes from now on that a question takes at least this long, unless the wall clocks say otherwise. */
-    public void assumeOneWayNs(long atLeastNs) {
-        creditNs = atLeastNs;
-    }
-
-    /**
-     * Takes the neighbour's wall clock at an answer, less ours when that came. Wall clocks prove nothing, so they only
-     * ever lower what is assumed, and not at all if they are too far apart to fit the round trip.
-     */
-    public void onWallClocks(long askedNs, long aheadMs, long nowNs) {
-        long roundTripNs = nowNs - askedNs;
-        long oneWayNs = roundTripNs + Math.max(Integer.MIN_VALUE, Math.min(aheadMs, 1)) * Timing.MS - Timing.MS;
-        if (oneWayNs >= -WALL_ERROR_NS) {
-            witnessedNs = Math.min(Math.max(0, oneWayNs), witnessedNs(nowNs));
-            witnessedAtNs = nowNs;
-        }
-    }
-
     public boolean isKnown() {
         return known;
     }
@@ -74,7 +50,7 @@ public final class PeerClock {
         if (!known || peerUs > MAX_READING_US) {
             return nowNs - Timing.MAX_AGE_NS;
         }
-        return Math.min(nowNs, peerUs * 1000 + offset(nowNs) + Math.min(creditNs, witnessedNs(nowNs)));
+        return Math.min(nowNs, peerUs * 1000 + offset(nowNs));
     }
 
     /** The most that the neighbour's clock can read by now, if it is known. */
@@ -92,12 +68,8 @@ public final class PeerClock {
         return bestRttNs;
     }
 
-    /** The quickest question by the wall clocks. It is forgotten as fast as the bound that it gave. */
-    private long witnessedNs(long nowNs) {
-        return witnessedNs + Math.max(0, nowNs - witnessedAtNs) / Timing.DRIFT_DIVISOR;
-    }
-
-    private long offset(long nowNs) {
+    /** The least that our clock can be ahead of the neighbour's. */
+    long offset(long nowNs) {
         return offsetNs - (nowNs - offsetAtNs) / Timing.DRIFT_DIVISOR;
     }
 }

@@ -16,6 +16,8 @@ public final class Datagram {
     public static final int LOCATE = 6;
     public static final int ROUTE = 7;
     public static final int BUSY = 8;
+    public static final int TIME_QUERY = 9;
+    public static final int TIME = 10;
 
     /** What crosses any IPv6 path unfragmented: 1,280 bytes less the IP and UDP headers. */
     public static final int MAX_BYTES = 1232;

@@ -57,6 +57,11 @@ public final class FrameBuffer implements FrameHead {
         return this;
     }
 
+    /** Moves the capture by this much, but never past now. */
+    public void shiftCapture(long byNs, long nowNs) {
+        captureNs = Math.min(nowNs, captureNs + byNs);
+    }
+
     /** Shortens its life, if need be, so that it is played nowhere from that moment. */
     public void expireBy(long deadlineNs) {
         if (deadlineNs < expiresNs()) {

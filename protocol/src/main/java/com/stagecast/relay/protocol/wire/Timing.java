@@ -14,6 +14,9 @@ public final class Timing {
     /** What the registry adds to a wait that another machine's clock also measures. */
     public static final long CLOCK_MARGIN_NS = 20 * MS;
 
+    /** How far apart any two servers' wall clocks are assumed to be, for as long as no round trip shows otherwise. */
+    public static final long WALL_SKEW_NS = 20 * MS;
+
     /** Two monotonic clocks drift apart by at most one part in this many: twice what NTP may slew each. */
     public static final long DRIFT_DIVISOR = 1000;
 

@@ -26,8 +26,14 @@ final class Gate {
     /** A clock that was only read through a queue makes frames look older than they are, and is worth reading again. */
     private static final long LOOSE_CLOCK_NS = Timing.MAX_AGE_NS / 4;
 
-    /** The thread can be preempted between the last look at the clock and the application's first. */
-    private static final long HAND_OVER_NS = 20 * Timing.MS;
+    /** With less time than this left to a frame, the clock is read again before its drift costs the next ones. */
+    private static final long NEARLY_NS = 10 * Timing.MS;
+
+    /**
+     * Servers' wall clocks can make a frame look this much too young, if every link on its path is lopsided. On any other
+     * path this is left for the thread to be preempted between the last look at the clock and the application's first.
+     */
+    private static final long HAND_OVER_NS = Timing.WALL_SKEW_NS;
 
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
     private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
@@ -259,12 +265,13 @@ final class Gate {
             from.heard.seen = place;
             from.heard.onNewFrame(frame.captureNs(), newestNs, nowNs);
         }
+        boolean isNearlyTooOld = frame.isTooOld(nowNs + HAND_OVER_NS + NEARLY_NS);
+        if (isNearlyTooOld && news && !head.busy() && from.clock.bestRttNs() > LOOSE_CLOCK_NS) {
+            from.pingSoon();
+        }
         if (isTooOld) {
             tooOld = news ? place : tooOld;
             late += news ? 1 : 0;
-            if (news && !head.busy() && from.clock.bestRttNs() > LOOSE_CLOCK_NS) {
-                from.pingSoon();
-            }
             return Mark.NONE;
         }
         long itsLeftNs = waitsUntilNs(frame) - nowNs;

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,13 @@ public final class Locator {
     /** How long the door that answered last took, from the last time that it was asked. */
     public long answerNs() {
         return answerNs;
+    }
+
+    /** The doors that answers have named, which are of every cell that the room may use, and one of the URL's. */
+    public List<Address> someDoors() {
+        return Stream.concat(learnedDoors.stream(), Stream.of(doors.get(nextDoor)))
+                .distinct()
+                .collect(Collectors.toList());
     }
 
     public void stop() {

@@ -93,6 +93,9 @@ final class Fallback {
 
     /** Returns false if the datagram should go by UDP, as it does too until its tunnel is open: that may never be. */
     boolean send(Address to, byte[] bytes, int length, long nowNs) {
+        if (bytes[0] == Datagram.TIME_QUERY) {
+            return isInUse(nowNs); // it is not worth a tunnel to every door
+        }
         unansweredSinceNs = Math.min(unansweredSinceNs, nowNs);
         if (bytes[0] == Datagram.LOCATE) {
             question = Arrays.copyOf(bytes, length);

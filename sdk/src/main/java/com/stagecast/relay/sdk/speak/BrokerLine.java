@@ -22,6 +22,9 @@ final class BrokerLine {
     private static final long DIAL_FOR_NS = 2 * Timing.SECOND;
     private static final long AFTER_REFUSAL_NS = 250 * Timing.MS;
 
+    /** A handshake takes two round trips. If it is quicker than this, they date a frame to within 10 ms. */
+    private static final long NEAR_HANDSHAKE_NS = 40 * Timing.MS;
+
     private final Env env;
     private final Trust trust;
     private final byte[] token;
@@ -36,6 +39,7 @@ final class BrokerLine {
     private long pingedNs;
     private boolean answered;
     private boolean leased;
+    private boolean far;
     private boolean mayRest;
     private boolean rests;
     private long dialAtNs;
@@ -77,6 +81,11 @@ final class BrokerLine {
     /** Whether its broker is in touch with the cluster, and so would know of its own replacement. */
     boolean isCurrent() {
         return isUp() && leased;
+    }
+
+    /** Whether its broker needs {@link ServerTime}. */
+    boolean isFar() {
+        return far && isUp();
     }
 
     /** For each regular turn to ping. A quiet speaker that the broker lets rest skips most of them. */
@@ -145,6 +154,7 @@ final class BrokerLine {
                 return null;
             }
             if (call != null) {
+                far = env.nowNs() - call.startedNs() > NEAR_HANDSHAKE_NS;
                 onNewSession.run();
             }
             session = candidate;

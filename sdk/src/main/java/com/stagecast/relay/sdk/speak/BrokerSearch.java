@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.Locator;
 import com.stagecast.relay.sdk.locate.TokenRoom;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ final class BrokerSearch implements Locator.Events {
         if (reason != null) {
             refused.accept(reason);
         }
+    }
+
+    List<Address> doors() {
+        return locator.someDoors();
     }
 
     void onDatagram(Address from, int type, long id, Reader datagram) {

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.SleepWatch;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -48,6 +49,7 @@ public final class SpeakerMachine implements Machine {
     private final BrokerSearch search;
     private final List<BrokerLine> lines;
     private final SleepWatch sleep;
+    private final ServerTime serverTime;
     private final Take take;
     private final boolean yields;
     private final Place place;
@@ -85,6 +87,7 @@ public final class SpeakerMachine implements Machine {
                 line(0, relay, token, source, options.origin()), line(1, relay, token, source, options.origin()));
         search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
         sleep = new SleepWatch(env);
+        serverTime = new ServerTime(env, relay.trust(), search::doors);
         yields = options.yields();
         boundGrant = options.grant();
         place = new Place(yields);
@@ -209,6 +212,10 @@ public final class SpeakerMachine implements Machine {
         try {
             int type = datagram.u8();
             long id = datagram.u64();
+            if (type == Datagram.TIME) {
+                serverTime.onTime(id, datagram);
+                return;
+            }
             for (BrokerLine line : lines) {
                 if (line.owns(id)) {
                     onMessage(line, line.open(type, id, datagram));
@@ -240,6 +247,9 @@ public final class SpeakerMachine implements Machine {
             for (int lane = 0; lane < lines.size(); lane++) {
                 lines.get(lane).ping(out, place.base(), supply, place.defers(lane, now), quiet);
             }
+        }
+        if (lines.get(0).isFar() || lines.get(1).isFar()) {
+            serverTime.refresh(grant != 0); // the pings bring a tick often enough
         }
         if (tailsLeft > 0 && now >= tailAtNs) {
             tailsLeft--;
@@ -340,7 +350,12 @@ public final class SpeakerMachine implements Machine {
         watchForSleep();
         vouchedFromNs = wokeNs;
         recent.forgetCapturedBefore(vouchedFromNs);
-        line.send(SpeakMessage.CLOCK.start(out).u64(status.askedNs()).varint(env.nowNs() / 1000));
+        long readNs = env.nowNs();
+        line.send(SpeakMessage.CLOCK
+                .start(out)
+                .u64(status.askedNs())
+                .varint(readNs / 1000)
+                .varint(serverTime.atLeastMs(readNs)));
 
         line.onStatus(status);
         refusal = null;
@@ -387,6 +402,7 @@ public final class SpeakerMachine implements Machine {
     private void watchForSleep() {
         if (sleep.mayHaveSlept()) {
             wokeNs = env.nowNs();
+            serverTime.forget();
             pingAtNs = 0;
         }
     }

@@ -5,8 +5,9 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broker is paused while it is cut off with the holder and one cell, and the others hand the floor over. */
 class HiddenPauseTest {
@@ -24,12 +25,27 @@ class HiddenPauseTest {
     }
 
     @Test
-    @KnownIssue("frames played after the successor's first")
-    void norDoesOneThatIsHiddenFromBoth() {
+    void aPauseThatIsHiddenFromItsClocksLetsNoFencedFrameThrough() {
         broker.sleep(PAUSE_NS);
         broker.stepWallClock(-PAUSE_NS / MS);
 
         assertFencedThroughAHandOff();
+    }
+
+    /** The broker renews its lease after the pause, but has promised its deadline before. One cell hears only that broker. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60, 100, 140})
+    void aHiddenPauseInAHandOffsCountdownLetsNoFencedFrameThrough(int afterMs) {
+        stage.cluster.fleet().kill(stage.cluster.node("cell-1-bridge-b1").node());
+        stage.world.after(afterMs * MS, () -> {
+            broker.sleep(200 * MS);
+            broker.stepWallClock(-200);
+        });
+        stage.grant("bob");
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
+        assertThat(stage.fencedFrames()).isEmpty();
     }
 
     private void assertFencedThroughAHandOff() {

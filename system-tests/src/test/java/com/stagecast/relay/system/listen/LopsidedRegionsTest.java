@@ -9,11 +9,12 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The brokers' datagrams take 200 ms to another region, and the answers none. A {@link Phone} checks each frame's true age. */
 class LopsidedRegionsTest {
@@ -25,9 +26,17 @@ class LopsidedRegionsTest {
     }
 
     @Test
-    @KnownIssue("the age of a played frame")
-    void norIsOneIfTheWallClocksAreWrongToo() {
+    void noFrameIsPlayedLateIfTheBrokersWallClocksAreSecondsAhead() {
         show.cluster.nodes(Role.BROKER).forEach(broker -> broker.process().stepWallClock(5000));
+        playsWhatIsInTimeAndNothingElse();
+    }
+
+    /** The far round trips cannot show this skew. The brokers' near neighbours do. */
+    @ParameterizedTest
+    @ValueSource(ints = {19, 50, 100})
+    void noFrameIsPlayedLateIfTheBrokersWallClocksAreAheadByLessThanTheRoundTrip(int aheadMs) {
+        show.cluster.nodes(Role.BROKER).forEach(broker -> broker.process().stepWallClock(aheadMs));
+
         playsWhatIsInTimeAndNothingElse();
     }
 

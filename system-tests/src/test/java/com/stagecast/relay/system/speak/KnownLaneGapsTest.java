@@ -24,7 +24,6 @@ class KnownLaneGapsTest {
     private final Stage stage = new Stage(1);
 
     @Test
-    @KnownIssue("the gap")
     void aLaneWithATrueDelayOf220MsCarriesTheRoom() {
         Set<Address> far = brokers(Lane.B);
         stage.delayNs = (from, to) -> far.contains(from) != far.contains(to) ? 110 * MS : MS;

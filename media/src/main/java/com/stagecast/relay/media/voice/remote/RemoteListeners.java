@@ -109,6 +109,10 @@ public final class RemoteListeners implements Guests {
             door.onLocate(from, session, datagram);
             return;
         }
+        if (type == Datagram.TIME_QUERY) {
+            door.onTimeQuery(from, session, datagram);
+            return;
+        }
         RemoteSeat seat = type == Datagram.SEALED ? bySession.get(session) : null;
         if (seat == null) {
             env.counters().dropped("unknown_session").increment();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.room;
 
+import com.stagecast.relay.media.stream.FeedStart;
 import com.stagecast.relay.media.stream.LaneMerge;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -11,6 +12,7 @@ import java.util.List;
 public final class Audience {
     public final long room;
     final LaneMerge merge;
+    private final FeedStart start = new FeedStart();
     public final Broadcast broadcast;
     final Attendance attendance = new Attendance();
 
@@ -50,20 +52,39 @@ public final class Audience {
     }
 
     void offer(FrameBuffer frame, long nowNs) {
-        if (merge.offer(frame, nowNs)) {
-            passOn(frame, nowNs);
+        if (!start.holds(frame, nowNs)) {
+            mergeFirst(nowNs);
+            merge(frame, nowNs);
         }
-        release(nowNs);
     }
 
     /** Passes on the frames whose turn has come. */
     void release(long nowNs) {
+        mergeFirst(nowNs);
+        passOnMerged(nowNs);
+    }
+
+    private void passOnMerged(long nowNs) {
         for (Frame frame = merge.poll(nowNs); frame != null; frame = merge.poll(nowNs)) {
             passOn(new FrameBuffer().set(frame), nowNs);
         }
         if (merge.dueNs() != Long.MAX_VALUE) {
             broadcast.onFramesHeld(nowNs);
         }
+    }
+
+    private void mergeFirst(long nowNs) {
+        Frame first = start.poll(nowNs);
+        if (first != null) {
+            merge(new FrameBuffer().set(first), nowNs);
+        }
+    }
+
+    private void merge(FrameBuffer frame, long nowNs) {
+        if (merge.offer(frame, nowNs)) {
+            passOn(frame, nowNs);
+        }
+        passOnMerged(nowNs);
     }
 
     private void passOn(FrameBuffer frame, long nowNs) {

@@ -1,0 +1,61 @@
+# A frame's age, with the servers' wall clocks
+
+This replaces the assumption in [age without clocks](age-without-clocks.md), that a question between regions takes a third of the round trip.
+
+## The problems
+
+- In `far-phones` no frame takes over 245 ms, yet the worst listener played 7%. A frame looked as old as the sum of the round trips, less 50 ms.
+- The drill hid half of this: a speaker reached every broker in the same time. With the distance charged, the worst listener played 1.4% and all 77%, and the far lane arrived expired in two cells of three.
+- Those 50 ms were credited even when the wall clocks were 5 s apart, so a lopsided link had frames played late.
+- A broker that was stopped with its clocks woke with its lease, and its bridge obligingly corrected its bound on that clock.
+
+## What each change gained
+
+`far-phones` in the simulation. Each row adds to the one above.
+
+| Change | Worst listener | Seeds that pass |
+|---|---|---|
+| None | 1.4% | 0 of 1 |
+| Credit between servers by wall clocks, less an allowance of 20 ms | 1.6% | 0 of 12 |
+| The speaker passes on a near door's time | 96.8% | 0 of 12 |
+| (Aside: listeners ping again when frames are within 10 ms of expiry) | 98.4% | 0 of 12 |
+| No allowance at the servers | 99.8% | 7 of 12 |
+| Those pings | 99.8% | 29 of 50 |
+| A feed starts on the shorter lane | 100% | 50 of 50 |
+
+The credit alone gained nothing for the worst listener. Beside the far broker both lanes take equally long, and that broker's copy won the merge
+while looking 110 ms older.
+
+## Where the 20 ms for skew go
+
+The first design took them off at the bridge, once for the whole path, so that a capture time stayed a true lower bound
+([the patch](age-with-wall-clocks.patch)). With the SDK's own 20 ms that leaves 360, and the target needs more: 250 ms of delay, 100 for the listener's question, and that question's jitter.
+So the two margins are now one. They are both needed in full only if the clocks are 20 ms apart, every link of the path is wholly lopsided, and the thread is
+preempted at the hand-over. Browsers stop at 400 ms, so their frames are dated 20 ms earlier.
+
+Our guess that the last 0.2% was the listener's loose first reading of the clock was wrong. Those were the first frames of a server
+that had subscribed in mid-speech, begun on the longer lane, and held the shorter one back.
+
+## The speaker's hop
+
+| Option | Why not |
+|---|---|
+| Credit a third of its round trip | Tried before: behind a queue on the uplink, frames were played 420 ms old |
+| Enter at a near broker, which relays | A new hop, and a machine that the lanes share or that needs its own failover |
+| Pass on the near broker's time | Both brokers may be far, and the near one's death is when the far lane counts |
+| **Pass on a near door's signed time** | Chosen. "It is at least this late" stays true, so it needs no session, and one signature serves all who ask within 3 ms |
+
+The speaker believes the quickest door and not the latest time, or one far cell with a fast clock would decide for everybody.
+
+## Checking the clocks
+
+A round trip of 200 ms fits a skew of 100, so the link's own check is weak exactly where the credit is large. A host's near neighbours see
+1 ms, so they vote, and the pong carries the result. A region that is wrong as a whole, behind a route that is lopsided to match, remains: every message then
+arrives at the same readings as in a healthy cluster. Giving the credit up whenever the two directions seem to differ by 40 ms would not close that, and would silence far phones for a skew of 21 ms.
+
+## The hidden pause
+
+One option was to apply every better bound a second late, and to have the broker feed a new link only under a newer lease. Sending the lease's time with the frames
+does both in one rule, keeps nothing at the broker, and lags by one renewal. A hand-off's deadline can be older than the lease, so frames that are cut short go by a bound that is a second older.
+
+At first the history of bounds ended with the session. Two live copies of a bridge, which keep taking each other's link, then gave 3 s of silence. It now ends only when the broker restarts.
