@@ -79,7 +79,7 @@ export class Cluster {
       );
     });
     await mkdir(join(this.dir, "logs"), { recursive: true });
-    await writeFile(join(this.dir, "cluster.toml"), `${tables.join("\n\n")}\n`);
+    await writeFile(join(this.dir, "cluster.toml"), `development = true\n\n${tables.join("\n\n")}\n`);
     await this.keys(["issue"]);
     await Promise.all([this.start(this.nodes.map((node) => node.name)), this.found()]);
   }

@@ -24,7 +24,6 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.function.CheckedConsumer;
 
 /** Puts each of Raft's calls to the {@link Gate}. A call that it stops fails as if the member were down. */
 final class Checkpoint {
@@ -33,8 +32,6 @@ final class Checkpoint {
     private final LongSupplier clock;
 
     private final LongSupplier historyStart;
-    /** Takes an entry that the log of a leader or a candidate has reached, and may refuse its call. */
-    private final CheckedConsumer<TermIndex, IOException> onCaller;
 
     private final Impairment impairment;
     private final Acknowledgements acknowledgements;
@@ -53,14 +50,13 @@ final class Checkpoint {
             Gate gate,
             LongSupplier clock,
             LongSupplier historyStart,
-            CheckedConsumer<TermIndex, IOException> onCaller,
             Impairment impairment,
             Snapshots snapshots,
             Consumer<Throwable> onFault) {
         this.gate = gate;
         this.clock = clock;
         this.historyStart = historyStart;
-        this.onCaller = onCaller;
+
         this.impairment = impairment;
         acknowledgements = new Acknowledgements(onFault);
         intake = new SnapshotIntake(snapshots, acknowledgements, impairment, onFault);
@@ -104,10 +100,7 @@ final class Checkpoint {
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request, RaftServer self) throws IOException {
-        hear(
-                request.getServerRequest(),
-                request.getCandidateLastEntry().getIndex(),
-                TermIndex.valueOf(request.getCandidateLastEntry()));
+        hear(request.getServerRequest(), request.getCandidateLastEntry().getIndex());
         checkVote(request);
         Enfranchisement.grant(division(self));
         if (!request.getPreVote()) {
@@ -145,8 +138,7 @@ final class Checkpoint {
                 call,
                 request.hasPreviousLog()
                         ? request.getPreviousLog().getIndex()
-                        : Turnover.startIn(request.getLeaderTerm()),
-                TermIndex.valueOf(request.getLeaderTerm(), 0));
+                        : Turnover.startIn(request.getLeaderTerm()));
         if (request.getLeaderTerm() >= gate.minimumTerm()) {
             synchronized (inbound) {
                 return acknowledgements.correct(request, self.appendEntriesAsync(request), division(self));
@@ -168,8 +160,7 @@ final class Checkpoint {
     InstallSnapshotReplyProto install(InstallSnapshotRequestProto request, RaftServer self) throws IOException {
         hear(
                 request.getServerRequest(),
-                request.getSnapshotChunk().getTermIndex().getIndex(),
-                TermIndex.valueOf(request.getLeaderTerm(), 0));
+                request.getSnapshotChunk().getTermIndex().getIndex());
         if (request.getLeaderTerm() < gate.minimumTerm()) {
             throw new IOException("the sender no longer leads");
         }
@@ -183,12 +174,12 @@ final class Checkpoint {
     }
 
     /** A member of a history that was replaced must not learn this one's term, with which it could depose its leader. */
-    private void hear(RaftRpcRequestProto call, long callersIndex, TermIndex reached) throws IOException {
+    private void hear(RaftRpcRequestProto call, long callersIndex) throws IOException {
         impairment.beforeExchange(call.getRequestorId().toStringUtf8());
         if (Math.max(0, callersIndex) < historyStart.getAsLong()) {
             throw new IOException("the caller's records have been replaced");
         }
-        onCaller.accept(reached);
+
         if (!gate.hasFloor()) {
             throw new IOException("this member is waiting for " + gate.waitingFor());
         }

@@ -16,7 +16,6 @@ import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Snapshots;
-import com.stagecast.relay.raft.store.Solitude;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,7 +91,7 @@ final class Engine implements AutoCloseable {
     private final Proposals proposals;
     private final Setup setup;
     private final DataDirectory directory;
-    private final Solitude solitude;
+
     private final RaftServer server;
     private final RaftServer.Division division;
     private volatile long termAtStart = -1;
@@ -103,7 +102,6 @@ final class Engine implements AutoCloseable {
             boolean standsBy,
             GrpcTlsConfig tls,
             DataDirectory directory,
-            Solitude solitude,
             Replica replica,
             Proposals proposals,
             Consultations consultations,
@@ -111,14 +109,14 @@ final class Engine implements AutoCloseable {
             throws IOException {
         this.setup = setup;
         this.directory = directory;
-        this.solitude = solitude;
+
         this.gate = gate;
         this.consultations = consultations;
         this.proposals = proposals;
         caller = new Caller(tls);
         census = new CensusTaker(caller, setup.impairment(), setup.seeds());
         applier = new Applier(setup, directory, replica, proposals, fault::complete);
-        turnover = new Turnover(setup, directory, replica, census, this::records, proposals::isLetFound);
+        turnover = new Turnover(setup, directory, replica, census, this::records, proposals::foundingMs);
         Parameters parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, tls);
         GrpcConfigKeys.Server.setServicesCustomizer(
@@ -129,8 +127,6 @@ final class Engine implements AutoCloseable {
                         .addService(Call.serve(Map.of(
                                 Call.STANDING,
                                 this::answerCensus,
-                                Call.CENSUS,
-                                this::answerStarter,
                                 Call.VACANCY,
                                 this::answerIfLeaderless,
                                 Call.CANDIDACY,
@@ -150,13 +146,8 @@ final class Engine implements AutoCloseable {
                                 Call.BACKUP,
                                 _ -> backup.get()))));
         checkpoint = new Checkpoint(
-                gate,
-                setup.clock(),
-                applier::historyStart,
-                entry -> stopIfOutgrown(solitude.isOutgrownBy(entry)),
-                setup.impairment(),
-                directory.snapshots(),
-                fault::complete);
+                gate, setup.clock(), applier::historyStart, setup.impairment(), directory.snapshots(), fault::complete);
+
         transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
         server = RaftServer.newBuilder()
@@ -300,6 +291,9 @@ final class Engine implements AutoCloseable {
 
     /** Why this member cannot serve although it may have a leader, or the empty text. */
     String trouble() {
+        if (gate.isAloneAmongMore()) {
+            return "waits for " + gate.waitingFor();
+        }
         String stall = stalls.trouble();
         return stall.isEmpty() ? proposals.trouble() : stall;
     }
@@ -366,26 +360,6 @@ final class Engine implements AutoCloseable {
         });
     }
 
-    /** An outgrown log may have the highest term, and must not pass for the longest. */
-    private CompletableFuture<byte[]> answerStarter(byte[] standing) {
-        return attempt(() -> {
-            Standing starter = Standing.read(standing);
-            setup.impairment().beforeExchange(starter.name());
-            stopIfOutgrown(solitude.isOutgrownBy(starter));
-            return CompletableFuture.completedFuture(standing().toBytes());
-        });
-    }
-
-    /** The node must stop, since its machine has applied what the group never will. */
-    private void stopIfOutgrown(boolean outgrown) throws IOException {
-        if (outgrown) {
-            IOException why = LoneStart.needsNewerFile(setup);
-            solitude.markOutgrown();
-            fault.complete(why);
-            throw why;
-        }
-    }
-
     private CompletableFuture<byte[]> answerIfLeaderless(byte[] asker) {
         return leaderLostInMs() == 0
                 ? answerCensus(asker)
@@ -423,11 +397,8 @@ final class Engine implements AutoCloseable {
                         new Writer().text(heir.get().toString()).toBytes());
             });
         }
-        return attempt(() -> {
-                    solitude.end();
-                    return server.setConfigurationAsync(new SetConfigurationRequest(
-                            ClientId.randomId(), server.getId(), setup.group().id(), 0, members));
-                })
+        return attempt(() -> server.setConfigurationAsync(new SetConfigurationRequest(
+                        ClientId.randomId(), server.getId(), setup.group().id(), 0, members)))
                 .thenCompose(reply -> reply.isSuccess()
                         ? CompletableFuture.completedFuture(new byte[0])
                         : CompletableFuture.failedFuture(reply.getException()));

@@ -90,6 +90,13 @@ public final class GroupAdmin implements AutoCloseable {
             throw new IOException(split.get());
         }
         List<Member> current = leaderAmong(before).members();
+        if (Math.min(current.size(), members.size()) == 1 && !current.equals(members)) {
+            // A lone member needs nobody's vote, so an old image of its disk could lead beside the group in the same
+            // history.
+            throw new IOException(
+                    group.name()
+                            + " cannot be changed from or to a single member while it runs. Stop its members, run `stagecast records recover` on one that has the records, and start all that the cluster file lists");
+        }
         List<Member> newcomers =
                 members.stream().filter(member -> !current.contains(member)).toList();
         for (Member newcomer : newcomers) {
@@ -142,8 +149,7 @@ public final class GroupAdmin implements AutoCloseable {
     public List<String> stopWaiting() throws IOException, InterruptedException {
         List<Standing> answers = status();
         if (answers.isEmpty()) {
-            throw new IOException("no member of " + group.name() + " answers. One that was its group's only member"
-                    + " does not while it waits, and its /readyz says what to do");
+            throw new IOException("no member of " + group.name() + " answers");
         }
         Census census = new Census(answers.getFirst(), answers.subList(1, answers.size()), members);
         Optional<String> holder = census.holderOfOrder();

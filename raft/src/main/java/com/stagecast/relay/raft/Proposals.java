@@ -35,7 +35,7 @@ final class Proposals implements ReplicatedLog {
     private long bytesInFlight;
     private long nextCall;
     private volatile String trouble = "";
-    private volatile boolean letFound;
+    private volatile long foundingMs = NO_HISTORY;
 
     /** @param submitter one thread, which keeps commands in order and may block on Ratis's locks */
     Proposals(Env env, Supplier<@Nullable Engine> running, Executor submitter, Fellows fellows) {
@@ -118,13 +118,20 @@ final class Proposals implements ReplicatedLog {
     }
 
     @Override
-    public void letFound() {
-        letFound |= lacksFounder();
+    public void letFound(long historyMs) {
+        if (lacksFounder()) {
+            foundingMs = historyMs;
+        }
     }
 
-    /** Any thread may ask. */
+    /** Whether it is let begin the first history. Any thread may ask. */
     boolean isLetFound() {
-        return letFound;
+        return foundingMs == 0;
+    }
+
+    /** What {@link #letFound} was given, or {@link #NO_HISTORY}. Any thread may ask. */
+    long foundingMs() {
+        return foundingMs;
     }
 
     @Override

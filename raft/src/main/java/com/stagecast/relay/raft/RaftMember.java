@@ -22,7 +22,6 @@ import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Repair;
 import com.stagecast.relay.raft.store.Reseed;
-import com.stagecast.relay.raft.store.Solitude;
 import com.stagecast.relay.raft.store.UnusableDataException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -59,7 +58,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     private final Setup setup;
     private final Supplier<List<Member>> file;
     private final Counter faults;
-    private final Awaited awaitedAtStart;
+
     private final ExecutorService submitter;
     private final Proposals proposals;
     private final Consultations consultations;
@@ -71,12 +70,10 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
     /** The group is the seeds that have this role, and for a directory this cell. */
     public RaftMember(NodeContext context, Role role, InetAddress bind, Path directory) {
-        this(context, role, bind, directory, false, Impairment.NONE);
+        this(context, role, bind, directory, Impairment.NONE);
     }
 
-    /** A newcomer was added to a group that may already have had records, and so founds none. */
-    public RaftMember(
-            NodeContext context, Role role, InetAddress bind, Path directory, boolean newcomer, Impairment impairment) {
+    public RaftMember(NodeContext context, Role role, InetAddress bind, Path directory, Impairment impairment) {
         this(
                 context.env(),
                 context.keys(),
@@ -84,7 +81,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                         Group.of(context.self(), role),
                         context.self().name(),
                         Group.of(context.self(), role).membersAmong(context.seeds()),
-                        newcomer,
+                        false,
                         new InetSocketAddress(
                                 bind, context.self().addressOf(role).port()),
                         directory,
@@ -102,7 +99,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         this.keys = keys;
         this.setup = setup;
         faults = setup.counters().get("log_faults_total"); // there from the start, so that an alert sees its first rise
-        awaitedAtStart = new Awaited(setup.counters());
+
         submitter = Executors.newSingleThreadExecutor(thread("submit").factory());
         consultations = new Consultations(env, setup, () -> running);
         proposals = new Proposals(env, () -> running, submitter, consultations);
@@ -128,11 +125,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     /** What else keeps it from serving, to follow its name in a sentence, or the empty text. */
     public String trouble() {
         Engine engine = running;
-        if (engine != null) {
-            return engine.trouble();
-        }
-        List<String> silent = awaitedAtStart.members();
-        return silent.isEmpty() ? "" : LoneStart.waitFor(silent);
+        return engine == null ? "" : engine.trouble();
     }
 
     /** Completes if the member has stopped for a cause that only an operator can remove. */
@@ -156,11 +149,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     }
                 } catch (UnusableDataException | BindException e) {
                     throw e;
-                } catch (LoneStart.UnansweredException e) {
-                    awaitedAtStart.set(e.silent);
-                    LOG.warn("{} of {} {}", setup.name(), setup.group().name(), e.getMessage());
+
                 } catch (IOException | RuntimeException e) {
-                    awaitedAtStart.set(List.of());
                     LOG.error(
                             "{} leaves {} and will try again: {}",
                             setup.name(),
@@ -175,44 +165,30 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     }
 
     /**
-     * Returns when this member is closed, when it has left a history that is replaced, when the order that it stood by for is
-     * gone, when it is let found its group, or when the keys have changed, which no connection that is open may outlive.
+     * Returns when this member is closed, when it has left a history that is replaced, when the cluster file changes while it
+     * waits, when it is let found its group, or when the keys have changed, which no connection that is open may outlive.
      */
     private Memory live(Replica state, Memory memory) throws IOException, InterruptedException {
         boolean letFound = proposals.isLetFound();
-        Setup setup = this.setup.renewed(file.get(), state.appliedIndex() >= 0, letFound);
+        List<Member> listed = file.get();
+        Setup setup = this.setup.renewed(listed, state.appliedIndex() >= 0, letFound);
         KeySet keysInForce = keys.current();
         GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             directory.claimFor(keysInForce);
             Repair.Contents disk = repair(setup, directory);
             Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
-            Solitude solitude = new Solitude(setup.name(), directory, disk);
-            LoneStart.Verdict verdict =
-                    gate.isCaughtUp() ? LoneStart.Verdict.GO_ON : LoneStart.check(setup, directory, solitude, tls);
-            awaitedAtStart.set(List.of());
-            if (verdict == LoneStart.Verdict.OUTGROWN) {
-                return Memory.NONE;
-            }
-            boolean standsBy = verdict == LoneStart.Verdict.STAND_BY;
+            boolean standsBy = disk.members().equals(List.of(setup.name()))
+                    && setup.seeds().size() > 1;
             requireFreePort();
             try (Engine engine = new Engine(
-                    setup,
-                    gate,
-                    standsBy,
-                    tls,
-                    directory,
-                    solitude,
-                    state,
-                    proposals,
-                    consultations,
-                    () -> backup(state))) {
+                    setup, gate, standsBy, tls, directory, state, proposals, consultations, () -> backup(state))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {
                     new Upkeep(setup, engine, state, directory)
                             .run(() -> keys.current().equals(keysInForce)
-                                    && !(standsBy && gate.hasFloor())
+                                    && (gate.isCaughtUp() || listed.equals(file.get()))
                                     && letFound == proposals.isLetFound());
                 }
                 if (closing.getCount() > 0 && engine.fault.isDone()) {

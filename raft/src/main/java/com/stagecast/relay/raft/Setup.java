@@ -1,7 +1,6 @@
 package com.stagecast.relay.raft;
 
 import com.stagecast.relay.protocol.env.Counters;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.Impairment;
@@ -17,13 +16,13 @@ import java.util.function.Supplier;
  *
  * @param seeds the group according to the cluster file, which counts only until the log lists members
  * @param clock the node's, which any thread may read
- * @param newcomer whether this node was added to a group that may already have had records
+ * @param mayFound whether it may begin the group's first history. No node may until its machine lets it
  */
 record Setup(
         Group group,
         String name,
         List<Member> seeds,
-        boolean newcomer,
+        boolean mayFound,
         InetSocketAddress bind,
         Path path,
         Counters counters,
@@ -33,7 +32,7 @@ record Setup(
 
     /**
      * For the next start of the log in this process. A member that has had records founds no group, whatever its disk has.
-     * A directory's newcomers found theirs by a {@link Turnover}.
+     * A directory is founded by a {@link Turnover}.
      */
     Setup renewed(List<Member> file, boolean hadRecords, boolean letFound) {
         boolean listed = file.stream().anyMatch(member -> member.name().equals(name));
@@ -41,7 +40,7 @@ record Setup(
                 group,
                 name,
                 listed ? file : seeds,
-                (newcomer && !(letFound && group.role() == Role.REGISTRY)) || hadRecords,
+                (mayFound || letFound) && !hadRecords,
                 bind,
                 path,
                 counters,

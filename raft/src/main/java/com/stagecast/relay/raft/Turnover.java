@@ -1,6 +1,5 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.gate.Census;
 import com.stagecast.relay.raft.gate.CensusTaker;
@@ -18,7 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -52,7 +51,7 @@ final class Turnover {
     private final Replica replica;
     private final CensusTaker others;
     private final CheckedSupplier<Archive, IOException> ownRecords;
-    private final BooleanSupplier letFound;
+    private final LongSupplier foundingMs;
     private final boolean mayFound;
     private volatile Reseed.@Nullable Order order;
     private volatile Reseed.@Nullable Draft draft;
@@ -65,18 +64,18 @@ final class Turnover {
             Replica replica,
             CensusTaker others,
             CheckedSupplier<Archive, IOException> ownRecords,
-            BooleanSupplier letFound)
+            LongSupplier foundingMs)
             throws IOException {
         this.setup = setup;
         this.directory = directory;
         this.replica = replica;
         this.others = others;
         this.ownRecords = ownRecords;
-        this.letFound = letFound;
+        this.foundingMs = foundingMs;
         files = new Reseed(directory);
         order = files.order().orElse(null);
         draft = files.draft().orElse(null);
-        mayFound = !setup.newcomer() && !directory.hasSetAnythingAside();
+        mayFound = setup.mayFound() && !directory.hasSetAnythingAside();
     }
 
     /** The index at which a history begins, if it does so in this term. */
@@ -112,8 +111,9 @@ final class Turnover {
 
     /** Returns whether the member must now close its log, and then {@link #finish}. */
     boolean onCensus(Census census) throws IOException, InterruptedException {
-        if (isToRefound(census)) {
-            order = files.give(Archive.empty(setup.group().name()));
+        if (isToFound(census)) {
+            Archive nothing = Archive.empty(setup.group().name());
+            makeDraft(new Reseed.Order(System.currentTimeMillis(), nothing, List.of()), census, foundingMs.getAsLong());
             return false;
         }
         Standing self = census.self();
@@ -140,19 +140,18 @@ final class Turnover {
                     && given != null
                     && all(census, "to be restarted", other -> !other.caughtUp())
                     && all(census, "to carry out an earlier order", other -> !goesFirst(other, given))) {
-                makeDraft(given, census);
+                makeDraft(given, census, System.currentTimeMillis());
             }
         }
         return leavingFor != 0;
     }
 
     /**
-     * A cell of this name may have had a directory before, whose members can come back with their disks. So newcomers begin a
-     * later history, as an empty restore does. The first by name gives the order, since a second would replace theirs.
+     * A cell of this name may have had a directory before, whose members can come back with their disks. So a directory begins
+     * in a history that the registry has numbered. Only the first member by name drafts it, since a second would replace it.
      */
-    private boolean isToRefound(Census census) {
-        return letFound.getAsBoolean()
-                && setup.group().role() == Role.DIRECTORY
+    private boolean isToFound(Census census) {
+        return foundingMs.getAsLong() > 0
                 && setup.seeds().stream().allMatch(member -> setup.name().compareTo(member.name()) <= 0)
                 && replica.appliedIndex() < 0
                 && !directory.hasSetAnythingAside()
@@ -227,7 +226,7 @@ final class Turnover {
         return setup.seeds().stream().anyMatch(member -> member.name().equals(name));
     }
 
-    private void makeDraft(Reseed.Order given, Census census) throws IOException, InterruptedException {
+    private void makeDraft(Reseed.Order given, Census census, long nowMs) throws IOException, InterruptedException {
         Standing longest = census.longest();
         Archive backup = given.backup();
         if (backup == null && longest.last().equals(Standing.NOTHING)) {
@@ -240,7 +239,7 @@ final class Turnover {
             return;
         }
         long used = Math.max(census.term(), longest.last().getIndex() / INDEXES_PER_MS);
-        long term = Math.max(System.currentTimeMillis(), used + MIN_LEAP_MS);
+        long term = Math.max(nowMs, used + MIN_LEAP_MS);
         Archive base = backup == null ? left : backup;
         List<byte[]> entries = new ArrayList<>(base.entries());
         entries.add(Entry.RECOVERED.with(new Writer().u64(term).toBytes()));

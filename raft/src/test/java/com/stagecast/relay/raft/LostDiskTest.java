@@ -2,11 +2,11 @@ package com.stagecast.relay.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -179,11 +178,7 @@ class LostDiskTest {
             group.write("first");
             group.stopAll();
             Disks.copy(group.disk("m0"), group.disk("old-m0"));
-            group.seeds.addAll(List.of(TestGroup.newMember("m1"), TestGroup.newMember("m2")));
-            group.names().forEach(group::start);
-            TestGroup.await("all to answer", () -> group.status().size() == 3);
-            group.leader();
-            group.setMembers();
+            group.growByRecovery();
             group.write("acknowledged");
             group.stopAll();
             lose(group, "m0", Loss.ROLLED_BACK);
@@ -197,13 +192,13 @@ class LostDiskTest {
     @Test
     void theFirstMemberOfAGrownGroupFoundsNoSecondWhenItsDiskIsReplacedAsItRuns() throws Exception {
         try (TestGroup group = new TestGroup(root, 1).startAll()) {
-            TestMember first = group.write("first");
-            group.seeds.addAll(List.of(TestGroup.newMember("m1"), TestGroup.newMember("m2")));
-            first.file = List.copyOf(group.seeds);
-            group.othersThan("m0").forEach(group::start);
-            group.setMembers();
+            group.write("first");
+            group.growByRecovery();
+            group.settledLines();
+            TestMember first = group.get("m0");
+            TestMember leader = group.leader();
             first.diskIsFull = true;
-            var _ = first.submit("lost");
+            var _ = leader.submit("lost");
             TestGroup.await("it to leave", () -> first.counter("log_faults_total") > 0);
             first.cutFrom = group.othersThan("m0")::contains;
             Disks.wipe(group.disk("m0"));
@@ -220,10 +215,10 @@ class LostDiskTest {
         }
     }
 
-    /** It is out of reach for two starts, so that its log has a higher term than the group's. */
+    /** It cannot know that it is old, and leads. Other nodes hear only the later history. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anImageWithItsOldClusterFileStopsOnceItsGroupReachesIt(boolean othersRestart) throws Exception {
+    void anImageWithItsOldClusterFileStaysInAnEarlierHistoryThanItsGroup(boolean othersRestart) throws Exception {
         try (TestGroup group = new TestGroup(root, 1).startAll()) {
             List<Member> oldFile = growAndPutTheImageBack(group);
             if (othersRestart) {
@@ -234,27 +229,29 @@ class LostDiskTest {
             group.stop("m0");
             TestMember image = group.start("m0", oldFile);
             TestGroup.await("it to lead", image::leads);
+            image.submit("forked").join();
             if (othersRestart) {
                 group.othersThan("m0").forEach(group::start);
             }
 
             group.reconnect("m0");
-            assertThat(image.member.failure().get(30, TimeUnit.SECONDS)).hasMessageContaining("present cluster file");
+            TestGroup.await("the others to go on", () -> group.get("m1").historyStart() > 0);
+            assertThat(image.historyStart()).isLessThanOrEqualTo(group.get("m1").historyStart());
             group.stop("m0");
-            assertThat(group.start("m0", oldFile).member.failure().get(30, TimeUnit.SECONDS))
-                    .hasMessageContaining("present cluster file");
-            group.stop("m0");
-            assertThat(group.startAll().settledLines()).contains("first", "acknowledged");
+            assertThat(group.startAll().settledLines())
+                    .contains("first", "acknowledged")
+                    .doesNotContain("forked");
         }
     }
 
     @Test
     void aMemberWhoseLogIsCutBackToBeforeItJoinedStillVotes() throws Exception {
-        try (TestGroup group = new TestGroup(root, 1).startAll()) {
+        try (TestGroup group = new TestGroup(root, 2).startAll()) {
             group.write("first " + "x".repeat(TestGroup.SEGMENT_BYTES / 8));
-            group.seeds.add(TestGroup.newMember("new"));
+            group.seeds.set(1, TestGroup.newMember("new"));
             group.start("new");
             group.setMembers();
+            group.stop("m1");
             group.settledLines();
             group.stopAll();
             Path log = Disks.files(group.disk("new"), "log_.*").getFirst();
@@ -283,47 +280,21 @@ class LostDiskTest {
         }
     }
 
-    /** Nothing that it has or hears differs from a restart of a group that never grew. */
     @Test
-    @KnownIssue("a second group")
-    void anImageWithItsOldClusterFileTakesNoWriteOutOfReach() throws Exception {
-        try (TestGroup group = new TestGroup(root, 1).startAll()) {
-            List<Member> oldFile = growAndPutTheImageBack(group);
-            group.stopAll();
-            TestMember image = group.start("m0", oldFile);
-            TestGroup.await(
-                    "it to lead or to stop",
-                    () -> image.leads() || image.member.failure().isDone());
-
-            assertThat(image.submit("forked").join()).as("a second group").isNotInstanceOf(Outcome.Applied.class);
-        }
-    }
-
-    @Test
-    void aMemberThatWasDownWhileItsGroupShrankToOneDoesNotStopThatOne() throws Exception {
+    void aGroupIsNotGrownFromOneMemberOrShrunkToOneWhileItRuns() throws Exception {
         try (TestGroup group = new TestGroup(root, 1).startAll()) {
             group.write("first");
-            group.stopAll();
-            group.startAll();
-            List<Member> grown = List.of(group.seeds.getFirst(), TestGroup.newMember("m1"), TestGroup.newMember("m2"));
-            group.seeds.addAll(grown.subList(1, 3));
-            group.othersThan("m0").forEach(group::start);
-            group.setMembers();
-            group.settledLines();
-            group.stop("m2");
-            group.seeds.retainAll(grown.subList(0, 1));
-            group.setMembers();
-            group.stopAll();
-            group.startAll().write("alone");
+            group.seeds.add(TestGroup.newMember("new"));
+            group.start("new");
+            assertThatIOException().isThrownBy(group::setMembers).withMessageContaining("stagecast records recover");
 
-            group.seeds.addAll(grown.subList(1, 3));
-            group.start("m2");
-            TestGroup.await(
-                    "it to have been answered",
-                    () -> group.status().stream()
-                            .anyMatch(member -> member.news().contains("set-members")));
+            group.seeds.removeLast();
+            group.growByRecovery();
+            assertThat(group.write("grown").historyStart()).isPositive();
+            group.seeds.subList(1, 3).clear();
 
-            assertThat(group.write("last").lines()).contains("first", "alone");
+            assertThatIOException().isThrownBy(group::setMembers).withMessageContaining("stagecast records recover");
+            assertThat(group.settledLines()).contains("first", "grown");
         }
     }
 
@@ -333,10 +304,7 @@ class LostDiskTest {
         group.write("first");
         group.stopAll();
         Disks.copy(group.disk("m0"), group.disk("old-m0"));
-        group.startAll();
-        group.seeds.addAll(List.of(TestGroup.newMember("m1"), TestGroup.newMember("m2")));
-        group.othersThan("m0").forEach(group::start);
-        group.setMembers();
+        group.growByRecovery();
         group.write("acknowledged");
         group.stop("m0");
         group.write("meanwhile");

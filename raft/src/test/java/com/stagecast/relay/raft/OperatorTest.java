@@ -67,26 +67,22 @@ class OperatorTest {
     }
 
     @Test
-    void aLoneMemberNamesWhomItsClusterFileHasItWaitForAndGoesOnWithTheRightFile() throws Exception {
+    void aLoneMemberWaitsWhileItsClusterFileListsMoreAndGoesOnWithTheRightFile() throws Exception {
         try (TestGroup group = new TestGroup(root, 1).startAll()) {
             group.write("first");
             group.stopAll();
 
             TestMember lone = group.start("m0", List.of(group.seeds.getFirst(), TestGroup.newMember("retired")));
-            TestGroup.await(
-                    "the wait to show",
-                    () -> lone.counter("log_waits_for:retired") + lone.counter("log_faults_total") > 0);
+            TestGroup.await("the wait to show", () -> !lone.member.trouble().isEmpty());
 
             assertThat(lone.counter("log_faults_total"))
                     .as("faults of its disk")
                     .isZero();
-            assertThat(lone.member.trouble()).contains("retired", "cluster file");
-            try (GroupAdmin admin = group.admin()) {
-                assertThatThrownBy(admin::stopWaiting).hasMessageContaining("/readyz");
-            }
+            assertThat(lone.member.trouble()).contains("records recover", "cluster file");
+            assertThat(group.electsSoon()).isFalse();
             lone.file = List.copyOf(group.seeds);
             assertThat(group.write("second").lines()).contains("first");
-            assertThat(lone.counter("log_waits_for:retired")).isZero();
+            assertThat(lone.member.trouble()).isEmpty();
         }
     }
 
@@ -292,6 +288,7 @@ class OperatorTest {
                 group.stop("new1");
                 Files.delete(group.disk("new1").resolve("order"));
                 group.start("new1");
+                group.get("m0").file = List.of(group.seeds.getFirst());
                 assertThat(group.write("later").lines()).contains("after").doesNotContain(Ledger.RECOVERED);
             } else {
                 holder.cutFrom = _ -> false;
@@ -311,6 +308,11 @@ class OperatorTest {
             group.stopAll();
             group.seeds.addAll(List.of(TestGroup.newMember("new1"), TestGroup.newMember("new2")));
             group.names().reversed().forEach(group::start);
+            TestGroup.await(
+                    "the order to be withdrawn",
+                    () -> !group.get("m0").member.trouble().isEmpty()
+                            && group.get("new1").counter("log_orders_withdrawn_total") > 0);
+            group.get("m0").file = List.of(group.seeds.getFirst());
 
             assertThat(group.write("later").lines()).contains("acknowledged").doesNotContain(Ledger.RECOVERED);
             assertThat(group.get("new1").counter("log_orders_withdrawn_total")).isOne();
@@ -392,7 +394,7 @@ class OperatorTest {
     void aNewcomerFoundsNoSecondGroup() throws Exception {
         try (TestGroup group = new TestGroup(root, 1).startAll()) {
             group.write("first");
-            Member old = group.seeds.set(0, TestGroup.newMember("new"));
+            group.seeds.set(0, TestGroup.newMember("new"));
             group.isolate("m0");
             group.start("new");
             TestGroup.await("it to answer", () -> group.status().size() == 1);
@@ -401,22 +403,13 @@ class OperatorTest {
                 assertThatThrownBy(admin::setMembers).hasMessageContaining("Keep an old member");
             }
 
-            group.stop("new");
-            group.reconnect("m0");
-            group.seeds.add(old);
-            group.start("new");
-            TestGroup.await("both to answer", () -> group.status().size() == 2);
-            group.setMembers();
-            group.seeds.remove(old);
-            group.setMembers();
-            group.stop("m0");
-            assertThat(group.settledLines()).contains("first");
+            assertThat(group.get("m0").lines()).contains("first");
         }
     }
 
     /** No newcomer gets the entry that lists it. */
     @ParameterizedTest
-    @CsvSource({"1, 2, nobody", "2, 1, follower", "2, 1, leader"})
+    @CsvSource({"2, 3, nobody", "2, 1, follower", "2, 1, leader"})
     void outlivesAPowerCutInAChangeOfMembers(int size, int added, String leaving) throws Exception {
         try (TestGroup group = new TestGroup(root, size).startAll()) {
             TestMember leader = group.write("first");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.raft.net.Member;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +20,7 @@ class SecondGroupTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {2, 3})
     void aMemberOfARemovedDirectoryJoinsTheOneThatNewcomersHaveFounded(int newcomers) throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             Member old = retireTheOnlyMember(group);
@@ -54,7 +53,7 @@ class SecondGroupTest {
         }
     }
 
-    /** Its successor is no newcomer, so both histories are first ones, and neither can replace the other. */
+    /** As an earlier release founded them, both histories are first ones, and neither can replace the other. */
     @Test
     void itDoesNotLeadBesideAGroupThatIsAtWorkWithoutIt() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
@@ -64,14 +63,13 @@ class SecondGroupTest {
 
             group.seeds.add(old);
             TestMember returned = group.start(old.name());
-            TestGroup.await("it to decide", () -> returned.leads() || returned.counter("log_faults_total") > 0);
+            TestGroup.await(
+                    "it to decide",
+                    () -> returned.leads()
+                            || group.status().stream().anyMatch(it -> it.news().contains("stagecast records")));
             assertThat(returned.leads()).as("a second leader").isFalse();
 
-            group.stop(old.name());
-            Disks.wipe(group.disk(old.name()));
-            group.start(old.name());
-            group.setMembers();
-            assertThat(group.settledLines()).contains("acknowledged").doesNotContain("removed");
+            assertThat(group.write("later").lines()).contains("acknowledged").doesNotContain("removed");
         }
     }
 
@@ -90,21 +88,6 @@ class SecondGroupTest {
                 assertThatThrownBy(admin::setMembers).hasMessageContaining("each lead a group");
             }
             TestGroup.await("the successor to lead on", group.get("successor")::leads);
-        }
-    }
-
-    /** Other nodes go by the histories alone, so they would hear both. */
-    @Test
-    @KnownIssue("a history that tells the two apart")
-    void aSuccessorOfNoNewcomersIsToldFromTheRemovedDirectory() {
-        try (TestGroup group = new TestGroup(root, 1)) {
-            long removed = group.startAll().leader().historyStart();
-            retireTheOnlyMember(group);
-            group.seeds.add(TestGroup.newMember("successor"));
-
-            assertThat(group.startAll().leader().historyStart())
-                    .as("a history that tells the two apart")
-                    .isGreaterThan(removed);
         }
     }
 

@@ -4,9 +4,11 @@ import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.raft.store.Reseed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -32,7 +34,8 @@ final class TestGroup implements AutoCloseable {
     /** Only so that a broken test ends. */
     private static final Duration FOR_EVER = Duration.ofSeconds(90);
 
-    private static final Set<Integer> TAKEN_PORTS = ConcurrentHashMap.newKeySet();
+    /** UDP sockets that stay open, so that no test of any process draws the same number again. */
+    private static final Set<DatagramSocket> CLAIMS = ConcurrentHashMap.newKeySet();
 
     /** The cluster file. */
     final List<Member> seeds = new ArrayList<>();
@@ -57,13 +60,13 @@ final class TestGroup implements AutoCloseable {
     /** On a free port below those that the kernel gives to clients, so that it is still free after a restart. */
     static Member newMember(String name) {
         while (true) {
-            int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-            try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                if (TAKEN_PORTS.add(port)) {
-                    return new Member(name, "127.0.0.1:" + port);
-                }
+            int port = ThreadLocalRandom.current().nextInt(30_000, 32_768);
+            try {
+                CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+                return new Member(name, "127.0.0.1:" + port);
             } catch (BindException inUse) {
-                TAKEN_PORTS.add(port);
+                // Draw again.
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -103,6 +106,14 @@ final class TestGroup implements AutoCloseable {
         names().stream().filter(name -> !running.containsKey(name)).forEach(this::start);
         awaitReady();
         return this;
+    }
+
+    /** Grows a group of one to three, in the only way that there is. */
+    void growByRecovery() throws IOException {
+        stopAll();
+        seeds.addAll(List.of(newMember("m1"), newMember("m2")));
+        Reseed.recover(disk("m0"), TestMember.GROUP, false);
+        startAll();
     }
 
     void awaitReady() {

@@ -63,7 +63,7 @@ final class TestMember implements Impairment, AutoCloseable {
                 GROUP,
                 name,
                 seeds,
-                name.startsWith(NEWCOMER),
+                !name.startsWith(NEWCOMER),
                 NetUtils.createSocketAddr(self.address()),
                 path,
                 env.counters(),
@@ -95,7 +95,7 @@ final class TestMember implements Impairment, AutoCloseable {
 
     /** As the registry does for a cell that has no directory. */
     void letFound() {
-        env.post(log::letFound);
+        env.post(() -> log.letFound(System.currentTimeMillis()));
     }
 
     long historyStart() {

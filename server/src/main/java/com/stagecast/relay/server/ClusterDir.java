@@ -10,7 +10,6 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.KeyHistory;
-import com.stagecast.relay.server.keys.Newcomers;
 import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.keys.Secrets;
@@ -73,9 +72,7 @@ public record ClusterDir(Path path) {
         if (!Files.exists(authorityFile())) {
             SafeFiles.writePublic(authorityFile(), secrets.authorityCertificate());
         }
-        if (Files.exists(relayUrlFile())) {
-            Newcomers.mark(file.seeds(), path.resolve("keys"));
-        }
+
         secrets.issue(file.nodes(), this::keys, renewTls);
         SigningKey used = secrets.clusterKey();
         RelayUrl url =

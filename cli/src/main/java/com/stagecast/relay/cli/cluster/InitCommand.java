@@ -5,6 +5,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.Redundancy;
 import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.install.HostPlan;
 import com.stagecast.relay.server.install.InstallFiles;
@@ -47,6 +48,11 @@ public final class InitCommand implements Callable<Integer> {
             description = "The hosts do not have their addresses themselves: bind all that they have.")
     private boolean behindNat;
 
+    @Option(
+            names = "--dev",
+            description = "For development: allow two hosts for a cell. Such a cluster does not keep the promises.")
+    private boolean development;
+
     @Parameters(
             arity = "1..*",
             paramLabel = "HOST",
@@ -64,9 +70,16 @@ public final class InitCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--port must be from 1 to " + (0x10000 - MAX_PORTS));
         }
         List<InetAddress> ips = hosts.stream().map(InitCommand::resolve).toList();
-        ClusterFile file = new ClusterFile(HostPlan.deal(ips, cells, seats, port).stream()
-                .map(node -> configure(node, ips))
-                .toList());
+        if (!development && ips.size() < (long) Redundancy.MIN_MACHINES * cells) {
+            throw new IllegalArgumentException(
+                    "each cell needs " + Redundancy.MIN_MACHINES + " hosts to outlive the loss of one, and this is "
+                            + ips.size() + " for " + cells + ". Add hosts, or give --dev to run without the promises");
+        }
+        ClusterFile file = new ClusterFile(
+                HostPlan.deal(ips, cells, seats, port).stream()
+                        .map(node -> configure(node, ips))
+                        .toList(),
+                development);
         InstallFiles.write(ClusterDir.create(dir.path(), file));
         printNextSteps(dir, file);
         return 0;

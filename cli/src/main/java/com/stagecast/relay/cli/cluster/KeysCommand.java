@@ -3,7 +3,6 @@ package com.stagecast.relay.cli.cluster;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.config.LaneOverlap;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.install.InstallFiles;
 import com.stagecast.relay.server.keys.KeyHistory;
@@ -32,14 +31,11 @@ public final class KeysCommand {
     void issue(
             @Mixin DirOption cluster,
             @Option(names = "--renew-tls", description = "Also replace every TLS key and certificate.")
-                    boolean renewTls,
-            @Option(names = "--force", description = "Even if one machine is on both lanes of a cell.") boolean force)
+                    boolean renewTls)
             throws IOException {
         ClusterDir dir = cluster.dir();
         try (Closeable _ = alone(dir)) {
-            if (!force) {
-                requireLanesApart(dir);
-            }
+            dir.read().requireRedundancy();
             dir.issueKeys(renewTls);
             dir.tokenKeys().check();
             dir.checkTlsFiles();
@@ -120,14 +116,6 @@ public final class KeysCommand {
         say("Clients refuse the old identity once they have this URL: " + dir.relayUrl());
         say(
                 "If its keys were stolen, keep them from that host, and also run 'keys rotate-cluster': it shared secrets with other nodes.");
-    }
-
-    private static void requireLanesApart(ClusterDir dir) throws IOException {
-        LaneOverlap.firstAmong(dir.read().seeds()).ifPresent(overlap -> {
-            throw new IllegalArgumentException(
-                    "the machine " + overlap.machine() + " is on both lanes, so its loss would silence "
-                            + overlap.cell() + ". Keep its brokers and bridges in one lane, or give --force");
-        });
     }
 
     /** Each command reads files and then writes them anew, so it must be the only one. */

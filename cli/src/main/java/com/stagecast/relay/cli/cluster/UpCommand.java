@@ -12,6 +12,7 @@ import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.FreshClaims;
+import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -77,12 +78,21 @@ public final class UpCommand implements Callable<Integer> {
             throw new IllegalArgumentException(dir.clusterFile()
                     + " already sets this cluster's size and ports. Leave those options out, or name a new --dir.");
         } else {
+            markForDevelopment(dir);
             dir.issueKeys(false);
         }
         List<String> unlisted = startMissingNodes(dir);
         printHowToUse(dir, unlisted.size());
         if (!unlisted.isEmpty()) {
             printHowToAdd(dir, unlisted);
+        }
+    }
+
+    /** Whatever runs on one machine is for development, and an earlier release's {@code up} did not say so. */
+    private static void markForDevelopment(ClusterDir dir) throws IOException {
+        if (dir.read().refusal().isPresent()) {
+            String unmarked = Files.readString(dir.clusterFile()).replaceAll("\\uFEFF|(?m)^\\h*development\\h*=.*", "");
+            SafeFiles.writePublic(dir.clusterFile(), ClusterFile.DEVELOPMENT_MARK + "\n" + unmarked);
         }
     }
 

@@ -84,6 +84,7 @@ public final class RecordsCommand {
 
     @Command(name = "set-members", description = "Make the cluster file's members the group. Start newcomers first.")
     void setMembers(@Mixin Target target) throws IOException, InterruptedException {
+        target.requireRedundancy();
         try (GroupAdmin admin = target.connect()) {
             admin.setMembers();
         }

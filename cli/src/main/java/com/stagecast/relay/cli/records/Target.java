@@ -48,6 +48,10 @@ final class Target {
         return nodes;
     }
 
+    void requireRedundancy() throws IOException {
+        cluster.dir().read().requireRedundancy();
+    }
+
     GroupAdmin connect() throws IOException {
         return new GroupAdmin(new Keyring(keys()).identity(), group(), group().membersAmong(nodes()));
     }

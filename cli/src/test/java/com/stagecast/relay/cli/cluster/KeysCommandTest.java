@@ -11,6 +11,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.install.HostPlan;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.testing.RealTime;
 import java.io.Closeable;
@@ -68,21 +69,42 @@ class KeysCommandTest {
     }
 
     @Test
-    void issuesNoKeysForAFileWithBothLanesOnOneMachineUnlessForced() throws Exception {
-        InetAddress first = InetAddress.ofLiteral("192.0.2.1");
-        InetAddress second = InetAddress.ofLiteral("192.0.2.2");
-        Layout layout = new Layout(7400, 10)
-                .add("one", first, "west", Lane.A, false, List.of(Role.values()))
-                .add("bridge", second, "west", Lane.B, false, List.of(Role.BRIDGE, Role.VOICE))
-                .add("broker", first, "", Lane.B, false, List.of(Role.BROKER));
-        Files.writeString(dir.clusterFile(), ClusterFile.of(layout.nodes()).toToml());
+    void issuesNoKeysForAFileWithBothLanesOnOneMachineUnlessItIsForDevelopment() throws Exception {
+        List<InetAddress> hosts = Stream.of(1, 2, 3)
+                .map(i -> InetAddress.ofLiteral("192.0.2." + i))
+                .toList();
+        String toml = new ClusterFile(
+                        ClusterFile.of(HostPlan.deal(hosts, 1, 10, 7400)).nodes(), false)
+                .toToml()
+                .replaceFirst("name = .cell-1-bridge-2.", "$0\nmachine = '192.0.2.1'");
+        Files.writeString(dir.clusterFile(), toml);
 
         Process refused = keys("issue");
 
         assertThat(refused.waitFor()).isNotZero();
-        assertThat(refused.getErrorStream()).asString(UTF_8).contains("192.0.2.1", "west", "--force");
-        assertThat(dir.keys("broker").folder()).doesNotExist();
-        assertThat(keys("issue", "--force").waitFor()).isZero();
+        assertThat(refused.getErrorStream())
+                .asString(UTF_8)
+                .contains("192.0.2.1", "cell-1", ClusterFile.DEVELOPMENT_MARK);
+        assertThat(dir.keys("broker-1").folder()).doesNotExist();
+        Files.writeString(dir.clusterFile(), ClusterFile.DEVELOPMENT_MARK + "\n" + toml);
+        assertThat(keys("issue").waitFor()).isZero();
+    }
+
+    @Test
+    void initTakesTwoHostsOnlyForDevelopment() throws Exception {
+        ClusterDir small = new ClusterDir(folder.resolve("small"));
+        ProcessBuilder init = Jvm.LIGHT
+                .running(Main.class)
+                .builder("init", "--dir", small.path().toString(), "192.0.2.1", "192.0.2.2");
+
+        Process refused = init.start();
+
+        assertThat(refused.waitFor()).isNotZero();
+        assertThat(refused.getErrorStream()).asString(UTF_8).contains("needs 3 hosts", "--dev");
+        assertThat(small.exists()).isFalse();
+        init.command().add("--dev");
+        assertThat(init.start().waitFor()).isZero();
+        assertThat(small.read().development()).isTrue();
     }
 
     private Process keys(String... arguments) throws IOException {

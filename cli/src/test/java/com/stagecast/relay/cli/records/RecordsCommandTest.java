@@ -106,7 +106,7 @@ class RecordsCommandTest {
 
             Ended status = run("records", "status");
 
-            assertThat(status.output()).contains("leader", "core has no records", "cluster found");
+            assertThat(status.output()).contains("waiting", "core has no records", "cluster found");
             assertThat(status.status()).isOne();
         }
     }

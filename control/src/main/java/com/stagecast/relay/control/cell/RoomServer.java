@@ -66,9 +66,9 @@ public final class RoomServer implements Machine, CellRecords {
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         mesh.on(Topic.DIRECTORY, this::onMessage);
         mesh.histories().claim(log::historyStart);
-        mesh.on(Topic.FOUNDING, (from, _) -> {
+        mesh.on(Topic.FOUNDING, (from, in) -> {
             if (from.role() == Role.REGISTRY) {
-                log.letFound();
+                log.letFound(in.varint());
             }
         });
     }

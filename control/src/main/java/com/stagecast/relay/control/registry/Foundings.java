@@ -9,8 +9,7 @@ import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 
-/** The leader lets the newcomers of a cell that has no directory begin one, until it has seen one at work there.
- * It also notes which history each directory is in. */
+/** The leader gives each new directory the number of its history, and notes which history each directory is in. */
 final class Foundings {
     private final Mesh mesh;
     private final RegistryState state;
@@ -25,7 +24,7 @@ final class Foundings {
                 && mesh.catalog().node(from.node()) != null
                 && state.foundedCells().isUnfounded(from.cell())
                 && !mesh.histories().hasAny(from.cell())) {
-            from.send(new Writer().choice(Topic.FOUNDING));
+            from.send(new Writer().choice(Topic.FOUNDING).varint(mesh.clock().nowMs()));
         }
     }
 

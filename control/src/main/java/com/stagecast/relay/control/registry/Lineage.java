@@ -36,7 +36,8 @@ final class Lineage {
         this.catalog = mesh.catalog();
     }
 
-    void onTick(long nowNs, boolean leading) {
+    /** @param hasAll whether no other member has more than this one: it leads, or all are empty */
+    void onTick(long nowNs, boolean hasAll) {
         if (followers(Role.BROKER).anyMatch(broker -> isKnown(broker.node()))) {
             brokerFollowsUntilNs = nowNs + LAG_NS;
         }
@@ -44,7 +45,7 @@ final class Lineage {
             directoryFollowsUntilNs = nowNs + LAG_NS;
         }
         cellsHaveFollowed = cellsHaveFollowed || silentCells().size() <= Math.max(1, cells().count() / 2);
-        behindSinceNs = leading && isBehind() ? Math.min(behindSinceNs, nowNs) : Long.MAX_VALUE;
+        behindSinceNs = hasAll && isBehind() ? Math.min(behindSinceNs, nowNs) : Long.MAX_VALUE;
         context.env().counters().get("registry_awaits_restore").set(awaitsRestore() ? 1 : 0);
     }
 

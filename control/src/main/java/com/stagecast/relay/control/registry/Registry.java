@@ -207,7 +207,7 @@ public final class Registry implements Machine, Operations {
     @Override
     public long onTick() {
         long now = env.nowNs();
-        lineage.onTick(now, log.isLeader());
+        lineage.onTick(now, log.isLeader() || log.lacksFounder());
         String trouble = lineage.trouble();
         log.report(trouble.isEmpty() ? state.restoreBarrier().trouble() : trouble);
         if (state.isBlank()) {
@@ -302,7 +302,7 @@ public final class Registry implements Machine, Operations {
             return;
         }
         if (log.lacksFounder()) {
-            log.letFound();
+            log.letFound(0);
         } else if (log.isLeader()) {
             log.submit(Command.toLogEntry(FirstCatalog.commands(context.seeds(), env.wallMs())), _ -> {});
         }

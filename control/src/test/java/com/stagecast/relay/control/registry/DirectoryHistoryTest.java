@@ -28,7 +28,6 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +42,8 @@ class DirectoryHistoryTest {
     private static final Node BROKER = node(2, Role.BROKER, "");
     private static final Node OLD = node(3, Role.DIRECTORY, "east");
     private static final Node NEW = node(4, Role.DIRECTORY, "east");
+
+    private static final Node THIRD = node(6, Role.DIRECTORY, "east");
 
     private final World world = new World(1);
     private final SigningKey clusterKey = SigningKey.generate(world.random());
@@ -80,11 +81,19 @@ class DirectoryHistoryTest {
     }
 
     @Test
-    void norIsOneThatWasRemovedInRecordsWhichHaveBeenRestoredSince() {
-        ok(new Write.RemoveCell("east"));
+    void aCellThatHadADirectoryBeforeARestoreIsNotFoundedAgain() {
+        ((SimProcess) run(OLD, 0).env).kill();
+        ok(new Write.RemoveNode(OLD.name()));
         state.onRecovered(member.env().wallMs());
 
         assertThat(addNewcomer().letFound).isFalse();
+    }
+
+    @Test
+    void aCellThatIsAddedAfterARestoreIsFounded() {
+        state.onRecovered(member.env().wallMs());
+
+        assertThat(addNewcomer().letFound).isTrue();
     }
 
     @Test
@@ -129,7 +138,6 @@ class DirectoryHistoryTest {
     }
 
     @Test
-    @KnownIssue("a cell whose directory works")
     void aMemberThatMakesUpAHistoryAndStopsDoesNotSilenceTheOthers() {
         letAMemberMakeUpAHistoryAndStop();
 
@@ -137,17 +145,21 @@ class DirectoryHistoryTest {
     }
 
     @Test
-    void theyAreHeardAgainOnceItIsRemoved() {
-        letAMemberMakeUpAHistoryAndStop();
+    void aLaterHistoryOfTwoMembersInThreeSilencesTheThird() {
+        for (Node node : List.of(NEW, THIRD)) {
+            ok(new Write.PutNode(node));
+        }
+        for (Node node : List.of(NEW, THIRD)) {
+            ((SimProcess) run(node, 1000).env).kill();
+        }
 
-        ok(new Write.RemoveNode(NEW.name()));
-        world.runFor(3 * SECOND);
-
-        assertThat(health()).isEqualTo(ClusterInfo.Health.UP);
+        assertThat(leadersHeardWhenTheOldReturns()).isEmpty();
     }
 
     private void letAMemberMakeUpAHistoryAndStop() {
         ok(new Write.PutNode(NEW));
+        ok(new Write.PutNode(THIRD));
+        run(THIRD, 0);
         run(OLD, 0);
         ((SimProcess) run(NEW, 0).env).kill();
         world.runFor(20 * SECOND);
@@ -262,8 +274,8 @@ class DirectoryHistoryTest {
         }
 
         @Override
-        public void letFound() {
-            letFound = true;
+        public void letFound(long historyMs) {
+            letFound = historyMs > 0;
         }
     }
 }

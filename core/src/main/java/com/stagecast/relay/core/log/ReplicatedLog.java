@@ -42,13 +42,17 @@ public interface ReplicatedLog {
         return NO_HISTORY;
     }
 
-    /** Whether all members are empty, and wait because each was added to a group that may have had records. */
+    /** Whether all members are empty, and wait for {@link #letFound} because the group may have had records. */
     default boolean lacksFounder() {
         return false;
     }
 
-    /** For a machine that has learnt that no such records exist. */
-    default void letFound() {}
+    /**
+     * For a machine that has learnt that no such records exist.
+     *
+     * @param historyMs the Unix time that numbers the new history, or 0 for a first history
+     */
+    default void letFound(long historyMs) {}
 
     /** Tells an operator who asks for this member's state why its machine cannot serve. The empty text takes that back. */
     default void report(String trouble) {}

@@ -7,9 +7,11 @@ import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Tells a cell's directory from one that a restore, a recovery or a removal has replaced, and that still runs. That one has good
@@ -50,7 +52,9 @@ public final class Histories {
         Cell.History noted = cell.history();
         Cell.History latest = catalog.node(noted.member()) == null
                 ? Cell.History.FIRST
-                : new Cell.History(startByNode.getOrDefault(noted.member(), noted.start()), noted.member());
+                : new Cell.History(
+                        Math.min(noted.start(), startByNode.getOrDefault(noted.member(), noted.start())),
+                        noted.member());
         Cell.History claimed = latestByCell.getOrDefault(cell.name(), Cell.History.FIRST);
         latest = LATER.apply(latest, claimed);
         return latest.start() == 0 ? Cell.History.FIRST : latest;
@@ -71,14 +75,27 @@ public final class Histories {
 
     /** After a claim or the catalog's nodes have changed. */
     void review() {
-        latestByCell.clear();
         startByNode.keySet().removeIf(name -> catalog.node(name) == null);
-        for (Node node : catalog.nodes(Role.DIRECTORY)) {
-            Long start = startByNode.get(node.name());
-            if (start != null) {
-                latestByCell.merge(node.cell(), new Cell.History(start, node.name()), LATER);
-            }
-        }
+        latestByCell.clear();
+        catalog.nodes(Role.DIRECTORY).stream()
+                .collect(Collectors.groupingBy(Node::cell))
+                .forEach((cell, members) -> {
+                    List<Cell.History> latestFirst = members.stream()
+                            .map(Node::name)
+                            .filter(startByNode::containsKey)
+                            .map(name -> new Cell.History(startByNode.getOrDefault(name, 0L), name))
+                            .sorted(Comparator.comparingLong(Cell.History::start)
+                                    .reversed())
+                            .toList();
+                    // Only members that have a leader claim a history, so a true claim in a group of three is never
+                    // alone.
+                    int witnesses = members.size() < 3 ? 1 : 2;
+                    if (!latestFirst.isEmpty()) {
+                        latestByCell.put(
+                                cell,
+                                latestFirst.size() < witnesses ? Cell.History.FIRST : latestFirst.get(witnesses - 1));
+                    }
+                });
     }
 
     /** Only the registry is dialled by directories that its catalog lacks. */

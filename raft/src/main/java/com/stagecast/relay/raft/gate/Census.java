@@ -53,7 +53,12 @@ public record Census(Standing self, List<Standing> others, List<Member> listed) 
                 && self.members().stream().noneMatch(member -> member.name().equals(longest.name()));
     }
 
-    /** Whether nobody has records, although all were added to a group that had some. */
+    /** Whether the longest log lists this member alone, and the cluster file lists more. Its disk may be from before they came. */
+    boolean isAloneAmongMore() {
+        return listed.size() > 1 && members().size() == 1 && isMember(self.name());
+    }
+
+    /** Whether nobody has records, and nobody may begin the first history. */
     public boolean lacksFounder() {
         return last().equals(Standing.NOTHING)
                 && inGroup().noneMatch(standing -> standing.history().mayFound());

@@ -35,7 +35,7 @@ public final class CensusTaker {
 
     /** Blocks until each member that this one knows of has answered, or has had its time. */
     public Census take(Standing self) {
-        Census census = new Census(self, ask(targets(self), Call.CENSUS, self.toBytes(), PATIENCE), seeds);
+        Census census = new Census(self, ask(targets(self), Call.STANDING, self.name(), PATIENCE), seeds);
         if (!census.others().isEmpty()) {
             lastHeardOf = census.members();
         }
@@ -53,10 +53,7 @@ public final class CensusTaker {
 
     /** The answers that come in time, each from the member that was meant. */
     public List<Standing> ask(Collection<Member> members, Call call, String asker, Duration limit) {
-        return ask(members, call, asker.getBytes(UTF_8), limit);
-    }
 
-    private List<Standing> ask(Collection<Member> members, Call call, byte[] asker, Duration limit) {
         List<CompletableFuture<Optional<Standing>>> answers =
                 members.stream().map(member -> ask(member, call, asker, limit)).toList();
         Map<String, Standing> byName = new LinkedHashMap<>();
@@ -64,7 +61,7 @@ public final class CensusTaker {
         return List.copyOf(byName.values());
     }
 
-    private CompletableFuture<Optional<Standing>> ask(Member member, Call call, byte[] asker, Duration limit) {
+    private CompletableFuture<Optional<Standing>> ask(Member member, Call call, String asker, Duration limit) {
         return call(member, call, asker, limit)
                 .thenApply(answer ->
                         answer.map(Standing::read).filter(it -> it.name().equals(member.name())))
@@ -73,16 +70,13 @@ public final class CensusTaker {
 
     /** One member's answer, if it comes in time. */
     public CompletableFuture<Optional<byte[]>> call(Member member, Call call, String asker, Duration limit) {
-        return call(member, call, asker.getBytes(UTF_8), limit);
-    }
 
-    private CompletableFuture<Optional<byte[]>> call(Member member, Call call, byte[] asker, Duration limit) {
         try {
             impairment.beforeExchange(member.name());
         } catch (IOException cut) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return caller.call(member, call, asker, limit)
+        return caller.call(member, call, asker.getBytes(UTF_8), limit)
                 .thenApply(Optional::of)
                 .exceptionally(silent -> Optional.empty());
     }

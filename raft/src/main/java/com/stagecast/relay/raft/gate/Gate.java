@@ -27,6 +27,7 @@ public final class Gate {
     private volatile String waitingFor = "its first answers";
     private volatile boolean vouched;
     private volatile boolean lacksFounder;
+    private volatile boolean aloneAmongMore;
     private volatile List<String> awaited = List.of();
     private @Nullable Census previous;
 
@@ -46,13 +47,16 @@ public final class Gate {
     /** Takes a census that began when the member had been up for {@code uptime}. */
     public void onCensus(Census census, Duration uptime) {
         lacksFounder = census.silent().isEmpty() && census.lacksFounder();
+        aloneAmongMore = census.isAloneAmongMore();
         Optional<String> holder = census.holderOfOrder();
         if (holder.isPresent() || census.isReplaced()) {
-            floor = null;
-            previous = null;
-            awaited = List.of();
-            waitingFor = holder.map(name -> name + " to carry out a restore or a recovery")
-                    .orElse("a cluster file that lists the group's members, since its records have been replaced");
+            close(holder.map(name -> name + " to carry out a restore or a recovery")
+                    .orElse("a cluster file that lists the group's members, since its records have been replaced"));
+            return;
+        }
+        if (aloneAmongMore) {
+            close(
+                    "a cluster file that lists it alone, or for `stagecast records recover`, which is the only way to grow a group of one");
             return;
         }
         boolean majority = census.hasLedMajority() || (vouched && census.hasWholeMajority());
@@ -65,6 +69,13 @@ public final class Gate {
         } else if (before != null) {
             settle(before, census);
         }
+    }
+
+    private void close(String until) {
+        floor = null;
+        previous = null;
+        awaited = List.of();
+        waitingFor = until;
     }
 
     /**
@@ -83,7 +94,7 @@ public final class Gate {
             waitingFor = "`stagecast records recover`, because most members have lost their data";
         } else if (second.lacksFounder()) {
             waitingFor =
-                    "a member that has the records. List one in the cluster file too, or use `stagecast records restore`";
+                    "its group to be founded. If it has had records, list a member that has them in the cluster file too, or use `stagecast records restore`";
         } else {
             waitingFor = "a leader to send it the log";
         }
@@ -130,6 +141,11 @@ public final class Gate {
     /** Whether every member has answered, and none has records or may found the group. */
     public boolean lacksFounder() {
         return lacksFounder && !caughtUp;
+    }
+
+    /** See {@link Census#isAloneAmongMore}. */
+    public boolean isAloneAmongMore() {
+        return aloneAmongMore;
     }
 
     public boolean isCaughtUp() {

@@ -19,8 +19,7 @@ import org.apache.ratis.util.JavaUtils;
 public enum Call {
     /** From the caller's name to the member's standing. */
     STANDING,
-    /** The same, from the standing of a member that has just started. */
-    CENSUS,
+
     /** As {@link #STANDING}, but only a follower that has lost its leader answers. */
     VACANCY,
     /** The same, but only a member that has caught up and reaches a majority answers. */

@@ -7,14 +7,27 @@ import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
-/** The one TOML file that describes a cluster. It holds no secret. */
-public record ClusterFile(List<NodeConfig> nodes) {
+/**
+ * The one TOML file that describes a cluster. It holds no secret.
+ *
+ * @param development whether the layout may lack the {@link Redundancy} that the promises need
+ */
+public record ClusterFile(List<NodeConfig> nodes, boolean development) {
+    /** The line that marks a file as for development. It goes before the first node. */
+    public static final String DEVELOPMENT_MARK = "development = true";
+
     public static final String DEFAULT_REGION = "home";
     public static final int DEFAULT_PORT = 7400;
     public static final int DEFAULT_SEATS = 8000;
 
-    /** Nodes that each bind the address that they advertise. */
+    /** A cluster for development, as a rig builds one. */
+    public ClusterFile(List<NodeConfig> nodes) {
+        this(nodes, true);
+    }
+
+    /** A cluster for development, of nodes that each bind the address that they advertise. */
     public static ClusterFile of(List<Node> nodes) {
         return new ClusterFile(nodes.stream().map(NodeConfig::of).toList());
     }
@@ -31,11 +44,27 @@ public record ClusterFile(List<NodeConfig> nodes) {
     /** Throws {@link IllegalArgumentException}, with the place and the cause, for a file that is not right. */
     public static ClusterFile parse(String toml) {
         ClusterFile file = Table.parse(toml, top -> {
-            top.allow(List.of("node"));
-            return new ClusterFile(top.tables("node", NodeTable::read));
+            top.allow(List.of("development", "node"));
+            return new ClusterFile(top.tables("node", NodeTable::read), top.flag("development"));
         });
         Soundness.check(file.seeds());
         return file;
+    }
+
+    /** Why this layout is refused, with the remedy. It is empty for one that is redundant, or for development. */
+    public Optional<String> refusal() {
+        return development
+                ? Optional.empty()
+                : Redundancy.shortfall(seeds())
+                        .map(shortfall -> shortfall + ", or begin cluster.toml with \"" + DEVELOPMENT_MARK
+                                + "\" to run without the promises");
+    }
+
+    /** Throws {@link IllegalArgumentException} with the {@link #refusal}, if there is one. */
+    public void requireRedundancy() {
+        refusal().ifPresent(why -> {
+            throw new IllegalArgumentException(why);
+        });
     }
 
     public List<Node> seeds() {
@@ -62,6 +91,9 @@ public record ClusterFile(List<NodeConfig> nodes) {
         TomlMapper toml = new TomlMapper();
         try {
             StringBuilder out = new StringBuilder("# A Stagecast cluster. docs/configuration.md explains each key.\n");
+            if (development) {
+                out.append(DEVELOPMENT_MARK + "\n");
+            }
             for (NodeConfig node : nodes) {
                 out.append("\n[[node]]\n").append(toml.writeValueAsString(NodeTable.write(node)));
             }

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.config.Redundancy;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,8 +20,7 @@ public final class HostPlan {
 
     /**
      * The first five hosts, or else three, run only the registry and the brokers if that leaves the cells enough.
-     * What they cannot hold shares the next hosts, which are in different cells as far as possible. The registry has five
-     * members if there are five hosts, since a group of three stops when one restarts while another is away.
+     * What they cannot hold shares the next hosts, which are in different cells as far as possible.
      */
     public static List<Node> deal(List<InetAddress> hosts, int cells, int seats, int firstPort) {
         if (cells < 1 || hosts.size() < (long) MIN_HOSTS_PER_CELL * cells) {
@@ -31,8 +31,11 @@ public final class HostPlan {
             throw new IllegalArgumentException("two of the hosts have the same address");
         }
         int apart = hosts.size() >= 5 + 3 * cells ? 5 : hosts.size() >= 3 + 3 * cells ? 3 : 0;
-        if (apart == 0 && cells == 2 && hosts.size() > MIN_HOSTS_PER_CELL * cells) {
-            apart = 1; // Or one of the two cells would hold the registry's majority.
+        if (apart == 0
+                && cells == 2
+                && hosts.size() > MIN_HOSTS_PER_CELL * cells
+                && hosts.size() != Redundancy.MIN_MACHINES * cells) {
+            apart = 1; // Or one of the two cells would hold the registry's majority. A cell's third host comes first.
         }
         Layout layout = new Layout(firstPort, seats);
         List<InetAddress> cellHosts = hosts.subList(apart, hosts.size());
@@ -45,8 +48,7 @@ public final class HostPlan {
             laneOfBridge.put(own.get(0), Layout.lane(0));
             laneOfBridge.put(own.get(1), Layout.lane(1));
         }
-        int members = hosts.size() >= 5 ? 5 : Math.min(hosts.size(), 3);
-        for (int i = 0; i < members; i++) {
+        for (int i = 0; i < groupSize(hosts); i++) {
             layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
         }
         addBrokers(layout, hosts, Math.min(hosts.size(), apart == 5 ? 4 : 3), laneOfBridge);
@@ -68,9 +70,13 @@ public final class HostPlan {
         }
     }
 
-    /** A directory of two stops with either member, but one of a single member would lose assignments with its disk. */
+    /** Five where there are the hosts, since a group of three stops when one member restarts while another is away. */
+    private static int groupSize(List<InetAddress> hosts) {
+        return hosts.size() >= 5 ? 5 : Math.min(hosts.size(), 3);
+    }
+
     private static void addCell(Layout layout, String cell, List<InetAddress> hosts) {
-        int directories = Math.min(hosts.size(), 3);
+        int directories = groupSize(hosts);
         for (int i = 0; i < hosts.size(); i++) {
             InetAddress host = hosts.get(i);
             layout.add(cell + "-voice-" + (i + 1), host, cell, Lane.A, false, List.of(Role.VOICE));

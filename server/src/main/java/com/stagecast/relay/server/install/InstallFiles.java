@@ -107,9 +107,6 @@ public final class InstallFiles {
         for (NodeConfig node : nodes) {
             var keys = dir.keys(node.name());
             files.addAll(List.of(keys.identityFile(), keys.certificateFile(), keys.tlsKeyFile()));
-            if (Files.exists(keys.newcomerFile())) {
-                files.add(keys.newcomerFile());
-            }
         }
         return files.stream().map(file -> dir.path().relativize(file) + "\n").collect(Collectors.joining());
     }

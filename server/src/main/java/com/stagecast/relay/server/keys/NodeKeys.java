@@ -10,16 +10,13 @@ import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The folder with all the secrets that one node is given. */
@@ -34,25 +31,6 @@ public record NodeKeys(Path folder) {
 
     public Path tlsKeyFile() {
         return folder.resolve("tls.key");
-    }
-
-    /** Lists the roles in which the node was added to a replica group that may already have had records. */
-    public Path newcomerFile() {
-        return folder.resolve("newcomer");
-    }
-
-    public List<Role> newcomerIn() throws IOException {
-        List<String> lines = Files.exists(newcomerFile()) ? Files.readAllLines(newcomerFile()) : List.of();
-        return Stream.of(Role.values())
-                .filter(role -> lines.contains(role.name()))
-                .toList();
-    }
-
-    void markNewcomer(Role role) throws IOException {
-        Stream<Role> roles =
-                Stream.concat(newcomerIn().stream(), Stream.of(role)).distinct();
-        SafeFiles.writePublic(
-                newcomerFile(), roles.map(each -> each.name() + "\n").collect(Collectors.joining()));
     }
 
     /** Present while the TLS key and its certificate are being replaced, and may not belong together. */

@@ -9,7 +9,6 @@ import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.SigningKey;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.text.ParseException;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -85,10 +83,7 @@ public record Secrets(Path folder) {
             }
             requireNoStepLost(history, keysOf.apply(node.name()));
         }
-        // Once any node of a cell has keys, its directory counts as founded. So a founder has them first.
-        Comparator<NodeConfig> foundersFirst =
-                Comparator.comparing(node -> !node.node().has(Role.DIRECTORY));
-        for (NodeConfig node : nodes.stream().sorted(foundersFirst).toList()) {
+        for (NodeConfig node : nodes) {
             NodeKeys keys = keysOf.apply(node.name());
             keys.write(history.keysOf(node.node()));
             if (renewTls

@@ -34,6 +34,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.NodeConfig.Service;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,7 +63,6 @@ public final class RunningNode implements AutoCloseable {
     private final ClusterDir dir;
     private final EdgeUrls edgeUrls;
     private final NodeConfig config;
-    private final List<Role> newcomerIn;
 
     private final Credentials credentials;
     private final CanaryTokens tokens;
@@ -77,7 +77,11 @@ public final class RunningNode implements AutoCloseable {
         seeds = cluster.seeds();
         edgeUrls = new EdgeUrls(cluster);
         config = cluster.node(name);
-        newcomerIn = dir.keys(name).newcomerIn();
+        if (!Files.exists(dir.data(name))) {
+            cluster.requireRedundancy(); // A node that has run before still opens its data.
+        }
+        cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));
+
         if (config.node().has(Role.VOICE)) {
             // In time for the handshakes with its whole cell.
             Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
@@ -279,8 +283,7 @@ public final class RunningNode implements AutoCloseable {
 
     private ReplicatedLog.Opener log(Role role, NodeContext context) {
         Path folder = dir.records(config.name(), role);
-        RaftMember member = keep(new RaftMember(
-                context, role, config.bind(), folder, newcomerIn.contains(role), hooks.impairment(role)));
+        RaftMember member = keep(new RaftMember(context, role, config.bind(), folder, hooks.impairment(role)));
         health.readyWhen(label(role) + " has no leader, or is catching up", member::isReady);
         health.readyUnless(label(role), member::trouble);
         var _ = member.failure().thenAccept(failure::complete);

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.LaneOverlap;
+import com.stagecast.relay.server.config.Redundancy;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -61,12 +62,15 @@ class HostPlanTest {
         }
     }
 
-    /** Two cells on four hosts are left out: no host is free, and one cell must hold half or more. */
+    /** Two cells on four or six hosts are left out: no host is free, and one cell must hold half or more. */
     @Test
     void theRegistryKeepsItsMajorityWithoutAnyOneCellsHosts() {
         for (int cells = 2; cells <= 6; cells++) {
             for (int hosts = Math.max(5, 2 * cells); hosts < 40; hosts++) {
                 List<Node> nodes = plan(hosts, cells).seeds();
+                if (cells == 2 && hosts == 6) {
+                    continue;
+                }
                 Map<String, String> cellOfHost =
                         members(nodes, Role.VOICE).stream().collect(toMap(Node::machine, Node::cell));
                 assertThat(members(nodes, Role.REGISTRY).stream()
@@ -76,6 +80,24 @@ class HostPlanTest {
                         .allSatisfy((_, members) -> assertThat(members).isLessThan(3));
             }
         }
+    }
+
+    @Test
+    void threeHostsForEachCellMakeALayoutThatKeepsThePromises() {
+        for (int cells = 1; cells <= 6; cells++) {
+            for (int hosts = 2 * cells; hosts < 40; hosts++) {
+                assertThat(Redundancy.shortfall(plan(hosts, cells).seeds()).isEmpty())
+                        .as("%d cells on %d hosts", cells, hosts)
+                        .isEqualTo(hosts >= 3 * cells);
+            }
+        }
+    }
+
+    @Test
+    void aCellOfFiveHostsOrMoreGetsADirectoryOfFive() {
+        assertThat(plan(5 + 4, 1).nodes(Role.DIRECTORY)).hasSize(3);
+        assertThat(plan(5 + 5, 1).nodes(Role.DIRECTORY)).hasSize(5);
+        assertThat(plan(5 + 40, 1).nodes(Role.DIRECTORY)).hasSize(5);
     }
 
     private static List<Node> members(List<Node> nodes, Role role) {

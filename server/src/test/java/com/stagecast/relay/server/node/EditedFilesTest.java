@@ -3,6 +3,7 @@ package com.stagecast.relay.server.node;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
@@ -95,6 +96,19 @@ class EditedFilesTest {
                     .succeedsWithin(Duration.ofSeconds(30))
                     .asString()
                     .contains("has it in lane a");
+        }
+    }
+
+    @Test
+    void aSmallLayoutThatIsNotForDevelopmentStartsOnlyNodesThatHaveRunBefore() throws IOException {
+        start("one").close();
+        edit(dir.clusterFile(), text -> text.replace(ClusterFile.DEVELOPMENT_MARK, ""));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> start("two"))
+                .withMessageContaining(ClusterFile.DEVELOPMENT_MARK);
+        try (RunningNode one = start("one")) {
+            assertThat(one.failure()).isNotDone();
         }
     }
 

@@ -47,7 +47,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A registry is put back to a backup from before a hand-off and a removal, while other nodes keep running. */
@@ -180,58 +179,11 @@ class RestoreTest {
         int port = FreePorts.forNodes(3);
         issue(port, "core", "broker", "cell");
         issue(port, "eu-core", "eu-broker", "eu-cell");
-        assertThat(dir.keys("eu-cell").newcomerIn()).containsExactly(Role.DIRECTORY);
 
         start("eu-core", "eu-broker", "eu-cell");
         admin(new Write.CreateRoom(ROOM));
 
         assertThat(firstAnswerTo(token("fan", ROOM, Claims.Access.LISTENER))).isEqualTo(Cause.NONE);
-    }
-
-    @Test
-    void marksAsNewcomersOnlyThoseAddedToAGroupThatExisted() throws Exception {
-        InetAddress host = InetAddress.getLoopbackAddress();
-        Layout layout = new Layout(FreePorts.forNodes(6), 10)
-                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
-                .add("broker", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE))
-                .add("cell", host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
-        ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
-        layout.add("next", host, "west", Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY));
-        layout.add("east-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
-        layout.add("east", host, "east", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
-        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
-
-        assertThat(dir.keys("next").newcomerIn()).containsExactlyInAnyOrder(Role.REGISTRY, Role.DIRECTORY);
-        for (String founder : List.of("core", "cell", "east")) {
-            assertThat(dir.keys(founder).newcomerIn()).isEmpty();
-        }
-    }
-
-    /** A file in the place of a node's folder stops the command at that node; a folder for its TLS key, within it. */
-    @ParameterizedTest
-    @CsvSource({
-        "east-voice, false", "east-b, false", "east-directory, false",
-        "east-voice, true", "east-b, true", "east-directory, true"
-    })
-    void aNewCellHasItsFounderAfterAnIssueThatWasCutShort(String at, boolean within) throws Exception {
-        InetAddress host = InetAddress.getLoopbackAddress();
-        Layout layout = new Layout(FreePorts.forNodes(6), 10)
-                .add("core", host, "", Lane.A, false, List.of(Role.REGISTRY, Role.BROKER))
-                .add("broker", host, "west", Lane.B, false, List.of(Role.BROKER, Role.BRIDGE))
-                .add("cell", host, "west", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));
-        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
-        layout.add("east-voice", host, "east", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE));
-        layout.add("east-b", host, "east", Lane.B, false, List.of(Role.BRIDGE));
-        layout.add("east-directory", host, "east", Lane.A, false, List.of(Role.DIRECTORY));
-        Path inTheWay = within
-                ? Files.createDirectories(dir.keys(at).tlsKeyFile())
-                : Files.createFile(dir.keys(at).folder());
-        assertThatIOException().isThrownBy(() -> ClusterDir.create(folder, ClusterFile.of(layout.nodes())));
-
-        Files.delete(inTheWay);
-        dir.issueKeys(false);
-
-        assertThat(dir.keys("east-directory").newcomerIn()).isEmpty();
     }
 
     /** A member that has stood still gives up its lead for a moment, and a backup is refused meanwhile. */

@@ -11,11 +11,17 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.config.Redundancy;
 import com.stagecast.relay.system.fencing.Stage.Harm;
 import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -288,17 +294,16 @@ class VotersTest {
         assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
     }
 
+    /** There a lane's bridge has no seconds, so its host's loss could not be told from a cut, and hand-offs would wait. */
     @Test
-    @KnownIssue("a grant on two machines")
-    void handsOffInOneCellOfTwoMachinesThatHasLostALanesBrokerAndBridge() {
-        Stage stage = oneCell(2);
-        stage.kill("broker-a1");
-        stage.kill("cell-1-bridge-a1");
-        stage.world.runFor(15 * SECOND);
+    void aLoneCellOfTwoMachinesIsRefusedOutsideDevelopment() {
+        SimCluster cluster = oneCell(2).cluster;
+        List<Node> nodes = Stream.of(Role.values())
+                .flatMap(role -> cluster.nodes(role).stream())
+                .map(SimNode::node)
+                .toList();
 
-        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob")))
-                .as("a grant on two machines")
-                .isInstanceOf(Answer.Ok.class);
+        assertThat(Redundancy.shortfall(nodes)).get().asString().contains("voice servers on 2 of the 3 machines");
     }
 
     /** The first voice server shares a machine with lane A's bridge, and the second with lane B's. */

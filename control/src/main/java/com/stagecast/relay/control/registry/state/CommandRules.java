@@ -39,9 +39,7 @@ final class CommandRules {
             case Command.FileCheckpoint(SpeakerCheckpoint sent) -> state.checkpoints.file(sent);
             case Command.Found(long origin) -> {
                 if (state.catalog.version() == 0) {
-                    if (state.events.lastGap() == 0) {
-                        state.foundedCells.onNewCluster();
-                    }
+
                     state.events.startAfter(state.events.lastGap() > 0 ? state.events.lastGap() : origin);
                 }
             }

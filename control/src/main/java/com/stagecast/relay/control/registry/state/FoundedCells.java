@@ -5,19 +5,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Which cells have a directory with records. Its empty members cannot know, and must begin no second one. Only a registry that
- * has seen the cluster's whole life knows it of every cell. Any other knows it of those that it has removed.
+ * Which cells have a directory with records. Its empty members cannot know, and must begin no second one.
  */
 public final class FoundedCells {
     private final Map<String, Boolean> known = new TreeMap<>();
-    private boolean knowsAll;
 
     public boolean isUnfounded(String cell) {
-        return !known.getOrDefault(cell, !knowsAll);
-    }
-
-    void onNewCluster() {
-        knowsAll = true;
+        return !known.getOrDefault(cell, false);
     }
 
     void onFounded(String cell) {
@@ -25,13 +19,7 @@ public final class FoundedCells {
     }
 
     void onRemoved(String cell) {
-        known.put(cell, false);
-    }
-
-    /** The records that were lost may have said anything. */
-    void forget() {
-        known.clear();
-        knowsAll = false;
+        known.remove(cell);
     }
 
     Table<?> table() {
@@ -39,9 +27,5 @@ public final class FoundedCells {
                 known,
                 (out, row) -> out.text(row.getKey()).bool(row.getValue()),
                 in -> Map.entry(in.text(), in.bool()));
-    }
-
-    Table<?> knowsAllTable() {
-        return Table.ofNumber(() -> knowsAll ? 1 : 0, stored -> knowsAll = stored != 0);
     }
 }

@@ -59,7 +59,7 @@ final class OldSnapshot {
                 () -> list(SnapshotFormat.NOTICE_LEAVERS, VARINT, VARINT, TEXT, VARINT),
                 () -> list(SnapshotFormat.NOTICE_WAITS, VARINT, VARINT),
                 () -> list(SnapshotFormat.STRAY_REMOVALS, TEXT),
-                () -> one(SnapshotFormat.KNOWS_ALL_FOUNDED_CELLS, BYTE),
+                in::bool, // whether every founded cell was known
                 () -> list(SnapshotFormat.FOUNDED_CELLS, TEXT, BYTE),
                 () -> list(SnapshotFormat.REMOVED_CELLS, TEXT));
         for (Runnable section : laterSections) {

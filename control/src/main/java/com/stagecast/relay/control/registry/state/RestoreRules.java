@@ -37,7 +37,7 @@ final class RestoreRules {
         if (state.isBlank()) {
             return;
         }
-        state.foundedCells.forget();
+
         long version = Math.max(catalog.version() + (1 << 20), wallMs * 1000);
         state.feed.restore(version, catalog.entries());
         tellReaders.accept(version);

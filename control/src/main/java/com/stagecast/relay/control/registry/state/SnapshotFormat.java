@@ -36,7 +36,7 @@ final class SnapshotFormat {
     static final int BOOKMARKS_B = 16;
     static final int CHECKPOINTS = 40;
     static final int STRAY_REMOVALS = 17;
-    static final int KNOWS_ALL_FOUNDED_CELLS = 18;
+
     static final int FOUNDED_CELLS = 19;
     static final int REMOVED_CELLS = 20;
     static final int RESTORE_VERSION = 21;
@@ -74,7 +74,6 @@ final class SnapshotFormat {
                 .with(BOOKMARKS_B, state.checkpoints.old.table(Lane.B))
                 .with(CHECKPOINTS, state.checkpoints.table())
                 .with(STRAY_REMOVALS, new Table<byte[]>(strays::written, Writer::bytes, Reader::bytes, strays::restore))
-                .with(KNOWS_ALL_FOUNDED_CELLS, state.foundedCells.knowsAllTable())
                 .with(FOUNDED_CELLS, state.foundedCells.table())
                 .with(REMOVED_CELLS, Table.of(state.cluster.removedCells, Writer::text, Reader::text))
                 .with(RESTORE_VERSION, state.restoreBarrier.versionTable())
