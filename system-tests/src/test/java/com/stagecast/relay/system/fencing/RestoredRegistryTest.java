@@ -124,6 +124,7 @@ class RestoredRegistryTest {
         startRegistryFrom(replaced);
         namesOf(Role.BROKER).forEach(stage::start);
         stage.harm(Stage.Harm.NONE);
+        stage.speak("ann"); // from a device that has not seen her floor taken
 
         assertThat(stage.await(_ -> true)).isEqualTo(Long.MAX_VALUE);
         assertThat(stage.cluster.call(new Write.CreateRoom("lost"))).isInstanceOf(Answer.Failed.class);
