@@ -336,6 +336,17 @@ paths:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/token-keys/{thumbprint}:
+    parameters:
+      - { name: thumbprint, in: path, required: true, schema: { type: string }, description: The key's SHA-256 thumbprint (RFC 7638). }
+      - { $ref: "#/components/parameters/RequestId" }
+    delete:
+      operationId: RetireTokenKey
+      summary: Have every node refuse a token key for good, whatever its key set says
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/overview:
     get:
       operationId: GetOverview

@@ -7,8 +7,10 @@ import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RequestChecks;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.host.http.Request;
@@ -28,6 +30,7 @@ final class ApiRoutes {
     private final Tokens tokens;
     private final LongSupplier wallMs;
     private final Executor encoder;
+    private volatile boolean caughtUp;
 
     /** The operations are picked by the room that a token names, if any. Answers are turned into JSON on {@code encoder}, so that a long page does not hold up the registry. */
     ApiRoutes(Function<String, Operations> operations, Tokens tokens, LongSupplier wallMs, Executor encoder) {
@@ -50,6 +53,9 @@ final class ApiRoutes {
             Claims claims = authenticate(http.bearer());
             var request = endpoint.decode(http.params(), http.query(), http.body());
             requireScope(claims, request);
+            if (!caughtUp && !(request instanceof Write.FoundCluster)) {
+                return serveOnceCaughtUp(endpoint, http);
+            }
             String requestId = Objects.requireNonNullElse(http.header(Endpoints.REQUEST_ID_HEADER), "");
             CompletableFuture<Answer<?>> answer = new CompletableFuture<>();
             operations.apply(claims.room()).call(requestId, request, answer::complete);
@@ -57,6 +63,21 @@ final class ApiRoutes {
         } catch (RefusedException e) {
             return respond(endpoint, e.toAnswer()).now();
         }
+    }
+
+    /** A member that has just started may lack the deny-list, so it checks the token again after a read through the log. */
+    private CompletionStage<Response> serveOnceCaughtUp(Endpoint endpoint, Request http) {
+        CompletableFuture<Answer<?>> read = new CompletableFuture<>();
+        operations.apply("").call("", new Read.ListRooms("", 1), read::complete);
+        return read.thenComposeAsync(
+                answer -> {
+                    if (answer instanceof Answer.Failed<?>) {
+                        return respond(endpoint, answer).now();
+                    }
+                    caughtUp = true;
+                    return serve(endpoint, http);
+                },
+                encoder);
     }
 
     private Claims authenticate(@Nullable String token) {

@@ -336,7 +336,10 @@ class ApiTest {
             Map<String, Object> fields = new HashMap<>(required);
             fields.keySet().retainAll(endpoint.fields().keySet());
             // A cell, a node or a webhook that shares the room's name is no more the token's than any other.
-            String target = endpoint.path().replace("{name}", "mine").replaceAll("\\{\\w+}", "x");
+            String target = endpoint.path()
+                    .replace("{name}", "mine")
+                    .replace("{thumbprint}", "x".repeat(43))
+                    .replaceAll("\\{\\w+}", "x");
             String body = endpoint.hasBody() ? Json.MAPPER.writeValueAsString(fields) : "";
 
             assertThat(send(endpoint.method(), target, body, "Authorization", authorization)

@@ -6,6 +6,7 @@ import java.util.List;
 
 /** A node's current {@link KeySet}, which may be replaced while its roles run. Safe on any thread. */
 public final class Keyring {
+    private final DenyList denyList = new DenyList();
     private final Trust trust;
     private volatile KeySet keys;
 
@@ -14,9 +15,13 @@ public final class Keyring {
     }
 
     public Keyring(KeySet first) {
-        trust = new Trust(first.used().clusterKey());
+        trust = new Trust(first.used().clusterKey(), denyList::deniesNode);
         keys = first;
         replace(first);
+    }
+
+    public DenyList denyList() {
+        return denyList;
     }
 
     public KeySet current() {

@@ -48,6 +48,11 @@ final class Consultations implements Fellows {
     }
 
     @Override
+    public boolean lists(String node) {
+        return running.get() != null && !lacks(node);
+    }
+
+    @Override
     public void poll(BiConsumer<String, byte[]> onReport) {
         Engine engine = running.get();
         if (engine == null) {

@@ -2,6 +2,7 @@ package com.stagecast.relay.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.gate.CensusTaker;
@@ -12,6 +13,7 @@ import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.gate.Standing.Disk;
 import com.stagecast.relay.raft.net.Call;
 import com.stagecast.relay.raft.net.Caller;
+import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
@@ -100,7 +102,7 @@ final class Engine implements AutoCloseable {
             Setup setup,
             Gate gate,
             boolean standsBy,
-            GrpcTlsConfig tls,
+            Identity identity,
             DataDirectory directory,
             Replica replica,
             Proposals proposals,
@@ -113,6 +115,7 @@ final class Engine implements AutoCloseable {
         this.gate = gate;
         this.consultations = consultations;
         this.proposals = proposals;
+        GrpcTlsConfig tls = GroupTls.of(identity, setup.group());
         caller = new Caller(tls);
         census = new CensusTaker(caller, setup.impairment(), setup.seeds());
         applier = new Applier(setup, directory, replica, proposals, fault::complete);
@@ -124,6 +127,7 @@ final class Engine implements AutoCloseable {
                 (builder, types) -> builder.withOption(ChannelOption.SO_REUSEADDR, true)
                         .permitKeepAliveTime(1, TimeUnit.SECONDS)
                         .intercept(hangUps)
+                        .intercept(GroupTls.recheck(identity.trust(), setup.group()))
                         .addService(Call.serve(Map.of(
                                 Call.STANDING,
                                 this::answerCensus,

@@ -13,7 +13,6 @@ import com.stagecast.relay.raft.gate.Gate;
 import com.stagecast.relay.raft.gate.Memory;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Group;
-import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.GrpcLog;
 import com.stagecast.relay.raft.net.Impairment;
 import com.stagecast.relay.raft.net.Member;
@@ -39,7 +38,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -173,7 +171,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         List<Member> listed = file.get();
         Setup setup = this.setup.renewed(listed, state.appliedIndex() >= 0, letFound);
         KeySet keysInForce = keys.current();
-        GrpcTlsConfig tls = GroupTls.of(keys.identity(), setup.group());
+
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             directory.claimFor(keysInForce);
             Repair.Contents disk = repair(setup, directory);
@@ -182,7 +180,15 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     && setup.seeds().size() > 1;
             requireFreePort();
             try (Engine engine = new Engine(
-                    setup, gate, standsBy, tls, directory, state, proposals, consultations, () -> backup(state))) {
+                    setup,
+                    gate,
+                    standsBy,
+                    keys.identity(),
+                    directory,
+                    state,
+                    proposals,
+                    consultations,
+                    () -> backup(state))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {

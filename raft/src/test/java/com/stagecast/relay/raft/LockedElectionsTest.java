@@ -3,6 +3,7 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.raft.gate.Standing;
+import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -11,6 +12,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RealTime
 class LockedElectionsTest {
     private static final long TERM = 1000;
 

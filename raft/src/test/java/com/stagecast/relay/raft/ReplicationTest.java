@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -158,6 +159,18 @@ class ReplicationTest {
     private static int answers(TestGroup group, Identity identity) {
         try (GroupAdmin admin = new GroupAdmin(identity, TestMember.GROUP, group.seeds)) {
             return admin.status().size();
+        }
+    }
+
+    @Test
+    void aRemovedNodeIsRefusedOnAConnectionThatItAlreadyHas() {
+        try (TestGroup group = new TestGroup(root, 1).startAll();
+                GroupAdmin admin = group.admin()) {
+            assertThat(admin.status()).hasSize(1);
+
+            group.get("m0").keys.denyList().add(new Denial(Denial.Kind.NODE, "operator", 1, true));
+
+            assertThat(admin.status()).isEmpty();
         }
     }
 }

@@ -52,6 +52,7 @@ public final class Endpoints {
             Endpoint.of("GET /v1/webhooks", Read.ListWebhooks.class, Read.Webhooks.class),
             Endpoint.of("PUT /v1/webhooks/{name}", Write.PutWebhook.class, Write.Change.class),
             Endpoint.of("DELETE /v1/webhooks/{name}", Write.RemoveWebhook.class, Write.Change.class),
+            Endpoint.of("DELETE /v1/token-keys/{thumbprint}", Write.RetireTokenKey.class, Write.Change.class),
             Endpoint.of("GET /v1/overview", Read.GetOverview.class, Read.Overview.class)
                     .withDefaults(Map.of("search", "", "offset", 0, "limit", 20)),
             Endpoint.of("GET /v1/cluster", Read.GetCluster.class, ClusterInfo.class),

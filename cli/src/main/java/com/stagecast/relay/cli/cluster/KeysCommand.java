@@ -58,12 +58,13 @@ public final class KeysCommand {
     @Command(
             name = "retire-tokens",
             description = "Stop trusting the token keys that rotate-token has replaced. Your own stay.")
-    void retireTokens(@Mixin DirOption cluster) throws IOException {
+    void retireTokens(@Mixin DirOption cluster) throws IOException, InterruptedException {
         ClusterDir dir = cluster.dir();
         TokenKeyFiles.Retirement done;
         try (Closeable _ = alone(dir)) {
             done = dir.tokenKeys().retire();
         }
+        KeyRetirement.tellRegistry(dir);
         say("Retired: " + (done.retired().isEmpty() ? "none" : String.join(", ", done.retired())) + ".");
         if (!done.others().isEmpty()) {
             say("Still trusted beside the cluster's own: " + String.join(", ", done.others())

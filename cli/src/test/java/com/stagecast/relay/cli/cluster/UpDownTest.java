@@ -2,9 +2,13 @@ package com.stagecast.relay.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -16,6 +20,7 @@ import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +98,43 @@ class UpDownTest {
         assertThat(run("records", "set-members")).as(output).isZero();
         assertThat(run("up")).as(output).isZero();
         assertThat(output).contains("up: 7 nodes").doesNotContain("add-node");
+    }
+
+    @Test
+    void aRemovedNodeAndARetiredKeyStayOutAfterEveryProcessHasRestarted() throws Exception {
+        assertThat(run("up", "--cells", "1", "--voice-servers", "4", "--port", String.valueOf(FreePorts.forNodes(7))))
+                .as(output)
+                .isZero();
+        ClusterDir dir = new ClusterDir(folder);
+        String oldToken = dir.minter().mint(FreshClaims.of("old", "", Claims.Access.ADMIN, Duration.ofHours(1)));
+        assertThat(run("keys", "rotate-token")).isZero();
+        String staleKeys = Files.readString(dir.jwksFile());
+        assertThat(run("keys", "retire-tokens")).as(output).isZero();
+        for (String member : List.of("core-3", "cell-1-3")) {
+            assertThat(run("cluster", "remove-node", member)).isOne();
+            assertThat(output).contains("is still a member", "set-members");
+        }
+        assertThat(run("cluster", "remove-node", "cell-1-4")).as(output).isZero();
+        while (!linksOf(dir, "cell-1-4").equals("0.0")) {
+            Thread.sleep(100);
+        }
+
+        assertThat(run("down")).isZero();
+        Files.writeString(dir.jwksFile(), staleKeys);
+        assertThat(run("up")).as(output).isZero();
+
+        assertThat(linksOf(dir, "cell-1-4")).isEqualTo("0.0");
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> oldToken, dir.authorityFile())) {
+            assertThat(api.call(new Read.GetCluster())).asString().contains("has been retired");
+        }
+        assertThat(run("cluster", "add-node", "cell-1-4")).as(output).isZero();
+        assertThat(run("up")).as(output).isZero();
+        assertThat(output).contains("up: 7 nodes");
+    }
+
+    private static String linksOf(ClusterDir dir, String node) throws IOException {
+        return LocalCluster.probe(dir.read().node(node), "/metrics")
+                .replaceFirst("(?s).*\nstagecast_links_up\\S* (\\S+).*", "$1");
     }
 
     @Test

@@ -104,6 +104,12 @@ public final class RequestChecks {
             case Write.PutWebhook w -> new Write.PutWebhook(webhook(w.name()), url(w.url()));
             case Write.FoundCluster w -> w;
             case Write.FenceBroker w -> new Write.FenceBroker(Names.node(w.name()));
+            case Write.RetireTokenKey w -> {
+                require(
+                        w.thumbprint().matches("[A-Za-z0-9_-]{43}"),
+                        "a key's thumbprint is its SHA-256 by RFC 7638, in 43 characters of base64url");
+                yield w;
+            }
             case Write.RemoveWebhook w -> new Write.RemoveWebhook(webhook(w.name()));
         };
     }

@@ -96,6 +96,9 @@ public sealed interface Write<A> extends Request<A> {
     /** The operator's word that a broker which a restore awaits is stopped, and never starts again on its old disk. */
     record FenceBroker(String name) implements Write<Change> {}
 
+    /** Has every node refuse the token key with this thumbprint (RFC 7638) for good, whatever its key set says. */
+    record RetireTokenKey(String thumbprint) implements Write<Change> {}
+
     /** What can be drained. */
     enum Target {
         NODE,

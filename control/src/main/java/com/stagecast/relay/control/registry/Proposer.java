@@ -1,18 +1,22 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Gathers the leader's commands into log entries. It may drop any of them: whoever proposes a command proposes it
@@ -88,7 +92,11 @@ final class Proposer {
         }
         return switch (call.write()) {
             case Write.CreateRoom create -> placer.place(call, create.region());
-            case Write.RemoveNode(String name) when log.fellows().lacks(name) -> new Command.Dismiss(call);
+            case Write.PutNode _ -> new Command.ChangeNodes(call, false);
+            case Write.RemoveNode(String name) ->
+                removal(call, node -> node.name().equals(name), log.fellows().lacks(name));
+            case Write.RemoveCell(String name) ->
+                removal(call, node -> node.cell().equals(name), false);
             case Write.RemoveParticipant(String name, String participant) -> {
                 Room room = catalog.room(name);
                 yield room == null
@@ -100,6 +108,18 @@ final class Proposer {
             }
             default -> command;
         };
+    }
+
+    /** A removed node is distrusted, so a group that still listed it would wait for it at every start. */
+    private Command removal(Command.Call call, Predicate<Node> goes, boolean outOfGroup) {
+        return catalog.nodes(Role.REGISTRY).stream()
+                .filter(goes)
+                .map(Node::name)
+                .filter(log.fellows()::lists)
+                .findFirst()
+                .<Command>map(member -> new Command.Refuse(
+                        call, Problem.CONFLICT, RemovalRules.whyStillAMember(member, "the registry")))
+                .orElseGet(() -> new Command.ChangeNodes(call, outOfGroup));
     }
 
     private void submit() {

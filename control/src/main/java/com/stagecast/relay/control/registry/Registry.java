@@ -52,6 +52,7 @@ public final class Registry implements Machine, Operations {
     private final RoomShares shares;
     private final Enrolment enrolment;
     private final Foundings foundings;
+    private final Denials denials;
     private final Leases leases;
     private final Voters voters;
     private final Franchise franchise;
@@ -118,6 +119,7 @@ public final class Registry implements Machine, Operations {
                 new ToLeader());
         shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);
         enrolment = new Enrolment(context, mesh, calls, this);
+        denials = new Denials(state, context.keys().denyList());
         foundings = new Foundings(mesh, state);
         diagnoses = new Diagnoses(env, mesh);
         reads = new Reads(
@@ -245,6 +247,7 @@ public final class Registry implements Machine, Operations {
             if (leading) {
                 franchise.tend(proposer);
                 foundings.tend(proposer);
+                denials.tend(now, proposer);
             }
         }
         return tendAtNs;

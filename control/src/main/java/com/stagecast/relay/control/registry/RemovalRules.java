@@ -104,10 +104,18 @@ final class RemovalRules {
                     member.name() + " is the last member of its cell's directory that works."
                             + " Repair another, make its successor a member with `stagecast records set-members`, or drain the cell first");
         }
+        if (group != null && group.contains(member.name())) {
+            throw conflict(whyStillAMember(member.name(), "its cell's directory"));
+        }
         if (working.isEmpty() && openServers(member.cell(), going).anyMatch(server -> rolls.mayBeFed(server.name()))) {
             throw unknown(
                     member.name() + " may be the last member of its cell's directory that works", "drain the cell");
         }
+    }
+
+    static String whyStillAMember(String node, String group) {
+        return node + " is still a member of " + group
+                + ". Take it out of cluster.toml, and run `stagecast records set-members` first";
     }
 
     private boolean runsDirectory(Node node) {

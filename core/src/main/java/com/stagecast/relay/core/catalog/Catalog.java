@@ -27,6 +27,7 @@ public final class Catalog {
     private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
     private final NavigableMap<String, Room> rooms = new TreeMap<>();
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
+    private final NavigableMap<String, Denial> denials = new TreeMap<>();
     private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
     private final Long2IntOpenHashMap removalsByRoom = new Long2IntOpenHashMap();
     private long version;
@@ -34,6 +35,7 @@ public final class Catalog {
     private boolean catchingUp;
     private boolean inTouch = true;
     private long weight;
+    private int retiredTokenKeys;
 
     /** Starts at version 0, which knows only whom to ask for the real catalog. */
     public Catalog(List<Node> seeds) {
@@ -99,9 +101,10 @@ public final class Catalog {
 
     /** Replaces everything by the {@link #entries()} of another version. */
     public void restore(long newVersion, List<Entry> entries) {
-        List.of(nodes, cells, slots, rooms, removedParticipants, roomsById, removalsByRoom)
+        List.of(nodes, cells, slots, rooms, removedParticipants, denials, roomsById, removalsByRoom)
                 .forEach(each -> each.clear());
         weight = 0;
+        retiredTokenKeys = 0;
         entries.forEach(this::put);
         version = newVersion;
     }
@@ -109,7 +112,7 @@ public final class Catalog {
     /** A copy of every record. */
     public List<Entry> entries() {
         List<Entry> all = new ArrayList<>();
-        List.of(nodes, cells, slots, rooms, removedParticipants).forEach(each -> all.addAll(each.values()));
+        List.of(nodes, cells, slots, rooms, removedParticipants, denials).forEach(each -> all.addAll(each.values()));
         return all;
     }
 
@@ -221,6 +224,18 @@ public final class Catalog {
         put(removed);
     }
 
+    public @Nullable Denial denial(Denial.Kind kind, String name) {
+        return denials.get(Denial.key(kind, name));
+    }
+
+    public Collection<Denial> denials() {
+        return Collections.unmodifiableCollection(denials.values());
+    }
+
+    public int retiredTokenKeyCount() {
+        return retiredTokenKeys;
+    }
+
     public int removedParticipantCount() {
         return removedParticipants.size();
     }
@@ -246,6 +261,11 @@ public final class Catalog {
             case Room room -> {
                 put(rooms, room.name(), room);
                 roomsById.put(room.id(), room);
+            }
+            case Denial denial -> {
+                retiredTokenKeys +=
+                        denial.kind() == Denial.Kind.TOKEN_KEY && !denials.containsKey(denial.key()) ? 1 : 0;
+                put(denials, denial.key(), denial);
             }
             case Entry.Removal removal -> remove(removal);
         }

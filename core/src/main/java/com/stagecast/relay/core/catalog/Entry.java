@@ -5,7 +5,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** One step in the {@link Catalog}'s history: a record that is put in place of its namesake, or one that is removed. */
-public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant, Entry.Removal {
+public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant, Denial, Entry.Removal {
     /** Takes a record away. The key is the name of a node, cell or room, or {@link RemovedParticipant#key()}. */
     record Removal(Kind kind, String key) implements Entry {
         /** The records that can be removed. */
@@ -33,6 +33,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case RemovedParticipant removed
             when removed.seal() != 0 -> removed.write(out.u8(25).u64(removed.seal()));
             case RemovedParticipant removed -> removed.write(out.u8(5));
+            case Denial denial -> Denial.write(out.u8(30), denial);
             case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
         }
     }
@@ -51,6 +52,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             }
             case 21 -> Cell.readWithSeconds(in);
             case 27 -> Cell.readWithHistory(in);
+            case 30 -> Denial.read(in);
             case 25 -> {
                 long seal = in.u64();
                 yield RemovedParticipant.read(in).with(seal);

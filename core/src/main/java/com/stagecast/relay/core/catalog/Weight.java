@@ -43,6 +43,7 @@ public final class Weight {
             case null -> 0;
             case Room room -> ofRoom(room.name(), room.cells());
             case RemovedParticipant removed -> ofRemoval(removed.participant());
+            case Denial denial -> 2 * ofRemoval(denial.name()); // the node's own deny-list has it too
             default -> NODE;
         };
     }

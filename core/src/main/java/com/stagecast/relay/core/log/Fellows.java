@@ -26,6 +26,11 @@ public interface Fellows {
         return false;
     }
 
+    /** Whether the log is known to list this node. */
+    default boolean lists(String node) {
+        return false;
+    }
+
     /** Sets what this member says when it is polled. */
     void answerWith(Supplier<byte[]> report);
 

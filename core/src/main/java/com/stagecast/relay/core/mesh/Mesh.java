@@ -100,6 +100,7 @@ public final class Mesh implements Machine {
         on(Topic.PONG, this::onPong);
         on(Topic.CATALOG, feed::onMessage);
         vetting = new Vetting(context);
+        feed.watch(change -> vetting.onChange(change, feed.catalog()));
         on(Topic.KEYS, vetting::onMessage);
     }
 

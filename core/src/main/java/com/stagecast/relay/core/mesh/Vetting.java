@@ -4,6 +4,9 @@ import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Denial;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -13,7 +16,7 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Holds open links to keys that have changed since their handshakes. A link to a node that is no longer trusted is cut.
+ * Holds open links to keys and denials that have changed since their handshakes. A link to a node that is no longer trusted is cut.
  * One from before the cluster key in use is asked for a proof under that key, so that it outlives the old one without
  * a new handshake, which would interrupt its frames.
  */
@@ -21,6 +24,7 @@ final class Vetting {
     private static final String PURPOSE = "link proof";
 
     private final Env env;
+    private final String self;
     private final Keyring keyring;
     private final Writer out = new Writer();
 
@@ -31,6 +35,7 @@ final class Vetting {
 
     Vetting(NodeContext context) {
         env = context.env();
+        self = context.self().name();
         keyring = context.keys();
     }
 
@@ -38,7 +43,8 @@ final class Vetting {
     boolean passes(Link link) {
         KeySet keys = keyring.current();
         Credential peer = link.credential();
-        if (peer == null || link.vettedSerial() == keys.serial()) {
+        if (peer == null
+                || (link.vettedSerial() == keys.serial() && !keyring.denyList().deniesNode(link.node()))) {
             return true;
         }
         if (!isTrusted(peer)) {
@@ -54,6 +60,24 @@ final class Vetting {
                     .raw(keys.used().clusterKey()));
         }
         return true;
+    }
+
+    /** Copies the catalog's denials to the node's own list. */
+    void onChange(CatalogFeed.Change change, Catalog catalog) {
+        if (change.entry() instanceof Denial denial) {
+            adopt(denial, catalog);
+        } else if (change.entry() == null
+                || (change.entry() instanceof Node node && node.name().equals(self))) {
+            catalog.denials().forEach(denial -> adopt(denial, catalog));
+        }
+    }
+
+    /** The nodes of a removed cell must go on trusting each other, or none could tell the rest that it has been added again. */
+    private void adopt(Denial denial, Catalog catalog) {
+        if (denial.kind() == Denial.Kind.TOKEN_KEY
+                || (catalog.node(self) != null && !denial.name().equals(self))) {
+            keyring.denyList().add(denial);
+        }
     }
 
     boolean isTrusted(Credential peer) {

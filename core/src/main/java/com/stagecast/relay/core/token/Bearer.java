@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param claims null if nothing speaks for the token
  * @param resumedRoom the id of the room that the receipt or the pass names, or 0
+ * @param deniedKeys how many retired keys the node knew of when it checked the token
  */
-public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom) {
-    public static final Bearer NOBODY = new Bearer(null, false, 0);
+public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom, int deniedKeys) {
+    public static final Bearer NOBODY = new Bearer(null, false, 0, 0);
 
     /** Whoever comes while the catalog is behind. As one from a room newer than the catalog, it is told to try again. */
-    public static final Bearer UNJUDGED = new Bearer(null, false, Long.MAX_VALUE);
+    public static final Bearer UNJUDGED = new Bearer(null, false, Long.MAX_VALUE, 0);
 
     /**
      * Costs one signature check for an honest client, and is safe on any thread.
@@ -26,15 +27,16 @@ public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom)
      */
     public static Bearer of(
             Tokens tokens, String token, long wallMs, long resumedRoom, Predicate<Claims> isVouchedFor) {
+        int deniedKeys = tokens.deniedKeyCount();
         Claims stated = resumedRoom == 0 ? null : stated(token, wallMs);
         if (stated != null && isVouchedFor.test(stated)) {
-            return new Bearer(stated, false, resumedRoom);
+            return new Bearer(stated, false, resumedRoom, deniedKeys);
         }
         try {
             Claims claims = tokens.verify(token, wallMs);
-            return new Bearer(claims, claims.isExpired(wallMs), resumedRoom);
+            return new Bearer(claims, claims.isExpired(wallMs), resumedRoom, deniedKeys);
         } catch (Tokens.BadTokenException e) {
-            return new Bearer(null, false, resumedRoom);
+            return new Bearer(null, false, resumedRoom, deniedKeys);
         }
     }
 
@@ -44,6 +46,8 @@ public record Bearer(@Nullable Claims claims, boolean expired, long resumedRoom)
             return new Refused(catalog.hasEnded(resumedRoom) ? Reason.ROOM_ENDED : Reason.UNAVAILABLE);
         } else if (claims == null) {
             return new Refused(Reason.BAD_TOKEN);
+        } else if (deniedKeys < catalog.retiredTokenKeyCount()) {
+            return new Refused(Reason.UNAVAILABLE); // The token was checked before this catalog came.
         } else if (claims.access() != wanted && claims.access() != Claims.Access.SPEAKER) {
             return new Refused(Reason.WRONG_ROLE);
         } else if (expired) {

@@ -11,6 +11,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks JWTs against a JSON Web Key Set of public keys, so that no node is able to mint one. */
@@ -24,8 +25,9 @@ public final class JwksTokens implements Tokens {
     private static final Set<String> SECRET_MEMBERS = Set.of("d", "p", "q", "k");
 
     private final List<Trusted> keys;
+    private final Predicate<String> isDenied;
 
-    private record Trusted(IssuerKey key, Purpose purpose) {}
+    private record Trusted(IssuerKey key, Purpose purpose, String thumbprint) {}
 
     private interface Opener {
         JWTClaimsSet claimsOf(SignedToken jwt) throws BadTokenException, ParseException;
@@ -33,7 +35,13 @@ public final class JwksTokens implements Tokens {
 
     /** Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used. */
     public JwksTokens(String jwks) {
+        this(jwks, _ -> false);
+    }
+
+    /** @param isDenied takes a key's thumbprint, and is asked at each use */
+    JwksTokens(String jwks, Predicate<String> isDenied) {
         keys = parse(jwks);
+        this.isDenied = isDenied;
     }
 
     @Override
@@ -78,7 +86,9 @@ public final class JwksTokens implements Tokens {
             objection = objection == null ? "the token's signature is wrong" : objection;
             if (trusted.key().signed().test(jwt)) {
                 JWTClaimsSet claims = jwt.claims();
-                objection = trusted.purpose().objectionTo(claims);
+                objection = isDenied.test(trusted.thumbprint())
+                        ? "the token's key has been retired"
+                        : trusted.purpose().objectionTo(claims);
                 if (objection == null) {
                     return claims;
                 }
@@ -145,7 +155,9 @@ public final class JwksTokens implements Tokens {
             String unusable = "token key " + (i + 1) + " cannot be used: ";
             Purpose purpose = purposeOf(all.get(i), unusable);
             try {
-                usable.add(new Trusted(IssuerKey.of(JWK.parse(all.get(i))), purpose));
+                JWK jwk = JWK.parse(all.get(i));
+                usable.add(new Trusted(
+                        IssuerKey.of(jwk), purpose, jwk.computeThumbprint().toString()));
             } catch (JOSEException | ParseException | RuntimeException e) {
                 passedOver.append("; ").append(unusable).append(e.getMessage());
             }

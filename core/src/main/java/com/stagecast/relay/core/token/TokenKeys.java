@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.token;
 
 import com.nimbusds.jose.util.JSONObjectUtils;
+import com.stagecast.relay.core.DenyList;
 import java.text.ParseException;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The token keys that are trusted now, and the last few that were. */
 public final class TokenKeys implements Tokens {
+    private final DenyList denyList;
     private final Tokens current;
+    /** The keys that a stale set lists although the cluster has retired them. */
+    private final Tokens denied;
+
     private final @Nullable Tokens retired;
     private final String history;
     private final List<Map<String, Object>> former;
@@ -20,7 +25,14 @@ public final class TokenKeys implements Tokens {
      * @param earlier the {@link #history()} of the keys that these replace. One that cannot be read counts as none
      */
     public TokenKeys(String jwks, String earlier) {
-        current = new JwksTokens(jwks);
+        this(jwks, earlier, new DenyList());
+    }
+
+    /** The same, less whichever keys the deny-list has at the time of each check. */
+    public TokenKeys(String jwks, String earlier, DenyList denyList) {
+        this.denyList = denyList;
+        current = new JwksTokens(jwks, denyList::deniesTokenKey);
+        denied = new JwksTokens(jwks, thumbprint -> !denyList.deniesTokenKey(thumbprint));
         List<Map<String, Object>> trusted = keysOf(jwks);
         former = keysOf(earlier).stream()
                 .filter(key -> !trusted.contains(key) && isUsable(key))
@@ -47,7 +59,13 @@ public final class TokenKeys implements Tokens {
 
     @Override
     public boolean wasSignedByRetiredKey(String token, long wallMs) {
-        return retired != null && retired.accepts(token, wallMs);
+        return (retired != null && retired.accepts(token, wallMs))
+                || (deniedKeyCount() > 0 && denied.accepts(token, wallMs));
+    }
+
+    @Override
+    public int deniedKeyCount() {
+        return denyList.tokenKeyCount();
     }
 
     private static boolean isUsable(Map<String, Object> key) {

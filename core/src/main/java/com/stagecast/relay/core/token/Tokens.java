@@ -19,6 +19,11 @@ public interface Tokens {
         return false;
     }
 
+    /** How many of the deny-list's keys it refuses by now. One that follows no deny-list waits for none. */
+    default int deniedKeyCount() {
+        return Integer.MAX_VALUE;
+    }
+
     default boolean accepts(String token, long wallMs) {
         try {
             verify(token, wallMs);

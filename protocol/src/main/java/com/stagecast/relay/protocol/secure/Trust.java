@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** A cluster's public key, and what has been checked against it. Clients of one process may share it across threads. */
 public final class Trust {
     private static final int MAX_REMEMBERED = 4096;
 
+    private final Predicate<String> isRemoved;
     private volatile Terms terms;
 
     private record Terms(List<byte[]> clusterKeys, List<byte[]> revokedKeys, Set<ByteBuffer> checked) {
@@ -23,6 +25,12 @@ public final class Trust {
     }
 
     public Trust(byte[] clusterPublicKey) {
+        this(clusterPublicKey, node -> false);
+    }
+
+    /** For a node, which also refuses those that have been removed from its cluster, by name. */
+    public Trust(byte[] clusterPublicKey, Predicate<String> isRemoved) {
+        this.isRemoved = isRemoved;
         terms = new Terms(List.of(clusterPublicKey.clone()), List.of(), ConcurrentHashMap.newKeySet());
     }
 
@@ -39,7 +47,7 @@ public final class Trust {
         Writer fact = new Writer();
         certificate.write(fact);
         Terms now = terms;
-        return remember(now.checked(), fact, () -> now.allow(certificate));
+        return !isRemoved.test(certificate.node()) && remember(now.checked(), fact, () -> now.allow(certificate));
     }
 
     /** Whether a node of this cluster signed the message. For messages that are seen again and again. */

@@ -16,9 +16,18 @@ import java.security.KeyPairGenerator;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Objects;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.bouncycastle.asn1.ASN1Encodable;
@@ -65,6 +74,26 @@ public final class GroupTls {
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("this Java runtime cannot do TLS with P-256", e);
         }
+    }
+
+    /** Checks the caller again at each call, since a node may be removed while its connection is open. */
+    public static ServerInterceptor recheck(Trust trust, Group group) {
+        MembersOnly members = new MembersOnly(trust, group);
+        return new ServerInterceptor() {
+            @Override
+            public <Q, A> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                try {
+                    SSLSession session =
+                            Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+                    members.check((X509Certificate) session.getPeerCertificates()[0]);
+                    return next.startCall(call, headers);
+                } catch (CertificateException | SSLPeerUnverifiedException e) {
+                    call.close(Status.UNAUTHENTICATED.withDescription(e.getMessage()), new Metadata());
+                    return new ServerCall.Listener<>() {};
+                }
+            }
+        };
     }
 
     private static X509Certificate envelope(Identity identity, byte[] tlsKey) throws IOException, CertificateException {

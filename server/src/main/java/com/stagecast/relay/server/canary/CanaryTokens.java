@@ -48,6 +48,11 @@ public record CanaryTokens(Tokens others, Supplier<List<byte[]>> cellKeys) imple
         return others.wasSignedByRetiredKey(token, wallMs);
     }
 
+    @Override
+    public int deniedKeyCount() {
+        return others.deniedKeyCount();
+    }
+
     private static String seal(byte[] cellKey, String body) {
         return encode(Keys.derive(cellKey, "canary token", body.getBytes(UTF_8)));
     }

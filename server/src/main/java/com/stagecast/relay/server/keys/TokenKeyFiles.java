@@ -1,5 +1,9 @@
 package com.stagecast.relay.server.keys;
 
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.OctetKeyPair;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Minter;
@@ -73,7 +77,7 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
                 others.add(id);
             }
         }
-        if (retired.isEmpty() && !others.isEmpty()) {
+        if (replaced.isEmpty() && !others.isEmpty()) {
             throw new IllegalArgumentException("no key in " + jwks + " is known to have been replaced by 'keys"
                     + " rotate-token', so none was retired. Beside the cluster's own it has "
                     + String.join(", ", others)
@@ -81,6 +85,27 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
         }
         write(kept);
         return new Retirement(retired, others);
+    }
+
+    /** The thumbprints of every key that {@link #rotate} has ever replaced. */
+    public List<String> replacedThumbprints() throws IOException {
+        String own = publicPart(keyOf(secrets.minter()));
+        return replaced().stream()
+                .filter(key -> !key.equals(own))
+                .distinct()
+                .map(TokenKeyFiles::thumbprint)
+                .toList();
+    }
+
+    private static String thumbprint(String publicPart) {
+        try {
+            return new OctetKeyPair.Builder(Curve.Ed25519, new Base64URL(publicPart))
+                    .build()
+                    .computeThumbprint()
+                    .toString();
+        } catch (JOSEException e) {
+            throw new AssertionError("every Java runtime has SHA-256", e);
+        }
     }
 
     /** Throws {@link IllegalArgumentException} if no node could start with the set. */

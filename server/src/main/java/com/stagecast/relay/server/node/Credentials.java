@@ -77,6 +77,11 @@ final class Credentials implements Tokens, AutoCloseable {
         return tokens.wasSignedByRetiredKey(token, wallMs);
     }
 
+    @Override
+    public int deniedKeyCount() {
+        return tokens.deniedKeyCount();
+    }
+
     Keyring keyring() {
         return keyring;
     }
@@ -158,7 +163,7 @@ final class Credentials implements Tokens, AutoCloseable {
 
     private TokenKeys verifier(String earlier) throws IOException {
         try {
-            TokenKeys next = new TokenKeys(Files.readString(jwks), earlier);
+            TokenKeys next = new TokenKeys(Files.readString(jwks), earlier, keyring.denyList());
             if (!next.history().equals(earlier)) {
                 scribe.thread.execute(() -> remember.accept(next.history()));
             }

@@ -90,6 +90,7 @@ public final class RunningNode implements AutoCloseable {
         credentials = new Credentials(
                 config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.keyCounters());
         parts.push(credentials);
+        parts.push(new DenyListFile(dir.data(name), credentials.keyring()));
         tokens = new CanaryTokens(credentials, credentials.keyring()::cellKeys);
         memory = new CatalogMemory(dir.data(name), credentials.keyring());
         parts.push(memory);

@@ -45,7 +45,6 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -277,18 +276,35 @@ class RunningNodeTest {
     }
 
     @Test
-    @KnownIssue("a retired key's token")
-    void norDoesOneThatANewNodeStartsWith() throws Exception {
+    void aNodeWithAStaleKeySetAndNoDenyListRefusesARetiredKeyFromItsFirstCall() throws Exception {
         String old = token("", Claims.Access.ADMIN);
-        String stale = Files.readString(dir.jwksFile());
         dir.tokenKeys().rotate();
-        dir.tokenKeys().retire();
-        Files.writeString(dir.jwksFile(), stale);
+        start("one", "two");
+        assertThat(isAccepted(old)).isTrue();
+        admin(new Write.RetireTokenKey(dir.tokenKeys().replacedThumbprints().getFirst()));
+        stop();
+        Files.delete(dir.data("one").resolve("deny-list"));
 
-        try (Credentials credentials = credentialsOf("two")) {
-            assertThat(credentials.accepts(old, System.currentTimeMillis()))
-                    .as("a retired key's token")
-                    .isFalse();
+        for (String name : List.of("two", "one")) {
+            running.add(RunningNode.start(dir, name, Hooks.NONE));
+        }
+
+        assertThat(call(old, new Write.PutCell("west", 100))).asString().contains("has been retired");
+    }
+
+    @Test
+    void aNodeKnowsItsDenyListBeforeItHasHeardAnyOther() throws Exception {
+        String old = token("", Claims.Access.ADMIN);
+        dir.tokenKeys().rotate();
+        start("one", "two");
+        admin(new Write.RetireTokenKey(dir.tokenKeys().replacedThumbprints().getFirst()));
+        stop();
+
+        try (Credentials credentials = credentialsOf("one");
+                DenyListFile _ = new DenyListFile(dir.data("one"), credentials.keyring())) {
+            assertThat(credentials.accepts(old, System.currentTimeMillis())).isFalse();
+            assertThat(credentials.wasSignedByRetiredKey(old, System.currentTimeMillis()))
+                    .isTrue();
         }
     }
 

@@ -383,7 +383,8 @@ class DrainRefusalTest {
         List<Fan> fans = show.seat(5, ONE);
         List<Node> members = show.nodes(Role.DIRECTORY, ONE);
         Write<?> removal = new Write.RemoveNode(members.getFirst().name());
-        members.stream().skip(1).forEach(member -> show.cluster.ok(new Write.RemoveNode(member.name())));
+        assertRefused(removal, "still a member", fans);
+        members.stream().skip(1).forEach(show.cluster.fleet()::kill);
         show.runFor(5 * SECOND);
 
         assertRefused(removal, "last member", fans);

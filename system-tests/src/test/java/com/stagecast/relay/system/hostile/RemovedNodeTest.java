@@ -1,33 +1,118 @@
 package com.stagecast.relay.system.hostile;
 
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.token.Bearer;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Minter;
+import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
-import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.testing.KnownIssue;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RemovedNodeTest {
-    @Test
-    @KnownIssue("what a removed node is told of a later room")
-    void isToldNothingMore() {
-        SimCluster cluster = SimCluster.start(Scale.of(1, 3, 10), 1);
-        Node removed = cluster.nodes(Role.VOICE).getLast().node();
+    private final SimCluster cluster = SimCluster.start(Scale.of(3, 3, 10), 1);
+
+    @ParameterizedTest
+    @EnumSource(names = {"VOICE", "BRIDGE", "BROKER"})
+    void aRemovedNodeIsToldNothingMoreUntilItIsAddedAgain(Role role) {
+        Node removed = cluster.nodes(role).getLast().node();
         cluster.ok(new Write.RemoveNode(removed.name()));
-        cluster.fleet().kill(removed);
-        cluster.ok(new Write.CreateRoom("later"));
+        cluster.world().runFor(3 * SECOND);
 
-        cluster.fleet().start(removed);
-        cluster.world().runFor(3 * Timing.SECOND);
+        assertThat(learnsOfANewRoom(removed)).as("while it runs on").isFalse();
+        restart(removed);
+        assertThat(learnsOfANewRoom(removed)).as("after a restart").isFalse();
+        assertThat(counter(removed, "links_up")).isZero();
 
-        VoiceServer server = cluster.node(removed.name()).machine(VoiceServer.class);
-        assertThat(server.mesh().catalog().room("later"))
-                .as("what a removed node is told of a later room")
-                .isNull();
+        cluster.ok(new Write.PutNode(removed));
+        assertThat(learnsOfANewRoom(removed)).as("once it is added again").isTrue();
+    }
+
+    @Test
+    void aRemovedCellIsToldNothingMoreUntilItIsAddedAgain() {
+        List<Node> nodes = cluster.layout().nodes().stream()
+                .filter(node -> node.cell().equals("cell-2"))
+                .toList();
+        cluster.ok(new Write.RemoveCell("cell-2"));
+        cluster.world().runFor(3 * SECOND);
+        long later = createRoom();
+        assertThat(nodes).allMatch(node -> counter(node, "catalog_version") < later);
+
+        nodes.forEach(node -> cluster.ok(new Write.PutNode(node)));
+
+        long latest = createRoom();
+        assertThat(nodes).allMatch(node -> counter(node, "catalog_version") >= latest);
+    }
+
+    @Test
+    void aRestoredCatalogThatListsARemovedNodeDoesNotBringItsTrustBack() {
+        Node removed = cluster.nodes(Role.VOICE).getLast().node();
+        NodeContext context =
+                cluster.nodes(Role.BRIDGE).getLast().context(cluster.world().spawn(Address.ipv4(0x7f000009, 7000)));
+        Mesh mesh = new Mesh(context, Role.BRIDGE);
+        Catalog catalog =
+                cluster.nodes(Role.REGISTRY).getFirst().machine(Registry.class).catalog();
+        List<Entry> backup = catalog.entries();
+        cluster.ok(new Write.RemoveNode(removed.name()));
+        cluster.world().runFor(SECOND);
+        mesh.feed().restore(catalog.version(), catalog.entries());
+
+        mesh.feed().restore(catalog.version() + (1 << 20), backup);
+
+        assertThat(mesh.catalog().node(removed.name())).isNotNull();
+        assertThat(context.keys().denyList().deniesNode(removed.name())).isTrue();
+    }
+
+    @Test
+    void aTokenThatWasCheckedBeforeTheDenyListCameAdmitsNobody() {
+        createRoom();
+        Catalog catalog =
+                cluster.nodes(Role.REGISTRY).getFirst().machine(Registry.class).catalog();
+        Minter minter = new Minter(SigningKey.generate(cluster.world().random()));
+        String token = minter.mint(new Claims("fan", catalog.rooms().firstKey(), Claims.Access.LISTENER, 1000, 9000));
+        Bearer checked = Bearer.of(new TokenKeys(minter.jwks(), ""), token, 1000, 0, _ -> false);
+        assertThat(checked.judge(catalog, Claims.Access.LISTENER)).isInstanceOf(Bearer.Admitted.class);
+
+        cluster.ok(new Write.RetireTokenKey("x".repeat(43)));
+        cluster.world().runFor(SECOND);
+
+        assertThat(checked.judge(catalog, Claims.Access.LISTENER)).isEqualTo(new Bearer.Refused(Reason.UNAVAILABLE));
+    }
+
+    private boolean learnsOfANewRoom(Node node) {
+        return createRoom() <= counter(node, "catalog_version");
+    }
+
+    /** Returns the catalog's version that made it, once that has had time to spread. */
+    private long createRoom() {
+        long id = cluster.ok(new Write.CreateRoom("room-" + cluster.world().nowNs()))
+                .id();
+        cluster.world().runFor(8 * SECOND);
+        return id;
+    }
+
+    private void restart(Node node) {
+        cluster.fleet().kill(node);
+        cluster.fleet().start(node);
+    }
+
+    private long counter(Node node, String name) {
+        return cluster.node(node.name()).process().counters().get(name).value();
     }
 }

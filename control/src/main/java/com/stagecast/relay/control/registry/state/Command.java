@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
@@ -144,8 +145,14 @@ public sealed interface Command {
     /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
     record Sealed(Call call, long seal) implements Command {}
 
-    /** A call that removes a node which the registry's own group no longer lists, however few members that leaves. */
+    /** In older logs, a call that removes a node which the registry's own group no longer lists, however few members that leaves. */
     record Dismiss(Call call) implements Command {}
+
+    /** A call that adds or removes nodes, and keeps the deny-list in step. Older logs hold plain ones. */
+    record ChangeNodes(Call call, boolean outOfGroup) implements Command {}
+
+    /** Puts a record on the deny-list, unless it has a later one. */
+    record Deny(Denial denial) implements Command {}
 
     static byte[] toLogEntry(List<Command> commands) {
         return new Writer().u8(FORMAT).list(commands, Command::write).toBytes();
@@ -223,6 +230,11 @@ public sealed interface Command {
                 write(out.u8(44), call);
                 out.u64(seal);
             }
+            case ChangeNodes(Call call, boolean outOfGroup) -> {
+                write(out.u8(100), call);
+                out.bool(outOfGroup);
+            }
+            case Deny(Denial denial) -> Denial.write(out.u8(101), denial);
             case Dismiss(Call call) -> write(out.u8(42), call);
         }
     }
@@ -266,6 +278,8 @@ public sealed interface Command {
             case 120 -> new Nominate(in.count(), in.varint(), in.text());
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
+            case 100 -> new ChangeNodes(readInnerCall(in), in.bool());
+            case 101 -> new Deny(Denial.read(in));
             default -> OldLog.read(tag, in);
         };
     }

@@ -31,6 +31,8 @@ final class CommandRules {
                         call.nonce(), state.recentWrites.once(call, () -> new Result.Refused(problem, message)));
             case Command.Announce(Command.Call call) -> answer(call, command);
             case Command.Sealed sealed -> answer(sealed.call(), command);
+            case Command.ChangeNodes nodes -> state.denials.track(nodes.call(), () -> answer(nodes.call(), command));
+            case Command.Deny deny -> state.denials.publish(deny.denial());
             case Command.Dismiss(Command.Call call) -> answer(call, command);
             case Command.Schedule(long fence, long afterNs) -> state.rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver, long removedAtMs) ->
@@ -142,7 +144,10 @@ final class CommandRules {
                             form instanceof Command.Sealed sealed ? sealed.seal() : 0));
                 case Write.PutNode w -> change(() -> state.cluster.putNode(w.node()));
                 case Write.RemoveNode w ->
-                    change(() -> state.cluster.removeNode(w.name(), form instanceof Command.Dismiss));
+                    change(() -> state.cluster.removeNode(
+                            w.name(),
+                            form instanceof Command.Dismiss
+                                    || (form instanceof Command.ChangeNodes nodes && nodes.outOfGroup())));
                 case Write.PutCell w -> change(() -> state.cluster.putCell(w.name(), w.weight()));
                 case Write.RemoveCell w ->
                     change(() -> {
@@ -156,6 +161,7 @@ final class CommandRules {
                             w.name(), w.url(), call.nonce(), state.events.lastId(state.catalog.version())));
                 case Write.FoundCluster _ -> new Result.Changed(state.catalog.version());
                 case Write.FenceBroker w -> change(() -> state.restoreBarrier.fence(w.name()));
+                case Write.RetireTokenKey w -> change(() -> state.denials.retireTokenKey(w.thumbprint(), atMs));
                 case Write.RemoveWebhook w -> change(() -> state.webhooks.remove(w.name()));
             };
         } catch (RefusedException e) {

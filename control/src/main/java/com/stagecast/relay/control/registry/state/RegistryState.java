@@ -40,6 +40,7 @@ public final class RegistryState implements ReplicatedState {
     private final Placement placement;
     final ConnectedSpeakers speakers;
     final Checkpoints checkpoints;
+    final DenialRules denials;
     final RoomRules rooms;
     final SlotRules slots;
     final ClusterRules cluster;
@@ -84,6 +85,7 @@ public final class RegistryState implements ReplicatedState {
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
         restores = new RestoreRules(this);
+        denials = new DenialRules(catalog, feed);
         commands = new CommandRules(this, observer);
     }
 
@@ -121,6 +123,10 @@ public final class RegistryState implements ReplicatedState {
 
     public RestoreBarrier restoreBarrier() {
         return restoreBarrier;
+    }
+
+    public DenialRules denials() {
+        return denials;
     }
 
     public Webhooks webhooks() {

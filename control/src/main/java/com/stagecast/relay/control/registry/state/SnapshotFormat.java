@@ -38,6 +38,7 @@ final class SnapshotFormat {
     static final int STRAY_REMOVALS = 17;
 
     static final int FOUNDED_CELLS = 19;
+    static final int LEAVING_NODES = 30;
     static final int REMOVED_CELLS = 20;
     static final int RESTORE_VERSION = 21;
     static final int AWAITED_BROKERS = 22;
@@ -74,6 +75,7 @@ final class SnapshotFormat {
                 .with(BOOKMARKS_B, state.checkpoints.old.table(Lane.B))
                 .with(CHECKPOINTS, state.checkpoints.table())
                 .with(STRAY_REMOVALS, new Table<byte[]>(strays::written, Writer::bytes, Reader::bytes, strays::restore))
+                .with(LEAVING_NODES, state.denials.table())
                 .with(FOUNDED_CELLS, state.foundedCells.table())
                 .with(REMOVED_CELLS, Table.of(state.cluster.removedCells, Writer::text, Reader::text))
                 .with(RESTORE_VERSION, state.restoreBarrier.versionTable())

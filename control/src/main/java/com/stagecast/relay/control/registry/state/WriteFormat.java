@@ -37,6 +37,7 @@ final class WriteFormat {
                 out.u8(w.force() ? 16 : 11).choice(w.target()).text(w.name()).varint(w.withinMs());
             case Write.CancelDrain w -> out.u8(12).choice(w.target()).text(w.name());
             case Write.PutWebhook w -> out.u8(13).text(w.name()).text(w.url());
+            case Write.RetireTokenKey w -> out.u8(100).text(w.thumbprint());
             case Write.RemoveWebhook w -> out.u8(14).text(w.name());
             case Write.FoundCluster _ -> out.u8(90);
             case Write.FenceBroker w -> out.u8(91).text(w.name());
@@ -63,6 +64,7 @@ final class WriteFormat {
             case 16 -> new Write.Drain(in.choice(Target.values()), in.text(), in.varint(), true);
             case 90 -> new Write.FoundCluster();
             case 91 -> new Write.FenceBroker(in.text());
+            case 100 -> new Write.RetireTokenKey(in.text());
             default -> throw new MalformedException("unknown write");
         };
     }
