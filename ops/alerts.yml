@@ -113,7 +113,7 @@ groups:
         expr: stagecast_catalog_bytes > 0.8 * stagecast_catalog_capacity_bytes
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.node }} has little memory left for rooms; end some, or give it a larger heap"}
+        annotations: {summary: "The catalog at {{ $labels.node }} is near its budget; end some rooms, or raise catalog_mib"}
       - alert: LoopSaturated
         expr: avg_over_time(stagecast_loop_load_percent[1m]) > 85
         labels: {severity: page}

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core;
 
+import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.env.Env;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
  *
  * @param file the nodes of the cluster file as it is now
  * @param heapBytes the most that the node's process may use, for all of its roles
+ * @param catalogBudgetBytes the most that the operator lets the catalog weigh. A cluster for development may have {@link #NO_BUDGET}
  * @param syncedVersion the highest catalog version that the node has had and has synced to its disk, in this run or before
  */
 public record NodeContext(
@@ -22,10 +24,21 @@ public record NodeContext(
         Supplier<List<Node>> file,
         Tokens tokens,
         long heapBytes,
+        long catalogBudgetBytes,
         LongSupplier syncedVersion) {
+    public static final long NO_BUDGET = 0;
+
     /** For a cluster file that does not change, and a disk that syncs at once and is empty at each start. */
     public NodeContext(Env env, Node self, Keyring keys, List<Node> seeds, Tokens tokens, long heapBytes) {
-        this(env, self, keys, () -> seeds, tokens, heapBytes, env.counters().get("catalog_version")::value);
+        this(
+                env,
+                self,
+                keys,
+                () -> seeds,
+                tokens,
+                heapBytes,
+                NO_BUDGET,
+                env.counters().get("catalog_version")::value);
     }
 
     /** For a role whose memory has no limit. */
@@ -34,7 +47,18 @@ public record NodeContext(
     }
 
     public NodeContext withDisk(LongSupplier synced) {
-        return new NodeContext(env, self, keys, file, tokens, heapBytes, synced);
+        return new NodeContext(env, self, keys, file, tokens, heapBytes, catalogBudgetBytes, synced);
+    }
+
+    public NodeContext withCatalogBudget(long bytes) {
+        return new NodeContext(env, self, keys, file, tokens, heapBytes, bytes, syncedVersion);
+    }
+
+    /** The most that the catalog may weigh: its budget, or with none what this node's own heap holds. */
+    public long catalogLimitBytes() {
+        return catalogBudgetBytes == NO_BUDGET
+                ? Math.max(Capacity.LEAST, Capacity.forCatalog(self, heapBytes))
+                : catalogBudgetBytes;
     }
 
     public List<Node> seeds() {

@@ -22,13 +22,18 @@ final class Headroom {
 
     /** The most that the assignments may weigh. The others are asked only once half of what any member holds is used. */
     private static long mostWeight(NodeContext context, Catalog catalog, Stewardship stewardship, long weight) {
-        long least = Capacity.forAssignments(context.self(), context.heapBytes(), catalog);
-        if (weight > Capacity.forAssignments(context.self(), 0, catalog) / 2) {
+        long least =
+                Capacity.forAssignments(context.self(), context.heapBytes(), catalog, context.catalogBudgetBytes());
+        if (weight > Capacity.forAssignments(context.self(), 0, catalog, context.catalogBudgetBytes()) / 2) {
             for (Map.Entry<String, Long> heap : stewardship.heapsOfFellows().entrySet()) {
                 Node fellow = catalog.node(heap.getKey());
                 least = Math.min(
                         least,
-                        Capacity.forAssignments(fellow == null ? context.self() : fellow, heap.getValue(), catalog));
+                        Capacity.forAssignments(
+                                fellow == null ? context.self() : fellow,
+                                heap.getValue(),
+                                catalog,
+                                context.catalogBudgetBytes()));
             }
         }
         return least;

@@ -93,7 +93,7 @@ public final class RoomServer implements Machine, CellRecords {
             if (log.lacksFounder()) {
                 mesh.links(Role.REGISTRY).forEach(member -> member.send(new Writer().choice(Topic.FOUNDING)));
             }
-            mesh.feed().setAssignments(directory.weight());
+
             lookout.onRound();
             if (era != null) {
                 era.onRound(log.isLeader(), isCurrent(), now);

@@ -3,38 +3,36 @@ package com.stagecast.relay.control.registry;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Weight;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
- * Keeps the catalog within what the nodes can hold. The leader decides, and puts each refusal in the log in the write's
- * place. So members need not agree on anybody's memory, and a retry gets the same answer at any of them.
+ * Keeps the catalog within its budget. The leader decides, and puts each refusal in the log in the write's
+ * place. So members need not agree on the budget, and a retry gets the same answer at any of them.
  */
 final class Rations {
     private final Catalog catalog;
-    private final Supplier<Capacity> least;
+    private final long limitBytes;
     private long inFlight;
 
     /** Commands as they go into the log, and the most that they may add to the catalog. */
     record Batch(List<Command> commands, long growth) {}
 
-    Rations(Catalog catalog, Supplier<Capacity> least) {
+    Rations(Catalog catalog, long limitBytes) {
         this.catalog = catalog;
-        this.least = least;
+        this.limitBytes = limitBytes;
     }
 
     /** Their growth counts as taken until the batch is {@linkplain #settle settled}. */
     Batch admit(List<Command> proposed) {
-        Capacity capacity = least.get();
+
         long before = inFlight;
         List<Command> commands = new ArrayList<>();
         for (Command command : proposed) {
-            commands.add(command instanceof Command.Call call ? admit(call, capacity) : command);
+            commands.add(command instanceof Command.Call call ? admit(call) : command);
         }
         return new Batch(commands, inFlight - before);
     }
@@ -43,16 +41,16 @@ final class Rations {
         inFlight -= batch.growth();
     }
 
-    private Command admit(Command.Call call, Capacity capacity) {
+    private Command admit(Command.Call call) {
         long growth = growth(call.write());
         // Rooms leave an eighth free, so that a full cluster can still remove a participant.
-        long limit = call.write() instanceof Write.RemoveParticipant ? capacity.bytes() : capacity.bytes() / 8 * 7;
+        long limit = call.write() instanceof Write.RemoveParticipant ? limitBytes : limitBytes / 8 * 7;
         if (growth > 0 && catalog.weight() + inFlight + growth > limit && !isBoundToFail(call.write())) {
             return new Command.Refuse(
                     call,
                     Problem.LIMIT_REACHED,
-                    "the catalog is as large as the memory of " + capacity.node()
-                            + " allows. End some rooms, or give that node a larger heap");
+                    "the catalog has used its budget of " + (limitBytes >> 20)
+                            + " MiB. End some rooms, or raise catalog_mib in cluster.toml");
         }
         inFlight += growth;
         return call;

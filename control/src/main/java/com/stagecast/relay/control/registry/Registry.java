@@ -88,7 +88,7 @@ public final class Registry implements Machine, Operations {
                 context,
                 mesh.catalog(),
                 log,
-                new Rations(mesh.catalog(), mesh.feed()::leastCapacity),
+                new Rations(mesh.catalog(), context.catalogLimitBytes()),
                 new Placer(mesh.catalog(), state.placement()));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
@@ -106,7 +106,8 @@ public final class Registry implements Machine, Operations {
                 env,
                 state,
                 new LargeRooms(env, mesh.catalog(), survey),
-                () -> Capacity.spare(context.self(), context.heapBytes(), mesh.catalog()));
+                () -> Capacity.spare(
+                        context.self(), context.heapBytes(), mesh.catalog(), context.catalogBudgetBytes()));
         calls = new Calls(
                 env,
                 mesh.clock(),
@@ -117,7 +118,7 @@ public final class Registry implements Machine, Operations {
                 new EndedNames(env, mesh.feed(), state),
                 keys,
                 new ToLeader());
-        shares = new RoomShares(env, mesh.catalog(), mesh.feed()::leastCapacity);
+        shares = new RoomShares(env, mesh.catalog(), context.catalogLimitBytes());
         enrolment = new Enrolment(context, mesh, calls, this);
         denials = new Denials(state, context.keys().denyList());
         foundings = new Foundings(mesh, state);

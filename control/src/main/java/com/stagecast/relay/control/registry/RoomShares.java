@@ -7,7 +7,6 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.RoomRules;
-import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Weight;
@@ -16,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Keeps the admins of single rooms from using up what all rooms share. A room gets one more of anything only while more are
@@ -28,7 +26,7 @@ final class RoomShares {
 
     private final Env env;
     private final Catalog catalog;
-    private final Supplier<Capacity> least;
+    private final long limitBytes;
 
     /** Removals that are open have all been judged by the same count, so there are too few to overrun a share by much. */
     private final Pool writes = new Pool(2048);
@@ -59,10 +57,10 @@ final class RoomShares {
         }
     }
 
-    RoomShares(Env env, Catalog catalog, Supplier<Capacity> least) {
+    RoomShares(Env env, Catalog catalog, long limitBytes) {
         this.env = env;
         this.catalog = catalog;
-        this.least = least;
+        this.limitBytes = limitBytes;
     }
 
     /** Makes the call, or answers for it if the room has its share open. */
@@ -103,7 +101,7 @@ final class RoomShares {
     private long removalsLeft(String participant) {
         return Math.min(
                 unreserved(RoomRules.MAX_REMOVED_PARTICIPANTS) - catalog.removedParticipantCount(),
-                (unreserved(least.get().bytes()) - catalog.weight()) / Weight.ofRemoval(participant));
+                (unreserved(limitBytes) - catalog.weight()) / Weight.ofRemoval(participant));
     }
 
     private static long unreserved(long limit) {

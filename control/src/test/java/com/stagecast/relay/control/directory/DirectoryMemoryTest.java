@@ -8,7 +8,6 @@ import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
-import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
@@ -19,7 +18,6 @@ import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -33,7 +31,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,7 +44,7 @@ class DirectoryMemoryTest {
     private final SigningKey clusterKey = SigningKey.generate(world.random());
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Supplier<byte[]>> reports = new ArrayList<>();
-    private Counter capacity;
+    private long catalogBudgetBytes = NodeContext.NO_BUDGET;
     private long lease;
     private long answered;
 
@@ -65,17 +62,14 @@ class DirectoryMemoryTest {
         assertThat(verdicts.getLast()).as("for one who has an assignment").isEqualTo(Verdict.UNOPPOSED);
     }
 
-    @Test
-    void aFullDirectoryOffersTheCatalogNoneOfWhatItsAssignmentsTake() {
-        Consumer<DirectoryMessage> send = open(200, 200);
-        world.runFor(2 * SECOND);
-        assertThat(capacity.value()).isGreaterThan(3 * Capacity.LEAST);
+    @ParameterizedTest
+    @CsvSource({"8, false", "27, true"})
+    void assignmentsTakeNoneOfTheCatalogsBudget(long budgetMib, boolean fills) {
+        catalogBudgetBytes = budgetMib << 20;
 
-        bring(send, 2 * BATCHES);
-        world.runFor(2 * SECOND);
+        bring(open(200, 200), BATCHES);
 
-        assertThat(verdicts.getLast()).isEqualTo(Verdict.FULL);
-        assertThat(capacity.value()).isEqualTo(Capacity.LEAST);
+        assertThat(verdicts.getLast().equals(Verdict.FULL)).isEqualTo(fills);
     }
 
     private Consumer<DirectoryMessage> open(long heapMib, long followersMib) {
@@ -91,7 +85,7 @@ class DirectoryMemoryTest {
         world.runFor(SECOND);
         send.accept(new DirectoryMessage.Open(1, 0));
         world.runFor(100 * MS);
-        capacity = member.env().counters().get("catalog_capacity_bytes");
+
         return send;
     }
 
@@ -126,8 +120,8 @@ class DirectoryMemoryTest {
 
     private NodeContext context(Node node, long heapBytes) {
         Env env = world.spawn(node.addressOf(node.roles().getFirst()));
-        return new NodeContext(
-                env, node, new Keyring(Provision.of(clusterKey, node)), NODES, (_, _) -> null, heapBytes);
+        return new NodeContext(env, node, new Keyring(Provision.of(clusterKey, node)), NODES, (_, _) -> null, heapBytes)
+                .withCatalogBudget(catalogBudgetBytes);
     }
 
     private static Node node(int number, Role role) {

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 class RoomSharesTest {
     @Test
     void anyNumberOfRoomsLeaveOpenCallsForTheBackend() {
-        RoomShares shares = new RoomShares(
-                new World(1).spawn(Address.ipv4(1, 7000)), new Catalog(List.of()), () -> new Capacity(0, ""));
+        RoomShares shares =
+                new RoomShares(new World(1).spawn(Address.ipv4(1, 7000)), new Catalog(List.of()), Capacity.LEAST);
         List<Object> open = new ArrayList<>();
 
         for (int room = 0; room < 2 * CellSurvey.MAX_OPEN; room++) {

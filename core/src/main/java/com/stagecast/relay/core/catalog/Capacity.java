@@ -1,39 +1,39 @@
 package com.stagecast.relay.core.catalog;
 
 import com.stagecast.relay.protocol.wire.Role;
-import java.util.Comparator;
 
 /**
  * The heaviest catalog, by {@link Weight}, that a node has the memory for. Each of its roles holds one.
  * docs/sizing.md has the measurements behind these figures.
  */
-public record Capacity(long bytes, String node) implements Comparable<Capacity> {
+public final class Capacity {
     private static final long MIB = 1 << 20;
 
-    /** Whatever a node says, a cluster may hold this much: about 15,000 rooms. */
+    /** Any cluster may hold this much: about 15,000 rooms. */
     public static final long LEAST = 8 * MIB;
 
-    public Capacity {
-        bytes = Math.max(LEAST, bytes);
+    private Capacity() {}
+
+    public static long forCatalog(Node node, long heapBytes) {
+        return unreserved(node, heapBytes) / copies(node);
     }
 
-    /** Takes the weight of the assignments that its directory holds, or 0. */
-    public static Capacity of(Node node, long heapBytes, long assignments) {
-        long taken = Math.max(0, assignments - reserved(Role.DIRECTORY));
-        return new Capacity((unreserved(node, heapBytes) - taken) / copies(node), node.name());
+    /** The least heap in which a node holds a catalog of this weight. */
+    public static long heapFor(Node node, long catalogBytes) {
+        return 4 * Math.ceilDiv(copies(node) * catalogBytes - unreserved(node, 0), 3);
     }
 
     /**
      * The weight of assignments that a directory may hold: what is set aside for them, and what its catalog leaves. That keeps the
-     * eighth which is for removals, and may always grow to the least.
+     * eighth which is for removals, and may always grow to its budget.
      */
-    public static long forAssignments(Node node, long heapBytes, Catalog catalog) {
-        return reserved(Role.DIRECTORY) + spare(node, heapBytes, catalog);
+    public static long forAssignments(Node node, long heapBytes, Catalog catalog, long budgetBytes) {
+        return reserved(Role.DIRECTORY) + spare(node, heapBytes, catalog, budgetBytes);
     }
 
     /** The heap that neither the node's roles nor their catalogs need. */
-    public static long spare(Node node, long heapBytes, Catalog catalog) {
-        long kept = Math.max(LEAST, catalog.weight() / 7 * 8);
+    public static long spare(Node node, long heapBytes, Catalog catalog, long budgetBytes) {
+        long kept = Math.max(Math.max(LEAST, budgetBytes), catalog.weight() / 7 * 8);
         return Math.max(0, unreserved(node, heapBytes) - copies(node) * kept);
     }
 
@@ -61,12 +61,5 @@ public record Capacity(long bytes, String node) implements Comparable<Capacity> 
     /** A role that has fallen behind holds a second catalog until it is whole. The registry also writes its own out. */
     private static long copies(Role role) {
         return role == Role.REGISTRY ? 3 : 2;
-    }
-
-    @Override
-    public int compareTo(Capacity other) {
-        return Comparator.comparingLong(Capacity::bytes)
-                .thenComparing(Capacity::node)
-                .compare(this, other);
     }
 }

@@ -2,7 +2,6 @@ package com.stagecast.relay.core.mesh;
 
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
@@ -64,7 +63,7 @@ public final class CatalogFeed {
     private final CopySource copySource;
     private final CopyReceiver copyReceiver;
     private final Currency currency;
-    private final Capacities capacities;
+
     private final KeptRemovals keptRemovals;
     private final UrgentRemovals urgentRemovals;
     private final List<Consumer<Change>> watchers = new ArrayList<>();
@@ -81,7 +80,7 @@ public final class CatalogFeed {
         ENTRIES,
         WANT_PAGES,
         PAGE,
-        CAPACITY,
+
         KEPT_REMOVALS,
         NEWEST,
         URGENT_REMOVALS
@@ -109,7 +108,8 @@ public final class CatalogFeed {
         copySource = new CopySource(env, this::copy);
         copyReceiver = new CopyReceiver(env, catalog, this::onCopy);
         currency = new Currency(env, role, catalog, links);
-        capacities = new Capacities(context, role, catalog, links);
+        env.counters().get("catalog_capacity_bytes").set(context.catalogLimitBytes());
+        env.counters().get("catalog_bytes").set(catalog.weight());
         keptRemovals = new KeptRemovals(role, catalog, links);
         onKeptRemoval = role == Role.DIRECTORY ? (_, removed) -> keptRemovals.passOn(removed) : (_, _) -> {};
         urgentRemovals = new UrgentRemovals(role, links);
@@ -117,16 +117,6 @@ public final class CatalogFeed {
 
     Catalog catalog() {
         return catalog;
-    }
-
-    /** What the catalog must fit, going by this node and those that the catalog goes on to. */
-    public Capacity leastCapacity() {
-        return capacities.limit();
-    }
-
-    /** For a directory: the weight of its assignments, which share the heap with the catalog. */
-    public void setAssignments(long weight) {
-        capacities.setAssignments(weight);
     }
 
     /** Calls back after each change. */
@@ -177,7 +167,7 @@ public final class CatalogFeed {
     }
 
     long onTick(long now) {
-        capacities.tend(now);
+
         keptRemovals.onTick(now);
         currency.onTick(now);
         copySource.withdrawIfUnread(now);
@@ -270,7 +260,7 @@ public final class CatalogFeed {
                 takeEarly();
             }
             case NEWEST -> onClaim(link, in.varint());
-            case CAPACITY -> capacities.onMessage(link, in);
+
             case KEPT_REMOVALS -> {
                 while (in.remaining() > 0) {
                     if (Entry.read(in) instanceof RemovedParticipant removed) {
@@ -395,6 +385,7 @@ public final class CatalogFeed {
 
     private void changed(@Nullable Entry entry) {
         env.counters().get("catalog_version").set(catalog.version());
+        env.counters().get("catalog_bytes").set(catalog.weight());
         currency.onNews();
         Change change = new Change(entry);
         try {

@@ -2,19 +2,23 @@ package com.stagecast.relay.server.config;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The one TOML file that describes a cluster. It holds no secret.
  *
  * @param development whether the layout may lack the {@link Redundancy} that the promises need
+ * @param catalogMib the catalog's budget, if the file sets one
  */
-public record ClusterFile(List<NodeConfig> nodes, boolean development) {
+public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalInt catalogMib) {
     /** The line that marks a file as for development. It goes before the first node. */
     public static final String DEVELOPMENT_MARK = "development = true";
 
@@ -22,9 +26,19 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development) {
     public static final int DEFAULT_PORT = 7400;
     public static final int DEFAULT_SEATS = 8000;
 
+    /** About 60,000 rooms, which a registry holds on a host of 2 GiB. */
+    private static final int DEFAULT_CATALOG_MIB = 32;
+
+    private static final int MAX_CATALOG_MIB = 4096;
+    private static final long MIB = 1 << 20;
+
     /** A cluster for development, as a rig builds one. */
     public ClusterFile(List<NodeConfig> nodes) {
         this(nodes, true);
+    }
+
+    public ClusterFile(List<NodeConfig> nodes, boolean development) {
+        this(nodes, development, OptionalInt.empty());
     }
 
     /** A cluster for development, of nodes that each bind the address that they advertise. */
@@ -44,8 +58,13 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development) {
     /** Throws {@link IllegalArgumentException}, with the place and the cause, for a file that is not right. */
     public static ClusterFile parse(String toml) {
         ClusterFile file = Table.parse(toml, top -> {
-            top.allow(List.of("development", "node"));
-            return new ClusterFile(top.tables("node", NodeTable::read), top.flag("development"));
+            top.allow(List.of("development", "catalog_mib", "node"));
+            return new ClusterFile(
+                    top.tables("node", NodeTable::read),
+                    top.flag("development"),
+                    top.has("catalog_mib")
+                            ? OptionalInt.of(top.whole("catalog_mib", 0, (int) (Capacity.LEAST / MIB), MAX_CATALOG_MIB))
+                            : OptionalInt.empty());
         });
         Soundness.check(file.seeds());
         return file;
@@ -65,6 +84,27 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development) {
         refusal().ifPresent(why -> {
             throw new IllegalArgumentException(why);
         });
+    }
+
+    /** A cluster for development has no budget unless it sets one, so that it runs in whatever heap it is given. */
+    public long catalogBudgetBytes() {
+        return development && catalogMib.isEmpty()
+                ? NodeContext.NO_BUDGET
+                : catalogMib.orElse(DEFAULT_CATALOG_MIB) * MIB;
+    }
+
+    /** Throws {@link IllegalArgumentException} if a full catalog would not fit this node's heap. */
+    public void requireRoomForCatalog(Node node, long heapBytes) {
+        long needed = Capacity.heapFor(node, catalogBudgetBytes());
+        if (catalogBudgetBytes() != NodeContext.NO_BUDGET && heapBytes < needed) {
+            throw new IllegalArgumentException(
+                    "%s has a heap of %d MiB, and needs %d for a catalog of %d. Raise -Xmx in $STAGECAST_JAVA_OPTS, or lower catalog_mib in cluster.toml"
+                            .formatted(
+                                    node.name(),
+                                    heapBytes / MIB,
+                                    Math.ceilDiv(needed, MIB),
+                                    catalogBudgetBytes() / MIB));
+        }
     }
 
     public List<Node> seeds() {
@@ -94,6 +134,7 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development) {
             if (development) {
                 out.append(DEVELOPMENT_MARK + "\n");
             }
+            catalogMib.ifPresent(mib -> out.append("catalog_mib = " + mib + "\n"));
             for (NodeConfig node : nodes) {
                 out.append("\n[[node]]\n").append(toml.writeValueAsString(NodeTable.write(node)));
             }

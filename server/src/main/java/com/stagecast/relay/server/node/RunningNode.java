@@ -67,6 +67,7 @@ public final class RunningNode implements AutoCloseable {
     private final Credentials credentials;
     private final CanaryTokens tokens;
     private final Hooks hooks;
+    private final long catalogBudgetBytes;
     private final CatalogMemory memory;
     private volatile List<Node> seeds;
 
@@ -80,6 +81,8 @@ public final class RunningNode implements AutoCloseable {
         if (!Files.exists(dir.data(name))) {
             cluster.requireRedundancy(); // A node that has run before still opens its data.
         }
+        cluster.requireRoomForCatalog(config.node(), Runtime.getRuntime().maxMemory());
+        catalogBudgetBytes = cluster.catalogBudgetBytes();
         cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));
 
         if (config.node().has(Role.VOICE)) {
@@ -274,6 +277,7 @@ public final class RunningNode implements AutoCloseable {
                     () -> seeds,
                     tokens,
                     Runtime.getRuntime().maxMemory(),
+                    catalogBudgetBytes,
                     memory::synced);
             M machine = constructor.apply(context);
             started.set(new Started<>(context, machine));

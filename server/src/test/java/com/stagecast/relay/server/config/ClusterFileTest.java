@@ -3,8 +3,11 @@ package com.stagecast.relay.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,5 +108,22 @@ class ClusterFileTest {
             }
             assertThat(ClusterFile.parse(file.toToml())).isEqualTo(file);
         }
+    }
+
+    @Test
+    void theDefaultBudgetAsksARegistryForAHeapOf512Mib() {
+        Node registry = new Layout(7400, 0)
+                .add("r", InetAddress.getLoopbackAddress(), "", Lane.A, false, List.of(Role.REGISTRY))
+                .nodes()
+                .getFirst();
+        ClusterFile file = ClusterFile.parse(FILE);
+        ClusterFile smaller = ClusterFile.parse("catalog_mib = 8\n" + FILE);
+
+        file.requireRoomForCatalog(registry, 512 << 20);
+        smaller.requireRoomForCatalog(registry, 511 << 20);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> file.requireRoomForCatalog(registry, 511 << 20))
+                .withMessageContaining("needs 512");
+        assertThat(ClusterFile.parse(smaller.toToml())).isEqualTo(smaller);
     }
 }

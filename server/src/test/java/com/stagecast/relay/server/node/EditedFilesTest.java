@@ -113,6 +113,15 @@ class EditedFilesTest {
     }
 
     @Test
+    void aNodeWhoseHeapCannotHoldTheCatalogsBudgetDoesNotStart() throws IOException {
+        edit(dir.clusterFile(), text -> "catalog_mib = 4096\n" + text);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> start("one"))
+                .withMessageContainingAll("-Xmx", "catalog_mib");
+    }
+
+    @Test
     void takesTlsFilesAsOpensslExportsThem() throws IOException {
         NodeKeys keys = dir.keys("one");
         String both = "Bag Attributes\r\n    friendlyName: Caf\u00e9\r\n    localKeyID: 01 AB\r\n"

@@ -19,35 +19,29 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** One node has next to no memory, so the cluster may hold only the least catalog that any may. */
+/** The catalog has the least budget that any may. */
 class FullCatalogTest {
     private static final int FITTING = (int) (Capacity.LEAST / 8 * 7 / Weight.ofRoom(name(0), List.of()));
 
     private SimCluster cluster = SimCluster.start(Scale.of(1, 2, 100), 1);
 
-    @ParameterizedTest
-    @EnumSource(names = {"REGISTRY", "BROKER", "DIRECTORY", "BRIDGE", "VOICE"})
-    @Slow
-    void aBurstOfRoomsStopsAtWhatTheSmallestNodeCanHold(Role role) {
-        SimNode small = cluster.nodes(role).getLast();
-        restart(small, 0);
+    @Test
+    void aBurstOfRoomsStopsAtTheBudget() {
+        setBudget(Capacity.LEAST);
 
         List<Answer<RoomInfo>> answers = fill();
 
         assertThat(answers)
                 .filteredOn(answer -> answer instanceof Answer.Failed)
                 .isNotEmpty()
-                .allSatisfy(answer -> assertThat(refusal(answer))
-                        .contains("memory of " + small.node().name()));
+                .allSatisfy(answer -> assertThat(refusal(answer)).contains("8 MiB", "catalog_mib"));
         assertThat(catalogs())
                 .allSatisfy(catalog ->
                         assertThat(catalog.weight()).isBetween(Capacity.LEAST * 3 / 4, Capacity.LEAST * 7 / 8))
@@ -56,9 +50,8 @@ class FullCatalogTest {
     }
 
     @Test
-    void aFullClusterRunsItsShowsAndTakesRoomsAgainOnceThereIsMemory() {
-        SimNode small = cluster.nodes(Role.VOICE).getLast();
-        restart(small, 0);
+    void aFullClusterRunsItsShowsAndTakesRoomsAgainOnceItsBudgetIsRaised() {
+        setBudget(Capacity.LEAST);
         cluster.ok(new Write.CreateRoom("final"));
         fill();
         int next = 2 * FITTING;
@@ -75,11 +68,9 @@ class FullCatalogTest {
                         Answer.Failed.class,
                         failed -> assertThat(failed.problem()).isEqualTo(Problem.ALREADY_EXISTS));
 
-        cluster.fleet().kill(small.node());
-        cluster.world().runFor(10 * SECOND);
-        assertThat(refusal(cluster.call(oneMore))).contains(small.node().name());
+        assertThat(refusal(refused)).contains("catalog_mib");
 
-        restart(small, 1L << 30);
+        setBudget(2 * Capacity.LEAST);
         for (int retry = 0; retry < 10; retry++) {
             assertThat(call("one more", oneMore)).isEqualTo(refused);
         }
@@ -88,22 +79,8 @@ class FullCatalogTest {
 
     @Test
     @Slow
-    void oneCellsWordStopsNoRoomButThatOfTwoDoes() {
-        cluster = SimCluster.start(Scale.of(3, 2, 100), 1);
-        for (Role role : List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY)) {
-            restart(cluster.nodes(role).getLast(), 0);
-        }
-
-        assertThat(fill()).allMatch(Answer.Ok.class::isInstance);
-
-        restart(cluster.nodes(Role.VOICE).getFirst(), 0);
-        assertThat(refusal(cluster.call(new Write.CreateRoom("one more")))).contains("memory of");
-    }
-
-    @Test
-    @Slow
     void oneRoomsAdminLeavesRemovalsForTheOthers() {
-        restart(cluster.nodes(Role.VOICE).getLast(), 0);
+        setBudget(Capacity.LEAST);
         cluster.ok(new Write.CreateRoom("mine"));
         cluster.ok(new Write.CreateRoom("yours"));
         List<Answer<RoomInfo>> answers = new ArrayList<>();
@@ -139,7 +116,7 @@ class FullCatalogTest {
 
     @Test
     void thirtyRoomsAdminsLeaveRemovalsForAnother() {
-        restart(cluster.nodes(Role.VOICE).getLast(), 0);
+        setBudget(Capacity.LEAST);
         cluster.ok(new Write.CreateRoom("yours"));
         List<Answer<RoomInfo>> answers = new ArrayList<>();
         for (int greedy = 0; greedy < 30; greedy++) {
@@ -183,19 +160,6 @@ class FullCatalogTest {
     }
 
     @Test
-    @KnownIssue("the smallest cell's catalog")
-    void keepsTheCatalogWithinTheMemoryOfEveryCell() {
-        cluster = SimCluster.start(Scale.of(2, 2, 100), 1);
-        restart(cluster.nodes(Role.VOICE).getLast(), 0);
-
-        fill();
-
-        assertThat(catalogs().getFirst().weight())
-                .as("the smallest cell's catalog")
-                .isLessThanOrEqualTo(Capacity.LEAST * 7 / 8);
-    }
-
-    @Test
     void endingARoomGivesBackAllThatItTook() {
         long before = catalogs().getFirst().weight();
         cluster.ok(new Write.CreateRoom("final"));
@@ -215,11 +179,13 @@ class FullCatalogTest {
         member.process().post(() -> member.machine(Registry.class).callFor(room, "", request, answers::add));
     }
 
-    private void restart(SimNode node, long heapBytes) {
-        node.setHeapBytes(heapBytes);
-        cluster.fleet().kill(node.node());
-        cluster.fleet().start(node.node());
-        cluster.world().runFor(6 * SECOND);
+    private void setBudget(long bytes) {
+        for (SimNode member : cluster.nodes(Role.REGISTRY)) {
+            member.setCatalogBudgetBytes(bytes);
+            cluster.fleet().kill(member.node());
+            cluster.fleet().start(member.node());
+            cluster.world().runFor(6 * SECOND);
+        }
     }
 
     /** Hundreds are in flight at once, at every member. */

@@ -50,7 +50,7 @@ public final class SimNode {
     private boolean paused;
     private boolean keepsVersion;
     private long syncedVersion;
-    private long heapBytes = Long.MAX_VALUE;
+    private long catalogBudgetBytes = NodeContext.NO_BUDGET;
 
     private record Life(SimProcess process, Harness harness) {}
 
@@ -73,9 +73,9 @@ public final class SimNode {
         return node;
     }
 
-    /** What it will believe its memory to be from its next start. */
-    public void setHeapBytes(long bytes) {
-        heapBytes = bytes;
+    /** What its cluster file will say from its next start. */
+    public void setCatalogBudgetBytes(long bytes) {
+        catalogBudgetBytes = bytes;
     }
 
     /** Has its disk keep the highest catalog version that it has had. Otherwise each start forgets that, which is the harder case. */
@@ -151,7 +151,7 @@ public final class SimNode {
 
     /** Its name and credentials in another process. */
     public NodeContext context(Env env) {
-        return new NodeContext(env, node, new Keyring(provision), seeds, tokens, heapBytes);
+        return new NodeContext(env, node, new Keyring(provision), seeds, tokens).withCatalogBudget(catalogBudgetBytes);
     }
 
     private NodeContext withDisk(NodeContext context) {
