@@ -141,7 +141,7 @@ public final class Edge implements Signalling.Openers {
     }
 
     @Override
-    public void registerRtp(int ssrc, String token, Client client) {
-        Objects.requireNonNull(rtp, "plain RTP is off").register(ssrc, token, client);
+    public void registerRtp(int ssrc, boolean twin, String token, Client client) {
+        Objects.requireNonNull(rtp, "plain RTP is off").register(ssrc, twin, token, client);
     }
 }

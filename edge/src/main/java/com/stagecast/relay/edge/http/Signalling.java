@@ -35,7 +35,7 @@ public final class Signalling {
 
         boolean takesRtp();
 
-        void registerRtp(int ssrc, String token, Client client);
+        void registerRtp(int ssrc, boolean twin, String token, Client client);
     }
 
     private static final SecureRandom SALTS = new SecureRandom();
@@ -114,17 +114,21 @@ public final class Signalling {
 
     private CompletionStage<Response> onRtp(Request request) {
         String ssrc = request.param("ssrc");
+        String twin = request.query("twin");
         if (!openers.takesRtp()) {
             return Response.text(403, "plain RTP is off on this node: set rtp_from in the cluster file\n")
                     .now();
         } else if (!ssrc.matches("\\d{1,10}") || Long.parseLong(ssrc) >= 1L << 32) {
             return Response.text(400, "an SSRC is a number below 2^32\n").now();
+        } else if (twin != null && !twin.matches("true|false")) {
+            return Response.text(400, "twin must be true or false\n").now();
         }
         return open(
                 request,
                 false,
                 "",
-                (token, client) -> openers.registerRtp(Integer.parseUnsignedInt(ssrc), token, client));
+                (token, client) ->
+                        openers.registerRtp(Integer.parseUnsignedInt(ssrc), "true".equals(twin), token, client));
     }
 
     private CompletionStage<Response> open(

@@ -29,19 +29,20 @@ public final class Ledger {
     }
 
     /** The speaker is a room's id and a participant, and the credential as in {@link Ingest#open}. */
-    record Line(int ssrc, String session, String speaker, long renewedMs, String credential) {
+    record Line(int ssrc, boolean twin, String session, String speaker, long renewedMs, String credential) {
         String write() {
             return ssrc + " " + session + " " + URLEncoder.encode(speaker, UTF_8) + " " + renewedMs + " "
-                    + URLEncoder.encode(credential, UTF_8) + "\n";
+                    + URLEncoder.encode(credential, UTF_8) + (twin ? "" : " own") + "\n";
         }
 
         static Line read(String text) {
             String[] words = text.split(" ", -1);
-            if (words.length != 5) {
+            if (words.length != 5 && (words.length != 6 || !words[5].equals("own"))) {
                 throw new IllegalArgumentException("not a registration");
             }
             return new Line(
                     Integer.parseInt(words[0]),
+                    words.length == 5,
                     words[1],
                     URLDecoder.decode(words[2], UTF_8),
                     Long.parseLong(words[3]),

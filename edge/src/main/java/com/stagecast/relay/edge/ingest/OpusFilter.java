@@ -52,9 +52,17 @@ final class OpusFilter {
             }
             opusType = type;
             lastByType.clear();
-            opus.accept(before);
+            opus.accept(justBefore(packet, before));
         }
         opus.accept(packet);
+    }
+
+    /** No Opus lies between the two, which go on together. With a jump between them, the second could shut out the first. */
+    private static RtpPacket justBefore(RtpPacket second, RtpPacket first) {
+        return new RtpPacket(
+                first.header().withSequence((second.header().sequence() - 1) & 0xffff),
+                first.payload(),
+                first.arrivalNs());
     }
 
     /** Some encoders take their timestamps from a clock, so the fit need not be exact. */

@@ -49,8 +49,8 @@ public final class Registrations {
     }
 
     /** As {@link RtpPort#register}. */
-    public void register(int ssrc, String token, Client client) {
-        port.register(ssrc, token, new Attempt(ssrc, token, client));
+    public void register(int ssrc, boolean twin, String token, Client client) {
+        port.register(ssrc, twin, token, new Attempt(ssrc, twin, token, client));
     }
 
     private List<Ledger.Line> lines() {
@@ -75,13 +75,13 @@ public final class Registrations {
             registration.end(null, 0);
             return;
         }
-        port.restore(line.ssrc(), line.credential(), () -> registration.ended, new Client() {
+        port.restore(line.ssrc(), line.twin(), line.credential(), () -> registration.ended, new Client() {
             private boolean opened;
 
             @Override
             public void onOpened(Session session, String answer) {
                 opened = true;
-                registration.onLive(session, line.credential());
+                registration.onLive(session, line.twin(), line.credential());
                 registration.keep(() -> {});
             }
 
@@ -99,13 +99,15 @@ public final class Registrations {
     /** One request to register. */
     private final class Attempt implements Client {
         private final int ssrc;
+        private final boolean twin;
         private final String token;
         private final Client client;
         private @Nullable Registration registration;
         private boolean answered;
 
-        Attempt(int ssrc, String token, Client client) {
+        Attempt(int ssrc, boolean twin, String token, Client client) {
             this.ssrc = ssrc;
+            this.twin = twin;
             this.token = token;
             this.client = client;
         }
@@ -119,7 +121,7 @@ public final class Registrations {
             }
             Registration own = former == null || former.ended ? add(ssrc, resources.newName(), speaker) : former;
             registration = own;
-            own.onLive(session, token);
+            own.onLive(session, twin, token);
             own.keep(() -> answer(own));
             timers.after(WAIT_FOR_DISK_NS, () -> answer(own));
         }
@@ -161,6 +163,7 @@ public final class Registrations {
         Session live;
 
         boolean ended;
+        private boolean twin;
         private String token = "";
 
         Registration(int ssrc, String name, String speaker) {
@@ -169,11 +172,12 @@ public final class Registrations {
             this.speaker = speaker;
         }
 
-        void onLive(Session session, String shown) {
+        void onLive(Session session, boolean isTwin, String shown) {
             if (ended) {
                 session.close();
             } else {
                 live = session;
+                twin = isTwin;
                 token = Credential.parse(shown).token();
             }
         }
@@ -190,7 +194,7 @@ public final class Registrations {
             renew((receipt, pass) -> {
                 if (vouchedFor.equals(token)) {
                     String credential = token + Credential.SEPARATOR + Credential.encode(receipt, pass);
-                    line = new Ledger.Line(ssrc, name, speaker, env.wallMs(), credential);
+                    line = new Ledger.Line(ssrc, twin, name, speaker, env.wallMs(), credential);
                     ledger.save(_ -> then.run());
                 }
             });

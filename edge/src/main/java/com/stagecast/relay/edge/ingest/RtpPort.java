@@ -31,8 +31,10 @@ public final class RtpPort implements Machine {
     private static final long SWEEP_INTERVAL_NS = 60 * Timing.SECOND;
     private static final long LOOK_EVERY_NS = 10 * Timing.MS;
     private static final long LONGEST_WATCH_NS = Timing.SECOND;
+    private static final long TWINS = 1;
 
     private final Env env;
+    private final long run;
     private final Ingest ingest;
     private final Timers timers;
     private final Predicate<Address> trusted;
@@ -143,12 +145,17 @@ public final class RtpPort implements Machine {
         this.ingest = ingest;
         this.trusted = trusted;
         timers = new Timers(env);
+        run = env.random().nextLong(TWINS + 1, 1L << 32);
     }
 
-    /** Takes packets with this SSRC as the token's speaker. An SSRC that is somebody else's gives {@code REPLACED}. */
-    public void register(int ssrc, String token, Client client) {
+    /**
+     * Takes packets with this SSRC as the token's speaker. An SSRC that is somebody else's gives {@code REPLACED}.
+     *
+     * @param twin whether the same packets go to the other nodes at which the SSRC is registered as a twin
+     */
+    public void register(int ssrc, boolean twin, String token, Client client) {
         Caller caller = new Caller(client);
-        ingest.open(token, twinsOf(ssrc), Declaration.NONE, caller, source -> {
+        ingest.open(token, sourceOf(ssrc, twin), Declaration.NONE, caller, source -> {
             Input former = bySsrc.get(ssrc);
             if (former != null && !former.source.isSameSpeaker(source)) {
                 source.end(Reason.REPLACED, 0);
@@ -163,9 +170,9 @@ public final class RtpPort implements Machine {
      * The same for a registration of the node's former run. Any request is newer than that, so it gets {@code UNAVAILABLE}
      * if one has taken the SSRC or withdrawn it by the time that the brokers answer.
      */
-    void restore(int ssrc, String token, BooleanSupplier withdrawn, Client client) {
+    void restore(int ssrc, boolean twin, String token, BooleanSupplier withdrawn, Client client) {
         Caller caller = new Caller(client);
-        ingest.open(token, twinsOf(ssrc), Declaration.NONE, caller, source -> {
+        ingest.open(token, sourceOf(ssrc, twin), Declaration.NONE, caller, source -> {
             if (withdrawn.getAsBoolean() || bySsrc.containsKey(ssrc)) {
                 source.end(Reason.UNAVAILABLE, 0);
             } else {
@@ -174,8 +181,9 @@ public final class RtpPort implements Machine {
         });
     }
 
-    private static long twinsOf(int ssrc) {
-        return (1L << 32) | Integer.toUnsignedLong(ssrc);
+    /** Twins have one source at every node. Any other registration's is this run's own, and its repeats share it. */
+    private long sourceOf(int ssrc, boolean twin) {
+        return ((twin ? TWINS : run) << 32) | Integer.toUnsignedLong(ssrc);
     }
 
     private Input take(int ssrc, Source source, Caller caller) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.edge.ingest;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.speak.Aired;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A packet that is behind is placed as that, which may have it dropped further on. If it turns out to have begun a new
  * timeline, it is placed again, so a break costs a short delay and no audio.
  *
- * <p>Servers that were given one SSRC are one source to the brokers, yet may be fed by different encoders. A stream that
+ * <p>Twins are one source to the brokers, and may be sent a main and a backup encoder under their SSRC. A stream that
  * is not the one on air waits for that one to stop, and then counts on above it.
  */
 final class RtpStream {
@@ -31,11 +32,14 @@ final class RtpStream {
     private static final long TWINS_APART_US = 1_000_000;
 
     private static final long SHORTEST_PACKET_US = 2500;
+    private static final long MOST_HELD = STOPPED_NS / 1000 / SHORTEST_PACKET_US;
 
     private CaptureClock clock = new CaptureClock();
     private final Stragglers stragglers = new Stragglers();
+    private final List<RtpPacket> held = new ArrayList<>();
     private @Nullable RtpPacket newest;
     private long highest = -1;
+    private boolean beginsAnew;
     private boolean waiting;
     private boolean newEncoder;
     private int afterSkipped = -1;
@@ -54,6 +58,36 @@ final class RtpStream {
 
     /** {@code missedNs} is for how long another encoder could have been aired, and was not. */
     void offer(RtpPacket packet, @Nullable Aired aired, long missedNs, Consumer<Place> sink) {
+        if (!waiting && !newEncoder && !beginsAnew && mayBeCountedByATwin(packet, aired)) {
+            held.add(packet);
+            if (packet.arrivalNs() - held.getFirst().arrivalNs() < STOPPED_NS && held.size() < MOST_HELD) {
+                return;
+            }
+            held.forEach(each -> count(each, aired, missedNs, sink));
+        } else {
+            count(packet, aired, missedNs, sink);
+        }
+        beginsAnew = false;
+        held.clear();
+    }
+
+    /**
+     * A stream that missed the last packet before a pause cannot tell how a twin that had it counts on. Its packets are held
+     * until that twin's are aired, or it is clear that there is none.
+     */
+    private boolean mayBeCountedByATwin(RtpPacket packet, @Nullable Aired aired) {
+        return aired != null
+                && isAnothers(aired)
+                && aired.stillNs() >= STOPPED_NS
+                && !isTwin(packet, packet.header().indexNear(aired.count()), aired);
+    }
+
+    /** Whether its packets are held, so that what is aired should be watched closely. */
+    boolean isHolding() {
+        return !held.isEmpty();
+    }
+
+    private void count(RtpPacket packet, @Nullable Aired aired, long missedNs, Consumer<Place> sink) {
         long count = highest < 0
                 ? WRAP + packet.header().sequence()
                 : packet.header().indexNear(highest);
@@ -67,7 +101,7 @@ final class RtpStream {
         if (aired != null && isAnothers(aired)) {
             count = packet.header().indexNear(aired.count());
             renumbered = false;
-            if (isTwin(packet, count, aired) || (newest == null && !waiting && resumes(packet, count, aired))) {
+            if (isTwin(packet, count, aired)) {
                 waiting = false;
             } else {
                 waiting |= aired.stillNs() < STOPPED_NS;
@@ -95,6 +129,7 @@ final class RtpStream {
      * learn of each other's wraps and restarts only from what is aired.
      */
     void forgetCounts() {
+        beginsAnew = true;
         highest = -1;
         newest = null;
     }
@@ -141,19 +176,6 @@ final class RtpStream {
                 && aheadUs <= TWINS_APART_US + aired.stillNs() / 1000
                 && Long.signum(aheadUs) == Long.signum(ahead)
                 && Math.abs(ahead) * SHORTEST_PACKET_US <= Math.abs(aheadUs);
-    }
-
-    /**
-     * Whether a packet goes on from the one on air, after a pause of any length. A stream that began during the pause has not
-     * seen all of it. The encoder's numbers have either stood still or kept step with its timestamps.
-     */
-    private static boolean resumes(RtpPacket packet, long count, Aired aired) {
-        long aheadUs = aheadUs(packet, aired);
-        long ahead = count - aired.count();
-        return aired.stillNs() >= STOPPED_NS
-                && ahead > 0
-                && aheadUs > 0
-                && (ahead <= REORDERED_PACKETS || Math.abs(aheadUs - ahead * packet.durationUs()) <= TWINS_APART_US);
     }
 
     private static long aheadUs(RtpPacket packet, Aired aired) {

@@ -105,6 +105,8 @@ public final class Source implements Session, SpeakerEvents {
             if (stream.isWaiting()) {
                 speaker.holdBack();
                 count(null);
+            } else if (stream.isHolding()) {
+                speaker.holdBack();
             }
             if (waited != stream.isWaiting()) {
                 onFloor(speaker.grant());

@@ -68,4 +68,8 @@ public record RtpHeader(boolean padded, boolean marker, int payloadType, int seq
     static int u32(Reader in) {
         return (in.u16() << 16) | in.u16();
     }
+
+    public RtpHeader withSequence(int newSequence) {
+        return new RtpHeader(padded, marker, payloadType, newSequence, timestamp, ssrc);
+    }
 }

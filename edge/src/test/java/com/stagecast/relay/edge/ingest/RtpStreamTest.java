@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.sdk.speak.Aired;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -30,7 +29,10 @@ class RtpStreamTest {
 
         mains.onNewEncoder();
         mains.offer(backup, stopped, 220 * MS, atMains::add);
-        new RtpStream().offer(backup, stopped, 220 * MS, atTwin::add);
+        RtpStream twins = new RtpStream();
+        RtpPacket earlier = new RtpPacket(new RtpHeader(false, false, 111, 8989, 47_989_440, 1), new byte[0], 0);
+        twins.offer(earlier, new Aired(stopped.count(), 0, 0), 0, atTwin::add);
+        twins.offer(backup, stopped, 220 * MS, atTwin::add);
 
         assertThat(atMains.getLast().count()).isEqualTo(atTwin.getLast().count());
     }
@@ -67,36 +69,36 @@ class RtpStreamTest {
         assertThat(places.getLast().count()).isEqualTo(65_536 + 10);
     }
 
-    @Test
-    void aTwinThatBeginsInAPauseOfTheNumbersTooCountsAlike() {
-        RtpHeader afterPause = new RtpHeader(false, false, 111, 10, 30_000 * 960, 7);
-
-        stream.offer(new RtpPacket(afterPause, new byte[0], 0), aired(9, 1500), 1500 * MS, places::add);
-
-        assertThat(places.getLast().count()).isEqualTo(65_536 + 10);
-    }
-
-    @Test
-    @KnownIssue("the new twin's count")
-    void soDoesOneThatBeginsInAPauseWithComfortNoise() {
+    /** In the pause the encoder's numbers stood still, or rose with comfort noise, or kept step with its timestamps. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 60, 510})
+    void aTwinThatBeginsInAPauseSendsNothingUntilItCountsAsTheOlderOneDoes(int number) {
         send(0, 10, i -> 20L * i);
-        RtpHeader header = new RtpHeader(false, false, 111, 60, 510 * 960, 7); // a number for each 200 ms
-        RtpPacket afterPause = new RtpPacket(header, new byte[] {8}, 10_200 * MS);
-        stream.offer(afterPause, aired(9, 10_000), 10_000 * MS, places::add);
-        long oldTwins = places.getLast().count();
+        List<RtpStream.Place> atNew = new ArrayList<>();
+        RtpStream newTwin = new RtpStream();
+        RtpPacket first =
+                new RtpPacket(new RtpHeader(false, false, 111, number, 510 * 960, 7), new byte[] {8}, 10_200 * MS);
+        stream.offer(first, aired(9, 10_000), 10_000 * MS, places::add);
+        newTwin.offer(first, aired(9, 3000), 3000 * MS, atNew::add);
 
-        new RtpStream().offer(afterPause, aired(9, 3000), 3000 * MS, places::add);
+        Aired resumed = new Aired(places.getLast().count(), places.getLast().mediaUs(), 0);
+        RtpPacket second =
+                new RtpPacket(new RtpHeader(false, false, 111, number + 1, 511 * 960, 7), new byte[] {8}, 10_220 * MS);
+        stream.offer(second, resumed, 0, places::add);
+        newTwin.offer(second, resumed, 0, atNew::add);
 
-        assertThat(places.getLast().count()).as("the new twin's count").isEqualTo(oldTwins);
+        assertThat(atNew)
+                .extracting(RtpStream.Place::count)
+                .containsExactly(places.getLast().count());
     }
 
     @Test
     void aSourceThatBeginsBehindTheBrokersIsCountedAboveThemFromItsFirstPacket() {
-        for (int i = 0; i < 10; i++) {
+        for (int i = 0; i < 11; i++) {
             stream.offer(packet(i, 20L * i), aired(20_000, 200), 0, places::add);
         }
 
-        assertThat(places).hasSize(10).allMatch(place -> place.count() == 2 * 65_536 + number(place));
+        assertThat(places).hasSize(11).allMatch(place -> place.count() == 2 * 65_536 + number(place));
     }
 
     @ParameterizedTest

@@ -56,6 +56,7 @@ final class Connection {
     long shownBase;
 
     boolean wasAnswered;
+    boolean hasPinged;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private @Nullable Address onTrial;
     private long trialAskedNs;
@@ -133,6 +134,7 @@ final class Connection {
         audioNs = supply == Supply.IDLE ? audioNs : heardNs;
         defers = hello.yields() && ping.defers();
         mayBeReplaced = !hello.yields() && ping.defers();
+        hasPinged = true;
         rests = ping.rests();
         shownBase = Math.max(shownBase, Math.min(ping.base(), Frame.MAX_SEQUENCE));
     }

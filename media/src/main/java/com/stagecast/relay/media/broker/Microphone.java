@@ -117,7 +117,10 @@ final class Microphone {
         long shown = connection.shownBase;
         if (!isLive(connection)) {
             boolean keepsBase = isAboveAllOthers(connection);
-            if (connection.defers || isKeptOut(connection, nowNs) || !(keepsBase || mayNumber)) {
+            if (connection.defers
+                    || mayBeStale(connection)
+                    || isKeptOut(connection, nowNs)
+                    || !(keepsBase || mayNumber)) {
                 return;
             }
             hasSource = true;
@@ -138,6 +141,15 @@ final class Microphone {
         Application application = connection.hello.yields() ? Application.NONE : new Application(source, base);
         numbering.add(new Checkpoint(base, source, base, application));
         numbering.onLive(connection.cameOnAir());
+    }
+
+    /** A hello is repeated unchanged for seconds, so only a ping shows that an application which would replace another is new. */
+    private boolean mayBeStale(Connection claimant) {
+        return !claimant.hello.yields()
+                && claimant.shownBase == 0
+                && !claimant.hasPinged
+                && application().base() != 0
+                && application().source() != claimant.hello.source();
     }
 
     private boolean isAboveAllOthers(Connection claimant) {

@@ -18,7 +18,10 @@ public final class LaneMerge {
     /** A frame is not held beyond this age, which leaves it time to reach a listener. */
     private static final long OLDEST_HELD_NS = 300 * Timing.MS;
 
+    private static final long NOT_FED = Long.MAX_VALUE;
+
     private final Sequencer sequencer = new Sequencer();
+    private final Replays replays = new Replays();
     private final Counter firstOnA;
     private final Counter firstOnB;
     private final Counter copies;
@@ -27,6 +30,7 @@ public final class LaneMerge {
     private final long[] epochs = new long[Lane.values().length];
     private final long[] lastFrameNs = new long[Lane.values().length];
     private boolean afterOutage;
+    private long fedSinceNs = NOT_FED;
 
     public LaneMerge(Counters counters) {
         firstOnA = counters.get("lane_first_total:a");
@@ -39,6 +43,16 @@ public final class LaneMerge {
     /** Both lanes are out, or were not read in time, so what is missing before the next frame will come by neither. */
     public void onOutage() {
         afterOutage = true;
+        fedSinceNs = NOT_FED;
+    }
+
+    /** The room's feed is alive. If it has brought nothing for a frame's whole life, the next frame is the start of a take. */
+    public void onFed(long nowNs) {
+        fedSinceNs = Math.min(fedSinceNs, nowNs);
+        if (epochs[0] + epochs[1] == 0 && nowNs - fedSinceNs >= Timing.MAX_AGE_NS) {
+            afterOutage = false;
+            sequencer.expectStart();
+        }
     }
 
     /** Says whether the frame's turn has come. If it has to wait, a copy is kept for {@link #poll}. */
@@ -60,19 +74,33 @@ public final class LaneMerge {
                 };
         outcome.increment();
         afterOutage &= outcome == copies || outcome == fenced;
-        return passed == Sequencer.Verdict.TAKEN;
+        return passed == Sequencer.Verdict.TAKEN && isFirstPlay(frame);
     }
 
     public @Nullable Frame poll(long nowNs) {
-        if (!sequencer.isReady(nowNs)) {
-            return null;
+        while (sequencer.isReady(nowNs)) {
+            Mark last = sequencer.mark();
+            Frame frame = sequencer.poll(nowNs);
+            if (frame == null) {
+                break;
+            }
+            if (!last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {
+                holes.increment();
+            }
+            FrameBuffer due = new FrameBuffer().set(frame);
+            if (isFirstPlay(due)) {
+                return due.toFrame();
+            }
         }
-        Mark last = sequencer.mark();
-        Frame frame = sequencer.poll(nowNs);
-        if (frame != null && !last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {
-            holes.increment();
+        return null;
+    }
+
+    private boolean isFirstPlay(FrameBuffer frame) {
+        boolean first = replays.admit(frame);
+        if (!first) {
+            copies.increment();
         }
-        return frame;
+        return first;
     }
 
     public long dueNs() {

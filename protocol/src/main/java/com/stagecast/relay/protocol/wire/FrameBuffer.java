@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.wire;
 
 import com.stagecast.relay.protocol.time.PeerClock;
 import java.util.Arrays;
+import java.util.zip.Checksum;
 
 /**
  * Room for one frame after another, so that a server relays them without allocating. Whoever is lent one must not keep
@@ -69,6 +70,11 @@ public final class FrameBuffer implements FrameHead {
         }
     }
 
+    /** Says that nothing before this frame is missing. */
+    public void startTake() {
+        startsTake = true;
+    }
+
     public void write(Writer out) {
         writeHead(this, out).varint(payloadBytes).raw(payload, 0, payloadBytes);
     }
@@ -79,6 +85,11 @@ public final class FrameBuffer implements FrameHead {
 
     public Frame toFrame() {
         return withPayload(Arrays.copyOf(payload, payloadBytes));
+    }
+
+    /** Adds the payload to a checksum. */
+    public void addPayloadTo(Checksum sum) {
+        sum.update(payload, 0, payloadBytes);
     }
 
     public int payloadBytes() {

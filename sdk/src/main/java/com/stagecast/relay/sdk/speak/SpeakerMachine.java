@@ -343,6 +343,7 @@ public final class SpeakerMachine implements Machine {
         if (room != 0 && status.room() > room) {
             other.redial();
         }
+        pingAtNs = room == 0 ? 0 : pingAtNs; // a broker may wait for the first ping before it gives a base
         room = status.room();
         statusNs = env.nowNs();
 

@@ -8,6 +8,7 @@ import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +18,7 @@ class LaggingTwinTest {
     @ValueSource(ints = {300, 550, 800})
     void theLossOfTheNearerNodeCostsTheLagAndNoFrame(int lagMs) throws IOException {
         Studio studio = new Studio(1);
+        studio.declaresTwins = true;
         Studio.Encoder encoder = studio.new Encoder('A', 1, 1234);
         addTwin(studio, encoder, lagMs);
         studio.run(3000);
@@ -35,6 +37,7 @@ class LaggingTwinTest {
     @ValueSource(ints = {0, 40, 80, 120, 160})
     void aNodeThatRestartsWhileTheEncoderPausesRepeatsNothing(int laterMs) throws IOException {
         Studio studio = new Studio(1);
+        studio.declaresTwins = true;
         Studio.Encoder encoder = studio.new Encoder('A', 1, 1234);
         Node far = addTwin(studio, encoder, 100);
         studio.run(1000);
@@ -49,6 +52,20 @@ class LaggingTwinTest {
         studio.run(1000);
 
         assertThat(studio.mediaTimesUs()).hasSizeGreaterThan(before + 45).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aNodeThatWasNotDeclaredATwinTakesOverAndRepeatsNothing() throws IOException {
+        Studio studio = new Studio(1);
+        Studio.Encoder encoder = studio.new Encoder('A', 1, 1234);
+        addTwin(studio, encoder, 800);
+        studio.run(3000);
+
+        studio.edges.kill(encoder.node);
+        studio.run(2000);
+
+        assertThat(studio.mediaTimesUs()).doesNotHaveDuplicates();
+        assertThat(studio.gapMsSince(studio.now() - 1000 * MS)).isLessThan(50);
     }
 
     private static Node addTwin(Studio studio, Studio.Encoder encoder, int lagMs) {

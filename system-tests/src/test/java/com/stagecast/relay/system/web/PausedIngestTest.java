@@ -30,6 +30,7 @@ class PausedIngestTest {
     @ParameterizedTest
     @ValueSource(strings = {"paused", "cut off", "cut from the main", "behind a queue"})
     void aTwinThatMissesTheMainForAWhilePutsNoBackupOnAir(String how) {
+        studio.declaresTwins = true;
         Studio.Encoder main = studio.new Encoder('A', 1, 1234);
         main.countFrom(1000);
         studio.run(1010);
@@ -58,7 +59,7 @@ class PausedIngestTest {
     }
 
     @Test
-    void norDoesALoneNodeThatWasCutOffFromBoth() {
+    void aLoneNodeThatWasCutOffFromBothEncodersPutsNoBackupOnAir() {
         studio.new Encoder('A', 1, 1234).countFrom(1000);
         studio.run(1010);
         Studio.Encoder backup = studio.new Encoder('B', 1, 1234);
@@ -88,6 +89,7 @@ class PausedIngestTest {
     /** The encoder's sequence wraps before the second twin begins, and the first then gets each packet later. */
     @Test
     void twinsThatHaveWaitedForTheFloorPlayNothingTwice() {
+        studio.declaresTwins = true;
         studio.cluster.ok(new Write.GrantFloor("final", "other"));
         Studio.Encoder encoder = studio.new Encoder('A', 1, 1234, false);
         Node twin = studio.new Encoder('B', 2, 1234, false).node;

@@ -28,7 +28,7 @@ class RepeatedRegistrationTest implements Client {
 
         for (int repeat = 0; repeat < 20; repeat++) {
             String token = studio.cluster.token("cy", "final", Claims.Access.SPEAKER);
-            studio.edges.on(main.node).registerRtp(1, token, this);
+            studio.edges.on(main.node).registerRtp(1, false, token, this);
             studio.run(apartMs);
         }
         studio.run(2000);

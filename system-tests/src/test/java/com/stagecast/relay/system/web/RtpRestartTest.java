@@ -35,7 +35,7 @@ class RtpRestartTest {
         long nowMs = studio.cluster.wallMs();
         String token =
                 studio.cluster.token(new Claims("cy", "final", Claims.Access.SPEAKER, nowMs - 100_000, nowMs - 55_000));
-        studio.edges.on(encoder.node).registerRtp(1, token, encoder);
+        studio.edges.on(encoder.node).registerRtp(1, false, token, encoder);
         studio.run(10_000);
 
         for (int i = 0; i < 2; i++) {

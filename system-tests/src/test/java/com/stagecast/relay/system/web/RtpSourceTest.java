@@ -46,7 +46,9 @@ class RtpSourceTest {
     void register() throws Exception {
         show = new Show(1);
         show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
-        show.edges.on(show.owner).registerRtp(7, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
+        show.edges
+                .on(show.owner)
+                .registerRtp(7, false, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
         show.run(2000);
         encoder = show.cluster.client();
         phone = show.cluster.client();
@@ -169,7 +171,9 @@ class RtpSourceTest {
         Resources resources = new Resources(encoder, "node");
         Resources.Resource first = resources.add(show.session, "");
         speak(20);
-        show.edges.on(show.owner).registerRtp(7, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
+        show.edges
+                .on(show.owner)
+                .registerRtp(7, false, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
         speak(20);
         assertHeardWhole();
         assertThat(show.ended).isFalse();

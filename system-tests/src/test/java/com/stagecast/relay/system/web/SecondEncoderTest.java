@@ -97,7 +97,7 @@ class SecondEncoderTest {
     }
 
     private static SimProcess encoder(Show show, Node node, int ssrc) {
-        show.edges.on(node).registerRtp(ssrc, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
+        show.edges.on(node).registerRtp(ssrc, false, show.cluster.token("cy", Show.ROOM, Claims.Access.SPEAKER), show);
         SimProcess encoder = show.cluster.client();
         send(show, encoder, node.address().withPort(node.address().port() + RtpPort.OFFSET), ssrc, 0);
         return encoder;

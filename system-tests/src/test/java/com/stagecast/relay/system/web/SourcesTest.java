@@ -141,6 +141,45 @@ class SourcesTest {
     }
 
     @Test
+    void aReplacedDeviceIsNotTakenForNewWhenItsFirstHelloArrivesLate() {
+        Address far = studio.broker(Lane.B).addressOf(Role.BROKER);
+        Studio.App old = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.lost = (from, to) -> from.equals(old.device.address()) && to.equals(far);
+        studio.run(500);
+        Studio.App current = studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.run(500);
+        long sinceNs = studio.now();
+
+        studio.lost = (_, _) -> false;
+        studio.run(4000);
+
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("N");
+        assertThat(current.ended).isNull();
+    }
+
+    @Test
+    void aBackupTakesOverWithTheRegistryDownThoughBothBrokersHaveRestartedSince() {
+        Studio.Encoder main = studio.new Encoder('A', 1, 1);
+        studio.run(1000);
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        long sinceNs = studio.now();
+        studio.new Encoder('B', 2, 2);
+        for (Lane lane : Lane.values()) {
+            studio.run(3000);
+            studio.restart(List.of(studio.broker(lane)));
+        }
+        studio.run(3000);
+
+        main.on = false;
+        studio.run(1000);
+        studio.new App('S', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+
+        assertThat(studio.sourcesSince(sinceNs)).isEqualTo("ABS");
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
+    }
+
+    @Test
     void repeatingARegistrationLetsNoBackupIn() {
         Studio.Encoder main = studio.new Encoder('A', 1, 1);
         studio.run(1000);
@@ -183,6 +222,7 @@ class SourcesTest {
 
     @Test
     void aNodeThatHeardTheBackupFirstIsStillTheTwinOfTheEncoderOnAir() {
+        studio.declaresTwins = true;
         Studio.Encoder main = studio.new Encoder('A', 1, 1234);
         studio.run(1000);
         Studio.Encoder backup = studio.new Encoder('B', 2, 1234);
@@ -204,6 +244,7 @@ class SourcesTest {
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, false"})
     void anEncoderThatStopsRegistersAgainAndRestartsLosesNothing(int server, boolean deletes) {
+        studio.declaresTwins = server == 2;
         Studio.Encoder first = studio.new Encoder('A', 1, 1234);
         studio.run(1000);
         first.on = false;
@@ -217,6 +258,7 @@ class SourcesTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void anEncoderThatRegistersAgainAfterBothBrokersRestartedInABreakIsHeard(int server) {
+        studio.declaresTwins = server == 2;
         Studio.Encoder first = studio.new Encoder('A', 1, 1234, false);
         first.countFrom(1000);
         first.on = true;

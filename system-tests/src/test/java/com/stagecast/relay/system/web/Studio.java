@@ -48,6 +48,9 @@ final class Studio {
     /** How much longer than usual a datagram to this address takes. */
     ToLongFunction<Address> heldNs = _ -> 0;
 
+    /** Whether encoders register as twins. */
+    boolean declaresTwins;
+
     final SimEdges edges;
     private final List<Address> apps = new ArrayList<>();
     private final List<Heard> heard = new ArrayList<>();
@@ -84,7 +87,7 @@ final class Studio {
         }
 
         void register() {
-            edges.on(node).registerRtp(ssrc, token(), this);
+            edges.on(node).registerRtp(ssrc, declaresTwins, token(), this);
         }
 
         /** Sends the same packets to a node at which its SSRC is registered. */
@@ -177,6 +180,7 @@ final class Studio {
     final class App implements SpeakerEvents {
         final SimProcess device = cluster.client();
         Reason ended;
+        boolean hasConnected;
 
         private final SpeakerMachine machine;
         private final char name;
@@ -192,6 +196,11 @@ final class Studio {
             long captureNs = device.nowNs();
             device.post(() -> machine.send(payload(name), 20_000, captureNs));
             cluster.world().after(20 * MS, this::send);
+        }
+
+        @Override
+        public void onLanes(int connected) {
+            hasConnected |= connected > 0;
         }
 
         @Override

@@ -125,6 +125,21 @@ class RegistryStateTest {
     }
 
     @Test
+    void forgetsTheOldestCheckpointsBeyondItsLimitButNoHolders() {
+        giveNotice();
+        Room room = state.catalog().room("final");
+        Checkpoint some = new Checkpoint(5, 1, 5, Application.NONE);
+        state.checkpoints().file(new SpeakerCheckpoint(room.id(), room.floor().speaker(), some));
+        for (int guest = 0; guest < Checkpoints.MAX; guest++) {
+            state.checkpoints().file(new SpeakerCheckpoint(room.id(), "guest " + guest, some));
+        }
+
+        assertThat(state.checkpoints().of(room.id(), room.floor().speaker())).isEqualTo(some);
+        assertThat(state.checkpoints().of(room.id(), "guest 0")).isEqualTo(Checkpoint.NONE);
+        assertThat(state.checkpoints().of(room.id(), "guest 1")).isEqualTo(some);
+    }
+
+    @Test
     void takesTheBookmarksOfRecords2AsTheCheckpointOfTheirGrantsHolder() throws IOException {
         giveNotice();
         Room room = state.catalog().room("final");

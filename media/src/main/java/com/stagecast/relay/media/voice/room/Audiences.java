@@ -169,6 +169,8 @@ public final class Audiences implements FrameSink {
         long wasDueNs = duesNs.getLong(audience.index);
         if (!alive || (wasDueNs > 0 && nowNs - wasDueNs > LaneMerge.HOLD_NS)) { // or the process has stood still
             audience.merge.onOutage();
+        } else {
+            audience.merge.onFed(nowNs);
         }
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
