@@ -56,7 +56,10 @@ class OpenApiTest {
     void servesEveryOperationOfTheRegistry() {
         assertThat(Endpoints.ALL.stream().<Class<?>>map(Endpoint::request))
                 .contains(Read.class.getPermittedSubclasses())
-                .contains(Write.class.getPermittedSubclasses());
+                .contains(Write.OfRoom.class.getPermittedSubclasses())
+                .containsAll(Stream.of(Write.class.getPermittedSubclasses())
+                        .filter(kind -> kind != Write.OfRoom.class)
+                        .toList());
     }
 
     @ParameterizedTest

@@ -111,6 +111,49 @@ class RecordsCommandTest {
         }
     }
 
+    /** The runbooks of docs/storage.md. The file names two brokers that never answer. */
+    @Test
+    void foundsBacksUpAndRestoresAndGrantsOnceTheSilentBrokersAreFenced(@TempDir Path backups) throws Exception {
+        for (String spare : List.of("gone", "dead")) {
+            layout.add(spare, InetAddress.getLoopbackAddress(), "", Lane.A, true, List.of(Role.BROKER));
+        }
+        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+        try (RunningNode _ = RunningNode.start(dir, "a", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "b", Hooks.NONE)) {
+            try (RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE)) {
+                insist("cluster", "found");
+                insist("room", "create", "final");
+                insist("records", "backup", backups.toString());
+            }
+            Files.move(dir.data("core"), folder.resolve("lost"));
+            String backup = backups.toFile().listFiles()[0].toString();
+            assertThat(run("records", "restore", "--node", "core", "--fenced", "gone", backup)
+                            .status())
+                    .isZero();
+
+            try (RunningNode core = RunningNode.start(dir, "core", Hooks.NONE)) {
+                while (!core.whyNotReady().toString().contains("records: dead.")) {
+                    Thread.sleep(20);
+                }
+                Ended status = run("records", "status");
+                assertThat(status.output()).contains("grants no floor", "records: dead.", "cluster fence");
+                assertThat(status.status()).isOne();
+
+                assertThat(run("cluster", "fence", "dead").status()).isZero();
+
+                assertThat(run("floor", "grant", "final", "ann").status()).isZero();
+                assertThat(run("records", "status").status()).isZero();
+            }
+        }
+    }
+
+    /** The nodes may still be starting. */
+    private void insist(String... arguments) throws Exception {
+        while (run(arguments).status() != 0) {
+            Thread.sleep(20);
+        }
+    }
+
     private Ended run(String... arguments) throws Exception {
         Process command = Jvm.LIGHT
                 .running(Main.class)
