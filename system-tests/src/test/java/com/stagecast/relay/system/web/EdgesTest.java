@@ -105,12 +105,12 @@ class EdgesTest {
         String fan = token("fan", "final", Access.LISTENER);
         String sending = OFFER.replace("recvonly", "sendonly");
         Map<HttpResponse<String>, String> expected = Map.of(
-                post(edge("/v1/whep"), "forged", OFFER), "401 bad_token",
-                post(edge("/v1/whip"), "forged", sending), "401 bad_token",
-                post(edge("/v1/whip"), fan, sending), "403 wrong_role",
-                post(edge("/v1/whep"), token("fan", "nowhere", Access.LISTENER), OFFER), "404 no_such_room",
-                post(edge("/v1/whep"), fan, sending), "422 the offer must receive",
-                post(edge("/v1/whep"), fan, "hello"), "400 a session description starts");
+                postUntilDecided(edge("/v1/whep"), "forged", OFFER), "401 bad_token",
+                postUntilDecided(edge("/v1/whip"), "forged", sending), "401 bad_token",
+                postUntilDecided(edge("/v1/whip"), fan, sending), "403 wrong_role",
+                postUntilDecided(edge("/v1/whep"), token("fan", "nowhere", Access.LISTENER), OFFER), "404 no_such_room",
+                postUntilDecided(edge("/v1/whep"), fan, sending), "422 the offer must receive",
+                postUntilDecided(edge("/v1/whep"), fan, "hello"), "400 a session description starts");
 
         expected.forEach((response, start) -> {
             assertThat(response.statusCode() + " " + response.body()).startsWith(start);
@@ -166,7 +166,7 @@ class EdgesTest {
         }
 
         assertThat(location(response)).as("a redirect's URL, which proxies log").doesNotContain(token);
-        assertThat(post(location(response), null, WhepPlayer.offer(new DtlsIdentity(), 2))
+        assertThat(postUntilDecided(location(response), null, WhepPlayer.offer(new DtlsIdentity(), 2))
                         .statusCode())
                 .as("the answer to somebody who has only the URL")
                 .isEqualTo(401);
@@ -272,6 +272,7 @@ class EdgesTest {
                     Speaker ben = speak(dir.relayUrl(), "ben", "duet")) {
                 Callable<Integer> speakersHeard = () -> {
                     List.of(ana, ben).forEach(speaker -> speaker.send(new byte[] {42}, 20_000));
+                    assertThat(dates.end).as("why the server ended the session").isEmpty();
                     socket.sendText("0", true).join();
                     return dates.latestNsByGrant.size();
                 };
@@ -292,6 +293,7 @@ class EdgesTest {
         final NavigableMap<Long, Long> latestNsByGrant = new ConcurrentSkipListMap<>();
         private final Set<WebSocket> seated = ConcurrentHashMap.newKeySet();
         volatile long newSpeakerNs;
+        volatile String end = "";
 
         /** Comes again while it is refused. */
         WebSocket join(String token) throws Exception {
@@ -310,6 +312,8 @@ class EdgesTest {
         public CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
             if (text.toString().contains("\"type\":\"status\"")) {
                 seated.add(socket);
+            } else if (text.toString().contains("\"type\":\"end\"") && seated.contains(socket)) {
+                end = text.toString();
             }
             return WebSocket.Listener.super.onText(socket, text, last);
         }
@@ -352,6 +356,16 @@ class EdgesTest {
         return response.uri()
                 .resolve(response.headers().firstValue("Location").orElseThrow())
                 .toString();
+    }
+
+    /** A server that is short of CPU, or has just stood still, looks at no token. It says when to come again. */
+    private static HttpResponse<String> postUntilDecided(String url, String token, String offer) throws Exception {
+        HttpResponse<String> response = post(url, token, offer);
+        for (int tries = 0; tries < 30 && response.statusCode() == 503; tries++) {
+            TimeUnit.SECONDS.sleep(response.headers().firstValueAsLong("Retry-After").orElseThrow());
+            response = post(url, token, offer);
+        }
+        return response;
     }
 
     private static HttpResponse<String> post(String url, String token, String offer) throws Exception {
