@@ -29,6 +29,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.Slow;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -123,6 +124,7 @@ class RecoveryTest {
 
     /** The broker never answers, so each barrier that is run asks a dozen times until the lease is waited out. */
     @Test
+    @Slow
     void passesTheFencesOfManyRoomsWithoutAskingAboutEach() {
         int rooms = 40_000;
         state.apply(Command.toLogEntry(IntStream.range(0, rooms)

@@ -26,6 +26,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.Network;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -105,6 +106,7 @@ class MeshTest {
     }
 
     @Test
+    @Slow
     void startsAFarCellOfABusyClusterInSecondsAndCallsItCaughtUpOnlyThen() {
         createRooms(100_000);
         world.runFor(10 * SECOND);

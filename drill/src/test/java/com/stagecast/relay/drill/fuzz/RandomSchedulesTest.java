@@ -36,6 +36,7 @@ class RandomSchedulesTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
+    @Slow
     void handOffsBesideFaultsAreSilentForUnder500Ms(long seed) {
         SeedRun run =
                 SeedRun.run(Scenario.parse(RandomScenario.usual(seed, false).toToml(true)));

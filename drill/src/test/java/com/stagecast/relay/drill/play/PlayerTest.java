@@ -179,6 +179,7 @@ class PlayerTest {
     }
 
     @Test
+    @Slow
     void givesTheShareThatStandbysSentAndWhatALossyLinkConcealed() {
         Report calm = play(SMALL);
         assertThat(calm.value(Key.STANDBY_SHARE)).isLessThan(0.01);

@@ -17,6 +17,7 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -40,12 +41,14 @@ class AssignmentTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void leavesEachJoinWholeOrAbsentWhateverFailsInTheMiddle(long seed) {
         joinAndRestartAmidFaults(seed, false);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @Slow
     void leavesEachRejoinByReceiptWholeOrAbsentWhateverFailsInTheMiddle(long seed) {
         joinAndRestartAmidFaults(seed, true);
     }

@@ -18,6 +18,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -172,6 +173,7 @@ class CutOffLeaderTest {
 
     @ParameterizedTest
     @EnumSource(names = {"CRASH", "PAUSE", "LOSSY", "CRASH_LOOP", "DELAY"})
+    @Slow
     void aPeersOwnTroubleMovesNoLead(Kind kind) {
         start(8);
         Node registry = leader(Role.REGISTRY);

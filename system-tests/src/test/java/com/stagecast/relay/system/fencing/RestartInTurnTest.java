@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestartInTurnTest {
     @ParameterizedTest
     @ValueSource(strings = {"broker-", "cell-1-bridge-"})
+    @Slow
     void losesNoFrame(String role) {
         for (long downNs = 0; downNs < 500 * MS; downNs += 150 * MS) {
             Stage stage = new Stage(3, downNs);

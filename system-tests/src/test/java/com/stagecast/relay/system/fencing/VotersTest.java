@@ -20,6 +20,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.Redundancy;
 import com.stagecast.relay.system.fencing.Stage.Harm;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,7 @@ class VotersTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
+    @Slow
     void carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown(int cells) {
         Stage stage = new Stage(Scale.of(cells, 3, 100), 1, RoomInfo.Handoff.BARRIER);
         stage.killRegistry();

@@ -28,6 +28,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.testing.Slow;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,7 @@ class KeptCredentialsTest {
     }
 
     @Test
+    @Slow
     void aStandbyEndsWithItsTicketAndNeitherRenewsItNorTakesAnothers() {
         Ticket ticket = joined(join(0, "ann")).ticket();
         Rogue standby = withTicket(1, ticket);

@@ -26,6 +26,7 @@ class CredentialsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 5000, 30_000, 60_000})
+    @Slow
     void aRemovalBarsATokenFromAClockThatIsAhead(long aheadMs) {
         Show show = new Show(1, 2, 1);
         String token = token(show, "ann", aheadMs, 60 * MINUTE_MS);
@@ -199,6 +200,7 @@ class CredentialsTest {
     }
 
     @Test
+    @Slow
     void aCrowdThatJoinedTogetherRenewsApart() {
         Show show = new Show(1, 2, 8);
         show.seat(200, 20);

@@ -47,6 +47,7 @@ class FailoverScenariosTest {
     }
 
     @Test
+    @Slow
     void aPhoneHearsSoonAfterALongStall() throws IOException {
         assertPasses(read("long-stalls").withSeed(3));
     }

@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ class FullCellTest {
     private final Show show = new Show(Scale.of(1, 8, 200), 1);
 
     @Test
+    @Slow
     void rejoinsWithinFiveSeconds() {
         assertThat(rejoinMs(0)).isLessThanOrEqualTo(5000);
     }

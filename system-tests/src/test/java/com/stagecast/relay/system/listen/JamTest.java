@@ -29,6 +29,7 @@ class JamTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @Slow
     void aCrowdThatRejoinsThroughItIsSoonHearingAgain(boolean limitsBytes) {
         fill();
         limit(1.4, limitsBytes);
@@ -78,6 +79,7 @@ class JamTest {
     /** Such a server refuses to cover for anybody who asks. */
     @ParameterizedTest
     @ValueSource(ints = {20, 90, 200})
+    @Slow
     void soDoThoseOfServersWhoseNetworkHasJustBeenFull(int rttMs) {
         fill();
         List<Phone> far = show.seat(40, rttMs);

@@ -16,6 +16,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -201,6 +202,7 @@ class JoinTest {
 
     @ParameterizedTest
     @ValueSource(longs = {32, 1, 2})
+    @Slow
     void doorsSendFewNewcomersToAServerThatHasALine(long seed) {
         Show show = new Show(Scale.of(1, 2, 4000), seed);
         show.seat(200, 20);

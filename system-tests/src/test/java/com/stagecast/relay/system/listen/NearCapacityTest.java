@@ -60,6 +60,7 @@ class NearCapacityTest {
 
     /** None is above its seats, but each lacks the time for a second loss. */
     @Test
+    @Slow
     void busySurvivorsHandListenersToAServerThatComesBackEmpty() {
         Show show = new Show(Scale.of(1, 4, 2 * LISTENERS_EACH), 1);
         SimNode restarted = show.nodes(Role.VOICE, 0).getLast();
@@ -230,6 +231,7 @@ class NearCapacityTest {
     /** What is shed is shed in every room of the server. */
     @ParameterizedTest
     @ValueSource(ints = {2500, 5000, 10_000})
+    @Slow
     void shortFramesCostNoMoreDatagramsThanUsualOnesSoNothingIsShed(int frameUs) {
         Show show = new Show(Scale.of(1, 1, LISTENERS_EACH), 1);
         fill(show, 1);

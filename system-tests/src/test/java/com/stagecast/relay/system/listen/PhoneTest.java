@@ -93,6 +93,7 @@ class PhoneTest {
 
     @ParameterizedTest
     @ValueSource(ints = {200, 360, 450, 3000})
+    @Slow
     void framesThatWaitBehindASlowCallbackAreNotPlayedLate(int callbackMs) {
         Show show = new Show(1, 2, 14);
         // A loaded server packs three frames in a datagram, so two wait while the application has the first.
@@ -182,6 +183,7 @@ class PhoneTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @Slow
     void minutesOfSilenceBehindAForgetfulNatCostNothing(boolean sendsDtx) {
         Show show = new Show(1, 2, 4);
         Phone phone = show.seat(1, 20).getFirst();
@@ -331,6 +333,7 @@ class PhoneTest {
 
     @ParameterizedTest
     @CsvSource({"5, 195", "195, 5", "5, 370", "5, 390", "5, 420"})
+    @Slow
     void lopsidedDelayPlaysWhatIsInTimeAndNothingElse(int upMs, int downMs) {
         Show show = new Show(1, 2, 9);
         Phone phone = show.seat(1, 20).getFirst();

@@ -10,6 +10,7 @@ import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -70,6 +71,7 @@ class ReserveTest {
     }
 
     @Test
+    @Slow
     void theSeatsOfAServerThatIsBackGoToThoseInTheReserveAndNotToNewcomers() {
         Show show = new Show(Scale.of(1, 3, 60), 4);
         List<Phone> seated = soldOut(show, 180);

@@ -62,6 +62,7 @@ class BusyBrokerTest {
     }
 
     @Test
+    @Slow
     void noRoomIsShedFromABacklogThatIsMostlyIdleSpeakers() {
         stage.listen("fan", Stage.ROOM, _ -> {});
         openSmallRoom(0);
@@ -80,6 +81,7 @@ class BusyBrokerTest {
     }
 
     @Test
+    @Slow
     void aThousandSpeakersAreToldOfANewBrokerOverSeveralTurns() {
         seatGuests(1000);
         Address survivor = stage.broker(Lane.B).addressOf(Role.BROKER);

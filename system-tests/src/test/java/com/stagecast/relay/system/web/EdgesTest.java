@@ -362,7 +362,8 @@ class EdgesTest {
     private static HttpResponse<String> postUntilDecided(String url, String token, String offer) throws Exception {
         HttpResponse<String> response = post(url, token, offer);
         for (int tries = 0; tries < 30 && response.statusCode() == 503; tries++) {
-            TimeUnit.SECONDS.sleep(response.headers().firstValueAsLong("Retry-After").orElseThrow());
+            TimeUnit.SECONDS.sleep(
+                    response.headers().firstValueAsLong("Retry-After").orElseThrow());
             response = post(url, token, offer);
         }
         return response;
