@@ -54,10 +54,14 @@ public final class Intake {
         return hasLine || share < ALL ? Math.min(most, (taken + 1) * Peers.REPORTS_A_SECOND) : most;
     }
 
-    /** Corrects the share by what has happened since the last call. It doubles if nobody was turned away. */
+    /**
+     * Corrects the share by what has happened since the last call. It doubles only once the line has gone: while the line refills
+     * nobody is turned away, and doubling then would bring the flood back.
+     */
     int nextShare() {
         if (flooded || share < ALL) {
-            double factor = turnedAway == 0 ? 2 : Math.max(STEEPEST_FALL, SURPLUS * taken / (taken + turnedAway));
+double rise = hasLine ? SURPLUS : 2;
+            double factor = turnedAway == 0 ? rise : Math.max(STEEPEST_FALL, SURPLUS * taken / (taken + turnedAway));
             share = Math.clamp(Math.round(share * factor), LEAST, ALL);
         }
         taken = 0;
