@@ -192,7 +192,9 @@ final class Lookout {
     }
 
     private boolean keepsUp(String server) {
-        return env.nowNs() - Objects.requireNonNull(heartbeats.get(server)).recordedNs() < DirectoryMessage.MAX_LAG_NS;
+        Beat last = Objects.requireNonNull(heartbeats.get(server));
+        return env.nowNs() - last.recordedNs() < DirectoryMessage.MAX_LAG_NS
+                && !last.word().hasUnlisted();
     }
 
     private boolean hasGhosts(String server) {

@@ -12,6 +12,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -33,6 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A directory of one member, and a voice server that brings it 80,000 listeners with the heaviest names. */
 class DirectoryMemoryTest {
@@ -45,6 +47,8 @@ class DirectoryMemoryTest {
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Supplier<byte[]>> reports = new ArrayList<>();
     private long catalogBudgetBytes = NodeContext.NO_BUDGET;
+    private RoomServer leader;
+    private Env serverEnv;
     private long lease;
     private long answered;
 
@@ -72,12 +76,26 @@ class DirectoryMemoryTest {
         assertThat(verdicts.getLast().equals(Verdict.FULL)).isEqualTo(fills);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void vouchesForItsListOnlyWhileNoServerPlaysToSomebodyForWhomItHadNoRoom(boolean hasUnlisted) {
+        Consumer<DirectoryMessage> send = open(128, 128);
+
+        send.accept(
+                new DirectoryMessage.Heartbeat(Vitals.UNKNOWN, 1, lease, true, hasUnlisted, serverEnv.nowNs() / 1000));
+        world.runFor(10 * MS);
+
+        assertThat(leader.isCurrent()).isEqualTo(!hasUnlisted);
+    }
+
     private Consumer<DirectoryMessage> open(long heapMib, long followersMib) {
         NodeContext follower = context(node(3, Role.DIRECTORY), followersMib << 20);
         var _ = new RoomServer(follower, state -> new SoloLog(follower.env(), state, reports));
         NodeContext member = context(NODES.getFirst(), heapMib << 20);
-        ((SimProcess) member.env()).run(new RoomServer(member, state -> new SoloLog(member.env(), state, reports)));
+        leader = ((SimProcess) member.env())
+                .run(new RoomServer(member, state -> new SoloLog(member.env(), state, reports)));
         NodeContext server = context(NODES.getLast(), Long.MAX_VALUE);
+        serverEnv = server.env();
         Mesh mesh = ((SimProcess) server.env()).run(new Mesh(server, Role.VOICE));
         mesh.on(Topic.DIRECTORY, (_, in) -> onMessage(DirectoryMessage.read(in)));
         Consumer<DirectoryMessage> send =

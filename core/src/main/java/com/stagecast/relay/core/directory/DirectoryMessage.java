@@ -34,9 +34,10 @@ public sealed interface DirectoryMessage {
      * @param claims how many seats it claims
      * @param lease the one that it holds, or 0
      * @param isCaughtUp whether all its seats have been reported under that lease
+     * @param hasUnlisted whether it plays to somebody who came by ticket, and for whom the directory had no room
      * @param recordedUs on its own clock: all whom it took in by ticket before then are on record
      */
-    record Heartbeat(Vitals vitals, int claims, long lease, boolean isCaughtUp, long recordedUs)
+    record Heartbeat(Vitals vitals, int claims, long lease, boolean isCaughtUp, boolean hasUnlisted, long recordedUs)
             implements DirectoryMessage {}
 
     /**
@@ -99,12 +100,19 @@ public sealed interface DirectoryMessage {
     default Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY);
         return switch (this) {
-            case Heartbeat(Vitals vitals, int claims, long lease, boolean isCaughtUp, long recordedUs) ->
+            case Heartbeat(
+                    Vitals vitals,
+                    int claims,
+                    long lease,
+                    boolean isCaughtUp,
+                    boolean hasUnlisted,
+                    long recordedUs) ->
                 vitals.write(out.u8(1))
                         .choice(vitals.canary())
                         .varint(claims)
                         .varint(lease)
                         .bool(isCaughtUp)
+                        .bool(hasUnlisted)
                         .u64(recordedUs);
             case Leading(long lease, long recordedUs) -> out.u8(2).varint(lease).u64(recordedUs);
             case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
@@ -134,7 +142,13 @@ public sealed interface DirectoryMessage {
     static DirectoryMessage read(Reader in) {
         return switch (in.u8()) {
             case 1 ->
-                new Heartbeat(Vitals.read(in).with(CanaryState.read(in)), in.count(), in.varint(), in.bool(), in.u64());
+                new Heartbeat(
+                        Vitals.read(in).with(CanaryState.read(in)),
+                        in.count(),
+                        in.varint(),
+                        in.bool(),
+                        in.bool(),
+                        in.u64());
             case 2 -> new Leading(in.varint(), in.u64());
             case 3 -> new Open(in.u64(), in.varint());
             case 4 -> new Opened(in.u64(), in.varint());

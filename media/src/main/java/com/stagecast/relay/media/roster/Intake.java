@@ -60,7 +60,7 @@ public final class Intake {
      */
     int nextShare() {
         if (flooded || share < ALL) {
-double rise = hasLine ? SURPLUS : 2;
+            double rise = hasLine ? SURPLUS : 2;
             double factor = turnedAway == 0 ? rise : Math.max(STEEPEST_FALL, SURPLUS * taken / (taken + turnedAway));
             share = Math.clamp(Math.round(share * factor), LEAST, ALL);
         }

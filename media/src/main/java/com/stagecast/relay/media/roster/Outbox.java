@@ -35,6 +35,9 @@ final class Outbox {
 
     private static final long RESEND_NS = 150 * Timing.MS;
 
+    /** About one batch. */
+    private static final int OFFERED_AGAIN = 25;
+
     private final Env env;
     private final Mesh mesh;
     private final ClaimTable claims;
@@ -48,6 +51,9 @@ final class Outbox {
 
     /** The changed seats that were taken by ticket, and since when. Unlike a join, such a seat is in use before it is on record. */
     private final SequencedMap<Seat, Long> movedInNs = new LinkedHashMap<>();
+
+    /** Seats that are in use, and that a full directory has turned down. Each heartbeat offers a few of them again. */
+    private final SequencedSet<Seat> unlisted = new LinkedHashSet<>();
 
     private final Set<Seat.At> covers = new LinkedHashSet<>(); // since the last heartbeat
     private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
@@ -102,7 +108,11 @@ final class Outbox {
 
     void changed(Seat seat, boolean wasClaimed) {
         boolean told = !unreported.remove(seat) && changed.getOrDefault(seat, wasClaimed);
-        if (claims.highestGeneration(seat) == 0 && !told) {
+        boolean isFree = claims.highestGeneration(seat) == 0;
+        if (isFree) {
+            unlisted.remove(seat);
+        }
+        if (isFree && !told) {
             changed.remove(seat);
             movedInNs.remove(seat);
         } else {
@@ -168,12 +178,19 @@ final class Outbox {
     private void beat(long now, boolean fed) {
         heartbeatAtNs = now + HEARTBEAT_NS;
         saidCaughtUp = isCaughtUp();
-        new DirectoryMessage.Heartbeat(Vitals.of(env, fed), claims.size(), lease, saidCaughtUp, recordedNs(now) / 1000)
+        new DirectoryMessage.Heartbeat(
+                        Vitals.of(env, fed),
+                        claims.size(),
+                        lease,
+                        saidCaughtUp,
+                        !unlisted.isEmpty(),
+                        recordedNs(now) / 1000)
                 .write(out);
         mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
         DirectoryMessage.inParts(List.copyOf(covers), Seat.At::seat)
                 .forEach(part -> send(new DirectoryMessage.Covers(part)));
         covers.clear();
+        unlisted.stream().limit(OFFERED_AGAIN).forEach(seat -> changed.putIfAbsent(seat, true));
         env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
         env.counters().get("directory_backlog").set(changed.size() + unreported.size());
         env.counters().get("directory_claims").set(claims.size());
@@ -212,8 +229,17 @@ final class Outbox {
         for (int i = 0; i < answer.verdicts().size(); i++) {
             Seat.Report report = sent.batch().seats().get(i);
             if (report.highest() != 0) {
+                noteRoom(report.seat(), answer.verdicts().get(i).hasRoom());
                 hearer.onVerdict(report, answer.verdicts().get(i));
             }
+        }
+    }
+
+    private void noteRoom(Seat seat, boolean hasRoom) {
+        if (hasRoom) {
+            unlisted.remove(seat);
+        } else if (claims.on(seat).stream().anyMatch(claim -> claim.state == Claim.State.HELD)) {
+            unlisted.add(seat);
         }
     }
 

@@ -77,7 +77,7 @@ class GivenUpJoinTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
-    void norOneWhoseAssignmentIsForgottenWhileItsTicketIsGood(int backAfterSeconds) {
+    void aRefusedJoinDoesNotBarATicketWhoseAssignmentIsForgotten(int backAfterSeconds) {
         Show show = new Show(Scale.of(1, 3, 100), 3);
         List<Fan> phones = show.seat(5, ONE);
         phones.forEach(fan -> fan.phone.pause());

@@ -113,6 +113,39 @@ class SeatsInMemoryTest {
     }
 
     @Test
+    void aNewLeaderDoesNotVouchForItsListWhileADeadServersListenersHearFromTheirStandbys() {
+        List<Address> phones = fans.stream().map(fan -> fan.phone.address()).toList();
+        show.cluster.world().setNetwork((from, _, _, arriveAfterNs) -> {
+            if (!phones.contains(from)) {
+                arriveAfterNs.accept(MS / 10);
+            }
+        });
+        show.inject(Kind.CRASH, List.of(show.leaders(ONE).getFirst(), show.serverOf(fans.getFirst())));
+        show.runFor(2 * SECOND);
+
+        assertThat(fans.getFirst().hears()).isTrue();
+        assertThat(show.cluster.ok(new Read.GetCounts(ROOM)).silentCells()).containsExactly(ONE);
+    }
+
+    @Test
+    void aDeposedLeaderTakesNoServerBackAndDropsItsSeatsOnceItKnows() {
+        Node deposed = show.leaders(ONE).getFirst();
+        Injection pause = show.inject(Kind.PAUSE, List.of(deposed));
+        show.runFor(3 * SECOND);
+        String cursor = show.cluster.ok(new Read.ListPresence(ROOM, "")).cursor();
+
+        show.cut(deposed, members);
+        pause.undo().run();
+        show.runFor(2 * SECOND);
+        show.cut(deposed, List.of());
+        show.runFor(2 * SECOND);
+
+        assertThat(show.cluster.ok(new Read.ListPresence(ROOM, cursor)))
+                .isEqualTo(new Read.PresencePage(List.of(), cursor, false, List.of()));
+        assertThat(show.total(Role.DIRECTORY, "directory_listed")).isEqualTo(fans.size());
+    }
+
+    @Test
     void aNewLeaderDoesNotVouchForItsListWhileAServerCannotHearIt() {
         Address deaf = show.serverOf(fans.getFirst()).addressOf(Role.VOICE);
         List<Address> directory =

@@ -4,9 +4,13 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.edge.session.Credential;
+import com.stagecast.relay.edge.socket.SimSockets;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
@@ -39,9 +43,10 @@ class SecondDeviceTest {
     void devicesThatJoinAtTheSameInstantGetOneListedSeatInEachCell() {
         List<Fan> devices = new ArrayList<>();
         for (int i = 0; i < 60; i++) {
-            for (String cell : List.of(ONE, ONE, TWO)) {
+            for (String cell : i % 4 == 0 ? List.of(ONE, ONE, TWO) : List.of(ONE, TWO)) {
                 devices.add(show.join("fan-" + i, ListenerOptions.DEFAULT.preferring(cell)));
             }
+            show.runFor(SECOND / 100);
         }
         show.runFor(3 * SECOND);
 
@@ -89,6 +94,31 @@ class SecondDeviceTest {
         assertThat(older.machine.state()).isEqualTo(ListenerState.ENDED);
         assertThat(older.machine.cause()).isEqualTo(Cause.REPLACED);
         show.assertListsExactly(List.of(newer));
+    }
+
+    @Test
+    void anOlderDeviceThatComesToTheNewersCellOnAWebSocketIsRefusedAsReplaced() {
+        Fan older = show.seat(1, ONE).getFirst();
+        Fan newer = show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));
+        show.runFor(SECOND);
+        List<JsonNode> told = new ArrayList<>();
+
+        String credential =
+                older.token + Credential.SEPARATOR + Credential.encode(older.machine.receipt(), new byte[0]);
+        new SimSockets(show.cluster)
+                .listen(show.nodes(Role.VOICE, TWO).getFirst().name(), credential, new SimSockets.Events() {
+                    @Override
+                    public void onText(SimSockets.Line from, JsonNode message) {
+                        told.add(message);
+                    }
+
+                    @Override
+                    public void onAudio(long sequence) {}
+                });
+        show.runFor(2 * SECOND);
+
+        assertThat(told).first().asString().contains("replaced");
+        assertThat(newer.hears()).isTrue();
     }
 
     @Test

@@ -70,7 +70,7 @@ final class Show {
         final SimProcess phone = cluster.client();
         final ListenerMachine machine;
         int refusals;
-        private final String token;
+        final String token;
         private long heardNs = -SECOND;
 
         Fan(String name, String room, ListenerOptions options) {
