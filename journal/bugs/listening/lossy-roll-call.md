@@ -15,3 +15,5 @@
 **Cost.** A few bytes in each datagram of a call. While no call comes whole, a speaker who really is gone is reported late, and `air` says `unknown`. With 1,140 speakers a holder was reported after 3 to 5 s at 5% of loss, 5 to 6 s at 10% and 18 s at 20%, where 0.2.0 took 1.5 s at 10%. By arithmetic, 10,000 holders bear a tenth of that loss.
 
 **Test.** `RollsTest.losesNobodyWhosePartOfTheCallKeepsGettingLost` and `noticesOneAtACrowdedBroker…`. `norAtACrowdedBroker…` and `noticesADepartureThough…` are expected to fail.
+
+**Later.** What was left open here was taken up in [a redesign](../../decisions/speaker-status.md).

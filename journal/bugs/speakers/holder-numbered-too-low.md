@@ -24,3 +24,5 @@ A broker cannot take their word, since any one of them could then use up the roo
 **Cost.** Two more bytes for each room in a subscription, and about 45 on each hop for each new source and every 16,384 frames. One map look-up for each admitted frame. In the registry, one command in each lane for each grant or new source and every 262,144 frames, about 160 bytes of heap for each room that has been spoken in, and a new part of the snapshot. Not measured.
 
 **Test.** `SourcesTest`, and `RandomSourcesTest`, which ends each history with a restart of every node. For what is open, `SourcesTest.orIfItsCountRanAheadOfTheClockWhileTheRegistryWasDown`.
+
+**Later.** What was left open here was taken up in [a redesign](../../decisions/source-numbering.md).

@@ -29,3 +29,5 @@ A device could tell its age, but its clock stops while it sleeps, so the old one
 A bookmark is up to 17 bytes longer, on the wire and in the registry's log and snapshot. No release has stored one. Not measured.
 
 **Test.** `ReplacedSourceTest`, of which `orIfBothBrokersRestartedThenToo` is expected to fail. So is `SourcesTest.orIfTheClustersClockWentBackSinceTheLastOneCame`.
+
+**Later.** What was left open here was taken up in [a redesign](../../decisions/source-numbering.md).

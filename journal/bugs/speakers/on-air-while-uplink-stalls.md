@@ -16,3 +16,5 @@ Ending the spell only with a packet that is in time should mend that; it was not
 **Cost.** One more check for each socket each second; not measured.
 
 **Test.** `SilentEncoderTest.isNotOnAirWhileItsSocket…`. `norWhileTheyComeOnlyJustInTime…` and `norWhileTheyComeTooLateInBursts` are expected to fail.
+
+**Later.** What was left open here was taken up in [a redesign](../../decisions/speaker-status.md).

@@ -1,4 +1,4 @@
-# Two encoders with one SSRC took the air from each other (open)
+# Two encoders with one SSRC took the air from each other
 
 **Found by.** A model-run test on real processes, which cut the main's node from one broker and the backup's node from the other.
 
@@ -11,3 +11,5 @@ But a test of that fix cut the backup from one broker, let it take over, and kil
 A node that hears only a lagging broker cannot tell those two cases apart. Encoders with SSRCs of their own have neither fault.
 
 **Test.** `PausedIngestTest.encodersOfOneSsrcThatEachReachOneBrokerDoNotTakeTurns`, which is expected to fail.
+
+**Later.** What was left open here was taken up in [a redesign](../../decisions/rtp-twins.md).

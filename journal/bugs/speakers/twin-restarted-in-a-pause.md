@@ -16,3 +16,5 @@ which the old twin counts apart. The brokers would have to say how old their new
 
 **No bug.** It was suspected that a twin 0.3 to 0.8 s behind the other plays old frames when it takes over. It plays each packet once, as soon as it has it, and [age starts at the node that takes a packet in](../../../docs/promises.md#which-promises-hold-for-which-client).
 The gap is as long as the lag, since no live node has the next packet sooner. `LaggingTwinTest.theLossOfTheNearerNode…` shows both.
+
+**Later.** What was left open here was taken up in [a redesign](../../decisions/rtp-twins.md).

@@ -140,7 +140,7 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
-        mesh.on(Topic.BOOKMARKS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
+        mesh.on(Topic.CHECKPOINTS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
         mesh.on(Topic.PROPOSAL, this::onProposal);

@@ -28,8 +28,8 @@ public enum Topic {
     CELL_CLOCK,
     /** Seats that newer joins have replaced, from their voice server to the others of its cell. */
     REPLACEMENTS,
-    /** How far rooms' sequences have come, between a broker and the registry. */
-    BOOKMARKS,
+    /** How far speakers' sequences have come, between a broker and the registry. */
+    CHECKPOINTS,
     /** Who is there, for operators: bridge to broker, and broker to registry. */
     CENSUS,
     /** A directory's question whether it may begin with no records, and the registry's yes. Neither has a body. */

@@ -19,13 +19,13 @@ public record SpeakerCheckpoint(long room, String speaker, Checkpoint checkpoint
 
     /** Packs them into as few messages as will hold them. */
     public static void send(List<SpeakerCheckpoint> all, Consumer<Writer> to) {
-        Writer out = new Writer().choice(Topic.BOOKMARKS);
+        Writer out = new Writer().choice(Topic.CHECKPOINTS);
         for (SpeakerCheckpoint each : all) {
             int before = out.length();
             write(out, each);
             if (out.length() > Datagram.MAX_MESSAGE_BYTES) {
                 to.accept(out.truncate(before));
-                write(out.clear().choice(Topic.BOOKMARKS), each);
+                write(out.clear().choice(Topic.CHECKPOINTS), each);
             }
         }
         to.accept(out);

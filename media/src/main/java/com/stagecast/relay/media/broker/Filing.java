@@ -39,7 +39,7 @@ final class Filing {
     }
 
     void onAnswers(Consumer<SpeakerCheckpoint> hearer) {
-        mesh.on(Topic.BOOKMARKS, (from, in) -> {
+        mesh.on(Topic.CHECKPOINTS, (from, in) -> {
             if (from.role() != Role.REGISTRY) {
                 throw new MalformedException("only the registry has checkpoints on file");
             }

@@ -128,6 +128,10 @@ final class Numbering {
         if (frame.sequence() / Checkpoint.STEP > known.sequence() / Checkpoint.STEP) {
             add(new Checkpoint(frame.sequence(), source, base, Application.NONE));
         }
+        if (frame.grant() != leftUnderGrant && filed != null) {
+            filed = Checkpoint.NONE; // a restore may have lost it, and only a holder's is sure to be kept
+            settle();
+        }
         if (frame.grant() != leftUnderGrant || !known.equals(leftWithCells)) {
             leftUnderGrant = frame.grant();
             leftWithCells = known;

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A caster's first device loses its network, and comes back to a broker that does not hear the second. */
 class ReplacedSourceTest {
@@ -72,12 +74,17 @@ class ReplacedSourceTest {
         assertStaysOutAfter(this::isTheNewOnes);
     }
 
-    @Test
-    void staysOutIfBothBrokersRestartedWhileAGuestHadTheFloor() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150})
+    void staysOutIfBothBrokersRestartedWhileAGuestHadTheFloor(int registryAwayMs) {
         studio.lost = studio.lost.or(this::isTheNewOnes);
         studio.cluster.ok(new Write.GrantFloor("final", "guest"));
         restartBrokersInTurn();
         studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        List<Address> members = studio.nodes(Role.REGISTRY).stream()
+                .map(node -> node.addressOf(Role.REGISTRY))
+                .toList();
+        studio.heldNs = to -> members.contains(to) ? registryAwayMs * Timing.MS : 0;
         studio.lost = this::isTheNewOnes;
         studio.run(2500);
 

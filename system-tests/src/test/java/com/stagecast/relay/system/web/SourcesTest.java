@@ -157,6 +157,34 @@ class SourcesTest {
         assertThat(current.ended).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBrokerThatNeverHearsTheNewDeviceLearnsOfItFromTheRegistry(boolean onlyAtTheNextGrant) {
+        Address brokerA = studio.broker(Lane.A).addressOf(Role.BROKER);
+        Address brokerB = studio.broker(Lane.B).addressOf(Role.BROKER);
+        List<Address> members = studio.nodes(Role.REGISTRY).stream()
+                .map(node -> node.addressOf(Role.REGISTRY))
+                .toList();
+        studio.cluster.ok(new Write.RevokeFloor("final"));
+        Studio.App old = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        Studio.App current = studio.new App('N', SpeakerOptions.DEFAULT);
+        long deafUntilNs = onlyAtTheNextGrant ? studio.now() + 500 * MS : 0;
+        studio.lost = (from, to) -> (from.equals(old.device.address()) && to.equals(brokerA))
+                || (from.equals(brokerA) && to.equals(old.device.address()))
+                || (from.equals(current.device.address()) && to.equals(brokerB))
+                || (members.contains(from) && to.equals(brokerB) && studio.now() < deafUntilNs);
+        studio.run(1000);
+
+        if (onlyAtTheNextGrant) {
+            studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        }
+        studio.run(4000);
+
+        assertThat(old.ended).isEqualTo(Reason.REPLACED);
+        assertThat(current.ended).isNull();
+    }
+
     @Test
     void aBackupTakesOverWithTheRegistryDownThoughBothBrokersHaveRestartedSince() {
         Studio.Encoder main = studio.new Encoder('A', 1, 1);
