@@ -12,6 +12,7 @@ others were suspected from reading. Each was reproduced before it was mended.
 | A cell's directory is down, and one bridge sends to its broker but gets nothing back | The other bridge's removal was accepted | `DrainRefusalTest.keepsItInASilentCell…` |
 | The same, and the other lane's broker is drained | The slot moved, and the cell was silent for 520 ms | `NeededLaneTest.movesNoSlotWhileACellThatRuns…` |
 | A room's only listener is moving to a cell, and the old cell answers 900 ms late | The new cell's drain was accepted | `DrainAmidMoversTest` |
+| A server with a speaker on air is cut from its directory and its bridges | It was taken for dead, and its drain and removal were accepted. The brokers now say which node a holder comes in through | `SecondEncoderTest.aDrainIsRefusedWhileOnlyTheBrokersHear…` |
 
 ## Who gets a broker's audio
 

@@ -63,6 +63,9 @@ final class Barrier {
         @Nullable
         Changeover changeover;
 
+        @Nullable
+        Settlement settlement;
+
         Run(Confirmation confirmation) {
             this.confirmation = confirmation;
         }
@@ -153,6 +156,14 @@ final class Barrier {
         }
     }
 
+    void onSettled(Link broker, FenceMessage.Settled settled) {
+        Run run = runs.get(settled.version());
+        if (run != null && run.settlement != null) {
+            run.settlement.onSettled(broker, settled, env.nowNs());
+            wake();
+        }
+    }
+
     /** @param afterErrands runs once after any number of {@link #awaitBrokers}' callbacks */
     long onTick(long now, boolean leading, Runnable afterErrands) {
         if (now >= checkAtNs) {
@@ -205,6 +216,13 @@ final class Barrier {
     private void advance(Fence fence, Map<Lane, Blocked> byLane, long now) {
         Run run = runs.computeIfAbsent(fence.version(), _ -> new Run(new Confirmation(mesh, fence)));
         long passAtNs = Math.max(run.proposeAtNs, silentAtNs(fence, run, byLane, now));
+        if (state.fences().waitNs(fence) > 0) {
+            if (run.settlement == null) {
+                run.settlement = new Settlement(mesh, fence);
+            }
+            checkAtNs = Math.min(checkAtNs, run.settlement.advance(now));
+            passAtNs = Math.max(passAtNs, run.settlement.overAtNs());
+        }
         if (state.fences().followsNamesake(fence)) {
             return;
         }

@@ -160,7 +160,9 @@ final class Changeover {
     private long schedule(long now) {
         if (now >= roundAtNs) {
             roundAtNs = now + ROUND_NS;
-            long leftNs = Math.max(0, silentAtNs - now);
+            // A wait of 0 ends the notice at once, with no Settlement.
+            boolean mayHoldOver = sides.stream().anyMatch(side -> side.promise != null && side.promise.mayHoldOver());
+            long leftNs = Math.max(mayHoldOver ? 1 : 0, silentAtNs - now);
             sides.forEach(this::level);
             sides.forEach(
                     side -> send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));

@@ -34,14 +34,11 @@ final class Rolls {
     private final Catalog catalog;
     private final Map<String, Run> runs = new HashMap<>();
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
-    private final Map<Naming, Long> namingsUntilNs = new HashMap<>();
     private final Map<String, Map<Long, Stay>> holdersByBroker = new HashMap<>();
     private long tendAtNs;
 
     /** A broker's unbroken run of calls. Its speakers have had the time to find it by {@code settledAtNs}. */
     private record Run(Link link, long settledAtNs, long lastNs) {}
-
-    private record Naming(String broker, String node) {}
 
     /** A room's holder at one broker. */
     private record Stay(long sinceNs, long untilNs) {}
@@ -67,7 +64,6 @@ final class Rolls {
                 case Census.Server(String name) -> {
                     if (catalog.node(name) != null) {
                         nodesUntilNs.put(name, after(nowNs, 1));
-                        namingsUntilNs.put(new Naming(from.node(), name), after(nowNs, 1));
                     }
                 }
                 case Census.Present present -> onPresent(from.node(), present, nowNs);
@@ -96,11 +92,6 @@ final class Rolls {
     /** Whether a bridge of its cell hears a node. */
     boolean hears(String node) {
         return env.nowNs() < nodesUntilNs.getOrDefault(node, Long.MIN_VALUE);
-    }
-
-    /** The same, of a bridge that reaches this broker. */
-    boolean isNamedBy(String broker, String node) {
-        return env.nowNs() < namingsUntilNs.getOrDefault(new Naming(broker, node), Long.MIN_VALUE);
     }
 
     /** Whether a node of a cell may be getting audio: a bridge hears it, or a broker that would say so is not heard. */
@@ -151,7 +142,6 @@ final class Rolls {
         holdersByBroker.values().forEach(stays -> stays.values().removeIf(stay -> stay.untilNs() < nowNs));
         holdersByBroker.values().removeIf(Map::isEmpty);
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
-        namingsUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         speakers.tend(nowNs);
         if (leading) {
             speakers.changes(clock.nowMs()).forEach(propose);

@@ -55,10 +55,11 @@ final class ServerReports {
         return report != null && report.isHeard() && report.vitals().fed() && bridged.contains(server.cell());
     }
 
-    /** Whether a speaker who has the floor is known to come in through it. */
+    /** Whether a speaker who has the floor is known to come in through it. Of a server that its directory does not hear, the brokers say. */
     boolean isOnAir(Node server) {
         Server report = reports.get(server.name());
-        return report != null && report.vitals().onAir() > 0;
+        return (report != null && report.vitals().onAir() > 0)
+                || (!isSeen(server) && rolls.speakers.isOnAirThrough(server.name()));
     }
 
     /** Whether it may be there, with nobody to say who is on it. */

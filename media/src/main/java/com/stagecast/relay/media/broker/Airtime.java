@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,13 @@ import org.jspecify.annotations.Nullable;
 final class Airtime {
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** A holdover delays the successor, so none is asked for until a promise is nearly as old as a frame's life. */
+    private static final long HOLDOVER_LEAD_NS = 100 * Timing.MS;
+
     private final Env env;
     private final Catalog catalog;
     private final Lease lease;
+    private final Holds holds;
     private final Long2ObjectMap<List<Turn>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, Floor> heldFloors = new HashMap<>(); // so that a notice need not repeat who is leaving
     private long openAtNs = NEVER;
@@ -54,6 +59,7 @@ final class Airtime {
         long offeredNs;
         long promisedTo;
         boolean mayExtend;
+        boolean mayHoldOver;
 
         Turn(String speaker, long grant) {
             this.speaker = speaker;
@@ -61,7 +67,8 @@ final class Airtime {
         }
     }
 
-    Airtime(Env env, Catalog catalog, CatalogFeed feed, Lease lease) {
+    Airtime(Env env, Catalog catalog, CatalogFeed feed, Lease lease, Holds holds) {
+        this.holds = holds;
         this.env = env;
         this.catalog = catalog;
         this.lease = lease;
@@ -115,9 +122,10 @@ final class Airtime {
      * Gives each turn before the fence a deadline, or moves it as asked.
      *
      * @param firstNs the deadline for a turn that has none
+     * @param wasTalking whether any of the room's frames is under 400 ms old
      * @return the latest of their deadlines and {@code firstNs}
      */
-    long close(FenceMessage.Close close, long firstNs) {
+    long close(FenceMessage.Close close, long firstNs, boolean wasTalking) {
         long latestNs = firstNs;
         for (Turn turn : turnsOf(close.room())) {
             if (turn.fence <= close.version()) {
@@ -126,6 +134,7 @@ final class Airtime {
                     turn.promisedNs = env.nowNs();
                     turn.promisedTo = close.asker();
                     turn.mayExtend = true;
+                    turn.mayHoldOver = wasTalking;
                 }
                 // Each asker counts on the deadline moving only at its own word, so with two it never moves.
                 turn.mayExtend &= turn.promisedTo == close.asker();
@@ -137,6 +146,44 @@ final class Airtime {
             }
         }
         return latestNs;
+    }
+
+    boolean mayHoldOver(long room) {
+        return turnsOf(room).stream().anyMatch(turn -> turn.mayHoldOver);
+    }
+
+    /** Names each room whose holder is talking, and is about to be cut off with no successor due. */
+    void forEachOverdue(Consumer<Room> action) {
+        long now = env.nowNs();
+        byRoom.forEach((id, turns) -> {
+            Room room = catalog.room(id);
+            if (room != null
+                    && !room.notice().isScheduled()
+                    && turns.stream().anyMatch(turn -> isOverdue(turn, room, now))) {
+                action.accept(room);
+            }
+        });
+    }
+
+    private static boolean isOverdue(Turn turn, Room room, long now) {
+        return turn.mayHoldOver
+                && turn.fence == room.notice().fence()
+                && now - turn.offeredNs < HOLDOVER_LEAD_NS
+                && now - turn.promisedNs >= Timing.MAX_AGE_NS - HOLDOVER_LEAD_NS
+                && turn.deadlineNs < now + Timing.MAX_AGE_NS;
+    }
+
+    boolean hasTurnEndedBy(long room, long notice) {
+        return turnsOf(room).stream().anyMatch(turn -> turn.fence == notice);
+    }
+
+    /** See {@link Holdover}. */
+    void holdOver(long room, long notice, long untilNs) {
+        for (Turn turn : turnsOf(room)) {
+            if (turn.fence == notice && turn.mayHoldOver) {
+                turn.deadlineNs = Math.max(turn.deadlineNs, untilNs);
+            }
+        }
     }
 
     void onCountdown(FenceMessage.Countdown countdown) {
@@ -236,6 +283,7 @@ final class Airtime {
                     .filter(last -> last.fence == room.notice().fence())
                     .mapToLong(last -> last.silentEverywhereAtNs)
                     .reduce(env.nowNs() + room.notice().opensAfterNs(), Math::min);
+            turn.opensAtNs = Math.max(turn.opensAtNs, holds.endNs(room.id()));
             openAtNs = Math.min(openAtNs, turn.opensAtNs);
             List<Turn> turns = byRoom.computeIfAbsent(room.id(), _ -> new ArrayList<>(1));
             turns.removeIf(

@@ -37,6 +37,7 @@ public final class Broker implements Machine {
     private final Lease lease;
     private final Tenures tenures;
     private final Airtime airtime;
+    private final Holdover holdover;
     private final Witness witness;
     private final Filing filing;
     private final Publisher bridges;
@@ -51,8 +52,10 @@ public final class Broker implements Machine {
         mesh = new Mesh(context, Role.BROKER);
         lease = new Lease(env, mesh, self, context.syncedVersion().getAsLong());
         tenures = new Tenures(self.name());
-        airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease);
-        witness = new Witness(env, mesh.catalog(), airtime);
+        Holds holds = new Holds(env);
+        airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease, holds);
+        holdover = new Holdover(env, mesh, self, lease, airtime, holds);
+        witness = new Witness(env, mesh.catalog(), airtime, holds);
         filing = new Filing(mesh, self);
         CellCopies cells = new CellCopies(context, mesh);
         bridges = new Publisher(
@@ -90,6 +93,7 @@ public final class Broker implements Machine {
     @Override
     public long onTick() {
         witness.onTick();
+        holdover.onTick();
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
@@ -149,6 +153,14 @@ public final class Broker implements Machine {
             when from.role() == Role.BROKER -> lease.vouchToOtherLane(from, nonce);
             case FenceMessage.LeaseGrant grant -> lease.onGrant(from, grant);
             case FenceMessage.Countdown countdown when from.role() == Role.REGISTRY -> airtime.onCountdown(countdown);
+            case FenceMessage.HoldoverRequest request
+            when from.role() == Role.BROKER -> holdover.onRequest(from, request);
+            case FenceMessage.HoldoverGrant grant when from.role() == Role.BROKER -> holdover.onGrant(grant);
+            case FenceMessage.Settle settle
+            when from.role() == Role.REGISTRY -> {
+                mesh.feed().onClaim(from, settle.scheduledBy());
+                witness.onSettle(from, settle);
+            }
             case FenceMessage.Vote vote when from.role() == Role.BRIDGE -> lease.onVote(from, vote);
             case FenceMessage.LeaseRequest(long nonce) when from.role() == Role.BRIDGE -> lease.vouch(from, nonce);
             case FenceMessage.Query query

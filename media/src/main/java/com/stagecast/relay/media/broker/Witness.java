@@ -21,6 +21,7 @@ final class Witness {
     private final Env env;
     private final Catalog catalog;
     private final Airtime airtime;
+    private final Holds holds;
     private final long startedNs;
     private final Long2LongMap lastCaptureByRoom = new Long2LongOpenHashMap();
     private final List<Waiting> waiting = new ArrayList<>();
@@ -29,7 +30,8 @@ final class Witness {
 
     private record Waiting(long version, Runnable answer) {}
 
-    Witness(Env env, Catalog catalog, Airtime airtime) {
+    Witness(Env env, Catalog catalog, Airtime airtime, Holds holds) {
+        this.holds = holds;
         this.airtime = airtime;
         this.env = env;
         this.catalog = catalog;
@@ -48,6 +50,13 @@ final class Witness {
 
     void onClose(Link from, FenceMessage.Close close) {
         await(close.version(), () -> promise(from, close));
+    }
+
+    void onSettle(Link from, FenceMessage.Settle settle) {
+        await(settle.scheduledBy(), () -> {
+            long leftNs = Math.max(0, holds.endNs(settle.room()) - env.nowNs());
+            from.send(new FenceMessage.Settled(settle.version(), leftNs).write(out));
+        });
     }
 
     void onTick() {
@@ -79,7 +88,7 @@ final class Witness {
 
     private void confirm(Link asker, FenceMessage.Query query) {
         long lastNs = query.room() == 0
-                ? lastCaptureByRoom.values().longStream().max().orElse(0)
+                ? lastCaptureByRoom.values().longStream().reduce(holds.lastBeganNs(), Math::max)
                 : lastCaptureByRoom.get(query.room());
         long quietNs = Math.min(env.nowNs() - orStart(lastNs), REMEMBER_NS);
         asker.send(new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo()).write(out));
@@ -89,14 +98,19 @@ final class Witness {
     private void promise(Link asker, FenceMessage.Close close) {
         long now = env.nowNs();
         Room room = catalog.room(close.room());
+        long expiresNs = orStart(lastCaptureByRoom.get(close.room())) + Timing.MAX_AGE_NS;
         long silentAtNs = room != null && room.fastHandoff()
-                ? airtime.close(close, now)
-                : airtime.close(close, orStart(lastCaptureByRoom.get(close.room())) + Timing.MAX_AGE_NS)
-                        + Timing.CLOCK_MARGIN_NS;
+                ? airtime.close(close, now, now < expiresNs)
+                : airtime.close(close, expiresNs, now < expiresNs) + Timing.CLOCK_MARGIN_NS;
         long leftNs = Math.max(0, silentAtNs - now);
-        asker.send(
-                new FenceMessage.Promise(close.version(), close.asker(), now, leftNs, airtime.isTalkingOn(close.room()))
-                        .write(out));
+        asker.send(new FenceMessage.Promise(
+                        close.version(),
+                        close.asker(),
+                        now,
+                        leftNs,
+                        airtime.isTalkingOn(close.room()),
+                        airtime.mayHoldOver(close.room()))
+                .write(out));
     }
 
     /** This broker's previous run may have admitted frames right up to this one's start. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * standby that it is about to have.
  */
 final class Lines {
+    /** From this round trip on, the silences of a hand-off and of asking for cover can add up to over 500 ms. */
+    private static final long FAR_RTT_NS = 100 * Timing.MS;
+
     static final int PLACES = 4;
 
     /** A server that was left for another may be ahead of it, so it plays on until the other has surely caught up. */
@@ -219,7 +222,8 @@ final class Lines {
         refusals = line.keys() == null ? refusals : 0;
         if (line.isPingDue(nowNs)) {
             String behind = server == null ? "" : server.server();
-            line.ping(new Request.Ping(nowNs, false, repeats, behind, "", 0), Line.Urgency.USUAL, nowNs);
+            int far = line.isMeasured() && line.clock.bestRttNs() > FAR_RTT_NS ? Request.FAR : 0;
+            line.ping(new Request.Ping(nowNs, false, repeats | far, behind, "", 0), Line.Urgency.USUAL, nowNs);
         }
         return line.onTick();
     }

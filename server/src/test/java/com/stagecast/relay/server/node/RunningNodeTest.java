@@ -26,6 +26,7 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.Listener;
@@ -69,7 +70,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,6 +191,47 @@ class RunningNodeTest {
 
         admin(new Write.Drain(Write.Target.NODE, "one", 1, true));
         await(() -> canary() == CanaryState.DEAF);
+    }
+
+    /** The alert fires on a rise, which it would miss if the series began at 1. */
+    @Test
+    void carriesOnAfterARoleThrowsAndRaisesTheSeriesThatTheBugAlertWatches() throws Exception {
+        Matcher alert = Pattern.compile("alert: Bug\\s+expr: increase\\((\\w+)\\[5m]\\) > 0")
+                .matcher(Files.readString(Path.of("../ops/alerts.yml")));
+        assertThat(alert.find()).isTrue();
+        String series = "(?s).*\\n" + alert.group(1) + "\\{[^}]*role=\"broker\"[^}]*} ";
+        AtomicBoolean throwsNext = new AtomicBoolean();
+        AtomicLong turns = new AtomicLong();
+        running.add(RunningNode.start(dir, "one", new Hooks() {
+            @Override
+            public Machine machine(Role role, Machine real) {
+                return role != Role.BROKER
+                        ? real
+                        : new Machine() {
+                            @Override
+                            public void onDatagram(Address from, Reader datagram) {
+                                real.onDatagram(from, datagram);
+                            }
+
+                            @Override
+                            public long onTick() {
+                                if (throwsNext.getAndSet(false)) {
+                                    throw new IllegalStateException("planted");
+                                }
+                                turns.incrementAndGet();
+                                return real.onTick();
+                            }
+                        };
+            }
+        }));
+        await(() -> probe("one", "/metrics").matches(series + "0.*"));
+
+        throwsNext.set(true);
+
+        await(() -> probe("one", "/metrics").matches(series + "1.*"));
+        long turnsSoFar = turns.get();
+        await(() -> turns.get() > turnsSoFar);
+        assertThat(running.getFirst().failure()).isNotDone();
     }
 
     @Test

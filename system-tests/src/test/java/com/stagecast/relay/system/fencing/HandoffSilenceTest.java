@@ -10,7 +10,6 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -140,7 +139,6 @@ class HandoffSilenceTest {
     }
 
     @Test
-    @KnownIssue("with no leader after the promises")
     void staysUnder500MsWhenTheRegistryIsLostAfterThePromises() {
         for (long atNs = 0; atNs < 20 * MS; atNs += MS) {
             Stage stage = new Stage(3, 1);
@@ -159,7 +157,6 @@ class HandoffSilenceTest {
 
     /** The holder's last words cannot reach it in time, and the failover's own silence comes on top of that. */
     @Test
-    @KnownIssue("a far listener's server fails")
     void staysUnder500MsWhenAFarListenersServerFailsAsTheFloorChangesHands() {
         for (long atNs = 340 * MS; atNs <= 460 * MS; atNs += 20 * MS) {
             for (String server : List.of("cell-1-voice-1", "cell-1-voice-2")) {

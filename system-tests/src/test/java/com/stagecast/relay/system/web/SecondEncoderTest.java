@@ -77,10 +77,28 @@ class SecondEncoderTest {
     }
 
     @Test
+    void aDrainIsRefusedWhileOnlyTheBrokersHearTheNodeThatIsOnAir() throws Exception {
+        Show show = new Show(1);
+        Node node = onAir(show);
+        Set<String> cell = show.cluster.layout().nodes().stream()
+                .filter(each -> each.cell().equals(node.cell()))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        show.cluster.fleet().impose(node, new Conditions(0, 0, 0, false, false, false, cell, 0, 0));
+        show.run(8000);
+
+        assertThat(List.of(
+                        show.cluster.call(new Write.Drain(Write.Target.NODE, node.name(), 1000)),
+                        show.cluster.call(new Write.RemoveNode(node.name()))))
+                .allSatisfy(answer ->
+                        assertThat(answer).asString().contains("CONFLICT", "comes in through " + node.name()));
+    }
+
+    @Test
     void nobodyIsOnAirThroughANodeThatDiedWithItsBridges() throws Exception {
         Show show = new Show(1);
         Node node = onAir(show);
-        show.cluster.fleet().kill(node);
+        show.edges.kill(node);
         show.cluster.layout().nodes(Role.BRIDGE, node.cell()).forEach(show.cluster.fleet()::kill);
         show.run(8000);
 

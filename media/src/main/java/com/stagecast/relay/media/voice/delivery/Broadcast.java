@@ -38,6 +38,7 @@ public final class Broadcast implements Wave.Schedule {
     private final Pace pace;
     private final Wards wards;
     private final Stagger stagger;
+    private final SteppingStones stones = new SteppingStones();
     private final List<Wave> waves = new ArrayList<>();
     private final List<Wave> playing = new ArrayList<>();
     private long frameNs = Pace.USUAL_FRAME_NS;
@@ -133,6 +134,14 @@ public final class Broadcast implements Wave.Schedule {
                 fanOut.enqueue(early, nowNs);
             }
         }
+        if (stones.isOne(frame, nowNs) && !pace.isBusy()) {
+            for (Wave wave : waves) {
+                if (wave.isFar && !wave.plays) {
+                    wave.stone = backlog.end() - 1;
+                    fanOut.enqueue(wave, nowNs);
+                }
+            }
+        }
     }
 
     /** Frames are waiting behind a hole, so this is no silence. */
@@ -159,10 +168,19 @@ public final class Broadcast implements Wave.Schedule {
 
     @Override
     public void send(Wave wave, long nowNs) {
-        if (wave.members.isEmpty() || !wave.plays) {
+        if (wave.members.isEmpty()) {
             return;
         }
         backlog.expire(nowNs);
+        long stone = wave.stone;
+        wave.stone = -1;
+        if (!wave.plays) {
+            if (stone >= backlog.start()) {
+                writeHead(false, 0, stone, false, nowNs);
+                fanOut.send(fanOut.all(wave), wave.members.size(), roomKey, backlog, stone, stone + 1, 0);
+            }
+            return;
+        }
         long end = backlog.end();
         long promiseNs = promiseNs(nowNs);
         wave.dueNs = nowNs + promiseNs;

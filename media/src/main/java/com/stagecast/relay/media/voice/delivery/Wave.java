@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.delivery;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Session;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,9 @@ public final class Wave {
 
     /** Which frames each datagram repeats, as in a ping. */
     final int repeats;
+
+    /** See {@link Request#FAR}. */
+    final boolean isFar;
 
     /** The server that its listeners sit on, if this one only stands by for them. Otherwise empty. */
     final String behind;
@@ -46,6 +50,9 @@ public final class Wave {
 
     /** How many of the members are standbys, kept here so that sending reads no member. */
     int standbys;
+
+    /** While it stands by: the index in the backlog of a {@linkplain SteppingStones stepping stone} that it is owed, or -1. */
+    long stone = -1;
 
     boolean queued;
     long queuedNs;
@@ -125,7 +132,8 @@ public final class Wave {
 
     Wave(Schedule schedule, int repeats, String behind) {
         this.schedule = schedule;
-        this.repeats = repeats;
+        this.repeats = repeats & ~Request.FAR;
+        isFar = isFar(repeats, behind);
         this.behind = behind;
         recipients = standsBy() ? null : new Recipients();
     }
@@ -135,7 +143,13 @@ public final class Wave {
     }
 
     boolean isFor(int wantedRepeats, String server) {
-        return repeats == wantedRepeats && behind.equals(server);
+        return repeats == (wantedRepeats & ~Request.FAR)
+                && isFar == isFar(wantedRepeats, server)
+                && behind.equals(server);
+    }
+
+    private static boolean isFar(int repeats, String behind) {
+        return (repeats & Request.FAR) != 0 && !behind.isEmpty();
     }
 
     void add(Member member) {

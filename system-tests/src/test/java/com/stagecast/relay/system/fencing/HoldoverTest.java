@@ -1,0 +1,81 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.system.fencing.Stage.Harm;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Both brokers have promised a deadline, and then hear no more from the registry. */
+class HoldoverTest {
+    private static final Harm REGISTRY_UNHEARD =
+            (from, to, _) -> from.startsWith("registry") && !to.startsWith("registry") ? Harm.LOST : 0;
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsTheHolderOnAirAndTheGrantPendingUntilTheRegistryIsBack(RoomInfo.Handoff handoff) {
+        Stage stage = new Stage(3, 1, handoff);
+        List<Answer<RoomInfo>> answers = grantUpToThePromises(stage);
+        stage.world.runFor(2 * SECOND);
+        assertThat(stage.cluster.node("broker-a1").counter("holdovers_total")).isPositive();
+        assertThat(stage.turns("cell-1")).containsExactly("ann");
+        assertThat(answers).isEmpty();
+
+        stage.harm(Harm.NONE);
+        assertThat(stage.world.runUntil(() -> !answers.isEmpty(), 2 * SECOND)).isTrue();
+        long answeredNs = stage.world.nowNs();
+        stage.world.runFor(SECOND);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Ok.class);
+        assertThat(stage.turns(Stage.FAR)).containsExactly("ann", "bob");
+        assertThat(stage.longestGapNs(Stage.FAR)).isLessThan(500 * MS);
+        if (handoff == RoomInfo.Handoff.BARRIER) {
+            assertThat(stage.played).noneMatch(each -> each.speaker().equals("ann") && each.atNs() >= answeredNs);
+            assertThat(stage.longestGapNs("cell-1")).isLessThan(200 * MS);
+            assertThat(stage.fencedFrames()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsNoSuccessorWhileABrokerBeyondACutMayCarryTheHolder(boolean theOtherRestarts) {
+        Stage stage = new Stage(3, 1);
+        grantUpToThePromises(stage);
+        stage.world.runFor(600 * MS);
+
+        stage.starve("broker-a1");
+        stage.harm(Harm.NONE);
+        if (theOtherRestarts) {
+            stage.restart("broker-b1");
+            stage.speak("bob"); // who would otherwise dial it again only when all is over
+        }
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    /** The registry gets the promises and commits the wait, but nobody hears of that. */
+    private static List<Answer<RoomInfo>> grantUpToThePromises(Stage stage) {
+        boolean[] scheduled = {false};
+        stage.harm((from, to, bytes) -> {
+            scheduled[0] |= stage.cluster.nodes(Role.REGISTRY).stream()
+                    .anyMatch(member -> member.machine(Registry.class)
+                            .catalog()
+                            .room(Stage.ROOM)
+                            .notice()
+                            .isScheduled());
+            return scheduled[0] ? REGISTRY_UNHEARD.delayNs(from, to, bytes) : 0;
+        });
+        return stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
+    }
+}
