@@ -72,10 +72,18 @@ final class Microphone {
     /** A source that has left, and comes back waiting, is not live for having been so when this broker last saw it. */
     void add(Connection connection, long nowNs) {
         hasSource &= !connection.defers || connections.stream().anyMatch(this::isLive);
-        if (numbering.checkTenure() || connections.isEmpty()) {
+        boolean mayBeReplaced = connection.hello.base() != 0;
+        if (numbering.checkTenure() || (connections.isEmpty() && (mayBeReplaced || !numbering.isRead()))) {
             readCheckpoint(nowNs);
         }
         connections.add(connection);
+    }
+
+    /** Its speaker is likely to connect soon. */
+    void expect(long nowNs) {
+        if (numbering.checkTenure()) {
+            readCheckpoint(nowNs);
+        }
     }
 
     /** For any change that may have given the room another broker. */

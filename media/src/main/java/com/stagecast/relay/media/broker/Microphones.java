@@ -37,6 +37,7 @@ final class Microphones {
         mesh.feed().watch(change -> {
             if (change.entry() instanceof Room room) {
                 in(room.id()).forEach(each -> each.checkTenure(env.nowNs()));
+                expectHolder(room);
             } else if (change.entry() == null || change.entry() instanceof Slot) {
                 forEach(each -> each.checkTenure(env.nowNs()));
             }
@@ -96,6 +97,13 @@ final class Microphones {
         byRoom.values().removeIf(room -> room.values().removeIf(this::isUnused) && room.isEmpty());
         while (unused.size() > MAX_UNUSED) {
             filing.forget(unused.pollFirstEntry().getValue().numbering);
+        }
+    }
+
+    /** Reads the checkpoint of a holder who has yet to connect, so that the room need not wait for that too. */
+    private void expectHolder(Room room) {
+        if (!room.floor().speaker().isEmpty() && filing.tenure(room.id()) != Filing.NO_TENURE) {
+            of(room.id(), room.floor().speaker()).expect(env.nowNs());
         }
     }
 

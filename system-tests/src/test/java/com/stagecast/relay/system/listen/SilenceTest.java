@@ -36,7 +36,9 @@ class SilenceTest {
         show.run(2500);
         assertThat(phone.machine.stats().speaker()).isEqualTo(LOST);
         show.run(7500);
-        assertThat(longestGapMs()).isBetween(9300L, 10_000L);
+        long sinceLastFrameMs = phone.machine.stats().silentNs() / Timing.MS;
+        assertThat(sinceLastFrameMs).isBetween(9980L, 10_020L);
+        assertThat(longestGapMs()).isBetween(9300L, sinceLastFrameMs);
 
         show.connectCaster("caster", SpeakerOptions.DEFAULT);
         show.run(3000);
