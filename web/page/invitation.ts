@@ -16,7 +16,8 @@ export function readInvitation(fragment: string): Invitation {
   if (!token) throw new RelayError("no_token");
   const [, payload = "", signature = ""] = token.split(".");
   const { room, role } = claimsIn(payload);
-  if (signature.length < SHORTEST_SIGNATURE_CHARS || typeof role !== "string") throw new RelayError("cut_link");
+  const isWhole = signature.length >= SHORTEST_SIGNATURE_CHARS && /^[\w=-]+\.[\w=-]+\.[\w=-]+$/.test(token);
+  if (!isWhole || typeof role !== "string") throw new RelayError("cut_link");
   if (typeof room !== "string" || !["listener", "speaker"].includes(role)) throw new RelayError("wrong_role");
   return { token, room, role };
 }

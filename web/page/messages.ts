@@ -26,7 +26,8 @@ const PROBLEMS: Record<string, string> = {
 /** What the page is waiting for, by the cause of the last failed attempt. */
 const WAITS: Record<string, string> = {
   overloaded: "The room is full for now. Keep this page open: you get in as soon as there is a seat.",
-  udp_blocked: "This network blocks WebRTC. Keep this page open: it is trying another way.",
+  no_answer: "Your connection was interrupted. Keep this page open: it is connecting again.",
+  udp_blocked: "Your network blocks WebRTC. Keep this page open: it is trying another way.",
   no_such_room: "Looking for the room…",
 };
 
@@ -44,6 +45,6 @@ export function describeWait(cause: RelayError): string {
 export const PLAYS_ON =
   "You still hear the room, but no server can tell this page who speaks. Keep it open: it keeps trying.";
 
-export function describeMove(from: string, to: string): string {
-  return `A server went away, so you were moved from ${from} to ${to}. There is nothing that you need to do.`;
-}
+export const OUT_OF_TOUCH = "No server can tell this page who speaks. Keep this page open: it keeps trying.";
+
+export const PROMPTING = "Your browser is asking whether this page may use the microphone. Allow it to take the floor.";

@@ -12,7 +12,10 @@ export interface TurnEvents extends Pick<Options, "onState" | "onStatus"> {
   onLost(why: string): void;
 }
 
-/** One turn at the floor: an open microphone, from asking for the floor until leaving or losing it. */
+/**
+ * One turn at the floor: an open microphone, from asking for the floor until leaving or losing it. It is bound to one
+ * grant, so a page that is out of touch is not heard when the floor comes back.
+ */
 export class Turn {
   readonly speaker: Speaker;
   /** The newest grant known to be ours, or 0. */
@@ -31,11 +34,16 @@ export class Turn {
     private readonly pass: Pass,
     private readonly events: TurnEvents,
   ) {
-    this.speaker = new Speaker(stream, { ...pass, onState: events.onState, onStatus: (now) => this.#onStatus(now) });
+    this.speaker = new Speaker(stream, {
+      ...pass,
+      grant: "next",
+      onState: events.onState,
+      onStatus: (now) => this.#onStatus(now),
+    });
   }
 
   async takeFloor(): Promise<void> {
-    this.#grant = Math.max(await this.backstage.takeFloor(this.pass, this.#over.signal), this.#grant);
+    this.#onGranted(await this.backstage.takeFloor(this.pass, this.#over.signal));
     this.#isAnswered = true;
   }
 
@@ -45,6 +53,12 @@ export class Turn {
     this.speaker.close();
     for (const track of this.stream.getTracks()) track.stop();
     this.backstage.release(this.pass, this.#grant);
+  }
+
+  #onGranted(grant: number): void {
+    if (grant <= this.#grant) return;
+    this.#grant = grant;
+    this.speaker.bindTo(grant);
   }
 
   #watch(): void {
@@ -60,11 +74,14 @@ export class Turn {
     this.#yieldingSinceMs = status.yielding ? (this.#yieldingSinceMs ?? nowMs) : undefined;
     const isOurs = status.speaker === status.participant;
     // A grant to the holder changes nothing, so a later one of ours means that the floor was lost in between.
-    if (isOurs && (this.#grant === 0 || !this.#isAnswered)) this.#grant = Math.max(this.#grant, status.grant);
-    if (this.#grant > 0 && status.grant > this.#grant) {
+    if (isOurs && (this.#grant === 0 || !this.#isAnswered)) this.#onGranted(status.grant);
+    // The holder talks on until a hand-off can finish.
+    const floor = status.onAir ? status : (status.handOff ?? status);
+    const isOursNext = floor !== status && floor.speaker === status.participant;
+    if (this.#grant > 0 && floor.grant > this.#grant && !isOursNext) {
       const what =
-        status.speaker && !isOurs
-          ? `${this.backstage.nameOf(status.speaker)} has the floor now`
+        floor.speaker && !isOurs
+          ? `“${this.backstage.nameOf(floor.speaker)}” has the floor now`
           : "The floor was taken from you";
       this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`);
     } else if (nowMs - (this.#yieldingSinceMs ?? nowMs) > YIELDS_TO_ANOTHER_MS) {

@@ -2,5 +2,5 @@ export type { ConnectionState, Options } from "./keeper.js";
 export type { Status } from "./line.js";
 export { Listener, type ListenerOptions } from "./listener.js";
 export { RelayError } from "./relay-error.js";
-export { Speaker } from "./speaker.js";
+export { Speaker, type SpeakerOptions } from "./speaker.js";
 export type { Transport } from "./transports.js";

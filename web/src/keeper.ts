@@ -1,45 +1,50 @@
+import type { Admission, Credential, TokenSource } from "./admission.js";
 import type { Status } from "./line.js";
 import { Link } from "./link.js";
 import { notify } from "./notify.js";
 import { RelayError } from "./relay-error.js";
-import { type Transport, Transports } from "./transports.js";
+import { sleep } from "./sleep.js";
+import type { Transport } from "./transports.js";
 
 export type ConnectionState = "connecting" | "connected" | "reconnecting" | "ended";
 
-export interface Options {
+export interface Events {
+  onState?(state: ConnectionState, cause?: RelayError): void;
+  /** Called about once a second, and when the floor changes. */
+  onStatus?(status: Status): void;
+}
+
+export interface Options extends Events {
   /** The base URL of any voice node, or of a load balancer. Several are tried in turn. */
   url: string | string[];
   /** A function is called at the start, and again only if the relay no longer takes the token that it gave. */
-  token: string | (() => string | Promise<string>);
-  /** By default WebRTC, and WebSocket where UDP is blocked. */
+  token: TokenSource;
+  /** Confines the client to one transport. By default it uses both, and prefers WebRTC. */
   transport?: Transport;
-  onState?(state: ConnectionState, cause?: RelayError): void;
-  /** Called about once a second. */
-  onStatus?(status: Status): void;
+}
+
+export interface Policy {
+  /** A client that is asked to move, or that its standby carries, connects again within this time. */
+  spreadMs: number;
+  /** While the old link still plays, this many attempts may fail before the state says so. */
+  quietAttempts: number;
 }
 
 const FIRST_RETRY_MS = 100;
 const LONGEST_RETRY_MS = 5000;
 
-/** Keeps a client connected. It makes a new link before it breaks an old one that still plays. */
+/** Keeps one link up. It makes a new link before it breaks an old one that still plays. */
 export abstract class Keeper {
   #state: ConnectionState = "connecting";
-  readonly #transports: Transports;
+  #cause: RelayError | undefined;
   #current: Link | undefined;
   #next: Link | undefined;
-  /** The token that was admitted, and the newest receipt for it. */
-  #admitted: { token: string; receipt?: string } | undefined;
 
-  /** A client that is asked to move, or that its standby carries, connects again within `spreadMs`. */
   protected constructor(
-    private readonly options: Options,
-    private readonly spreadMs: number,
+    private readonly admission: Admission,
+    private readonly policy: Policy,
+    private readonly events: Events,
   ) {
-    const urls = [options.url].flat();
-    if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
-      throw new TypeError(`url must be one or more http(s) URLs, not "${options.url}"`);
-    }
-    this.#transports = new Transports(options.transport, urls.length);
     queueMicrotask(() => void this.#run());
   }
 
@@ -47,13 +52,9 @@ export abstract class Keeper {
     return this.#state;
   }
 
-  get transport(): Transport {
-    return this.#transports.next;
-  }
-
-  /** Undefined unless connected, since what a lost server said last may no longer hold. */
+  /** Undefined unless a server is in touch, since what a lost one said last may no longer hold. */
   get status(): Status | undefined {
-    return this.#state === "connected" ? this.#current?.status : undefined;
+    return this.#current?.plays ? this.#current.status : undefined;
   }
 
   close(): void {
@@ -64,8 +65,20 @@ export abstract class Keeper {
     return this.#current;
   }
 
+  /** Starts over with a new attempt. The current link plays on meanwhile. */
+  protected redial(): void {
+    this.#next?.move();
+  }
+
+  protected abstract nextUrl(): string;
+
+  protected abstract nextTransport(): Transport;
+
   /** Resolves when audio can flow. `base` ends in `/v1/`. */
-  protected abstract dial(link: Link, transport: Transport, base: URL, token: string): Promise<void>;
+  protected abstract dial(link: Link, base: URL, token: string): Promise<void>;
+
+  /** Says what follows an attempt that has failed. */
+  protected abstract onRefused(refusal: RelayError): "end" | "retry" | "retry now";
 
   /** Called with each status of the current link, before the application is. */
   protected onStatus(_link: Link, _status: Status): void {}
@@ -73,78 +86,78 @@ export abstract class Keeper {
   /** Called with each link that becomes the current one, and with none at the end. */
   protected onLink(_link: Link | undefined): void {}
 
+  /** Called when the current link stops playing. */
+  protected onLost(_link: Link, _cause: RelayError): void {}
+
   async #run(): Promise<void> {
-    const urls = [this.options.url].flat();
-    let turn = 0;
     let failures = 0;
     let elsewhere: string | undefined;
     while (!this.#isEnded()) {
-      const link = new Link((from) => this.#report(from));
-      const refusal = await this.#attempt(link, elsewhere ?? urls[turn++ % urls.length] ?? "");
+      const credential = this.admission.credential();
+      const link = new Link(this.nextTransport(), {
+        onStatus: (from, status) => this.#report(from, status),
+        onReceipt: credential.onAdmitted,
+        onLost: (from, cause) => this.#onLost(from, cause),
+      });
+      const refusal = await this.#attempt(link, elsewhere ?? this.nextUrl(), credential);
       if (refusal) link.close();
       else this.#adopt(link);
       const trouble = refusal ?? (await link.trouble);
-      this.#keepReceipt();
-      if (trouble.blamesToken && this.#admitted && typeof this.options.token !== "string") {
-        this.#admitted = undefined;
-        continue;
-      }
+      if (trouble.blamesToken && credential.renews()) continue;
+      credential.onFailed();
       // A standby needs no token to play on, however long no new connection could be made.
-      if (trouble.blamesToken && this.#current?.stillPlays) await this.#current.silent;
+      if (trouble.blamesToken && this.#current?.plays) await this.#current.silent;
       // A room that was made a moment ago may not have reached this server yet.
       const missing = trouble.reason === "no_such_room" && failures >= 3;
-      const turned = refusal !== undefined && this.#transports.turnsFrom(refusal);
-      if ((trouble.isFinal && !turned) || missing || this.#isEnded()) return this.#end(trouble);
+      const next = refusal ? this.onRefused(refusal) : trouble.isFinal ? "end" : "retry";
+      if (next === "end" || missing || this.#isEnded()) return this.#end(trouble);
 
       failures = refusal ? failures + 1 : 0;
       elsewhere = elsewhere ? undefined : trouble.elsewhere;
-      // An old link that still plays gets one quiet attempt at each URL.
-      const covered = this.#current?.stillPlays === true && failures <= urls.length;
+      const covered = this.#current?.plays === true && failures <= this.policy.quietAttempts;
       if (!covered) this.#setState(this.#current ? "reconnecting" : "connecting", trouble);
-      const fellBack = turned && this.transport === "websocket";
-      if (!fellBack && !elsewhere) {
-        const backOffMs = Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
-        const spreadMs = covered && !refusal ? this.spreadMs : backOffMs;
-        await new Promise((resolve) => setTimeout(resolve, trouble.retryMs + Math.random() * spreadMs));
-      }
+      if (next === "retry now" || elsewhere) continue;
+      const backOffMs = Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
+      if (covered && !refusal) await Promise.race([sleep(Math.random() * this.policy.spreadMs), link.silent]);
+      else await sleep(trouble.retryMs + Math.random() * backOffMs);
     }
   }
 
   /** Returns why the link did not come up, if it did not. */
-  async #attempt(link: Link, url: string): Promise<RelayError | undefined> {
+  async #attempt(link: Link, url: string, credential: Credential): Promise<RelayError | undefined> {
     this.#next = link;
     const connect = async () => {
-      const given = this.options.token;
-      const token = this.#admitted?.token ?? (typeof given === "string" ? given : await given());
-      const receipt = this.#admitted?.receipt;
-      const base = new URL(`${url.replace(/\/$/, "")}/v1/`);
-      await this.dial(link, this.transport, base, receipt ? `${token}~${receipt}` : token);
-      this.#admitted ??= { token };
+      const token = await credential.text;
+      if (link.isClosed) return undefined;
+      await this.dial(link, new URL(`${url}/v1/`), token);
+      credential.onAdmitted(undefined);
       return undefined;
     };
     const failed = (error: unknown) => (error instanceof RelayError ? error : new RelayError("unreachable"));
     return Promise.race([link.trouble, connect().catch(failed)]);
   }
 
-  #keepReceipt(): void {
-    if (this.#admitted) this.#admitted.receipt = this.#current?.receipt ?? this.#admitted.receipt;
-  }
-
   #adopt(link: Link): void {
     if (this.#isEnded()) return;
-    this.#current?.close();
+    const former = this.#current;
     this.#current = link;
-    this.#transports.onConnected();
+    former?.close();
     this.onLink(link);
     this.#setState("connected");
-    this.#report(link);
+    if (link.status) this.#report(link, link.status);
   }
 
-  #report(link: Link): void {
-    const { status } = link;
-    if (link !== this.#current || !status) return;
+  #report(link: Link, status: Status): void {
+    if (link !== this.#current) return;
     this.onStatus(link, status);
-    notify(() => this.options.onStatus?.(status));
+    notify(() => this.events.onStatus?.(status));
+  }
+
+  /** A final cause is left to the attempt under way, which may itself be what has replaced this link. */
+  #onLost(link: Link, cause: RelayError): void {
+    if (link !== this.#current || link.isClosed || cause.isFinal) return;
+    this.onLost(link, cause);
+    this.#setState("reconnecting", cause);
   }
 
   #isEnded(): boolean {
@@ -161,9 +174,10 @@ export abstract class Keeper {
   }
 
   #setState(state: ConnectionState, cause?: RelayError): void {
-    if (state !== this.#state || cause) {
+    if (state !== this.#state || cause !== this.#cause) {
       this.#state = state;
-      notify(() => this.options.onState?.(state, cause));
+      this.#cause = cause;
+      notify(() => this.events.onState?.(state, cause));
     }
   }
 }

@@ -1,11 +1,18 @@
 import { RelayError } from "./relay-error.js";
 import { ServerClock } from "./server-clock.js";
+import { sleep } from "./sleep.js";
 
 /** The server speaks every second. */
 const SILENT_MS = 2500;
 
 /** A standby speaks every three. */
 const STANDBY_SILENT_MS = 7500;
+
+/** A server answers at once only once a second. */
+const HURRY_EVERY_MS = 1100;
+
+/** What such an answer may take beyond the usual round trip. */
+const ANSWER_MARGIN_MS = 150;
 
 /** What the server says about a session. */
 export interface Status {
@@ -16,6 +23,8 @@ export interface Status {
   speaker: string;
   /** The number of the floor's present grant, which rises with each change. It is 0 during a hand-off. */
   grant: number;
+  /** During a hand-off: the grant that is to come, and its holder, who is empty if the floor is being freed. */
+  handOff?: { grant: number; speaker: string };
   /** For a listener: whether the holder is connected, so that a silence is their own, or is lost. */
   speakerState: "connected" | "lost" | "none" | "unknown";
   /** How old the room's last frame was when it left the server. */
@@ -28,10 +37,20 @@ export interface Status {
   onAir: boolean;
   /** Whether this speaker has the floor, but waits while another connection of the same participant is heard. */
   yielding: boolean;
+  /** Whether this speaker's audio has lately arrived so late that listeners may miss it. */
+  late: boolean;
+  /** For a speaker: the machine that its server is on, and the URLs of a few servers on others. */
+  machine?: string;
+  otherMachines?: string[];
+}
+
+/** The last grant that a server has heard of, whether or not its hand-off is done. */
+export function newestGrant(status: Status): number {
+  return status.handOff?.grant ?? status.grant;
 }
 
 type Message =
-  | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number })
+  | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number; slackMs?: number })
   | { type: "receipt"; receipt: string }
   | { type: "standby"; url: string; ticket: string }
   | { type: "yield" | "beacon" }
@@ -41,8 +60,6 @@ export interface LineEvents {
   onStatus(status: Status): void;
   onReceipt(receipt: string): void;
   onAudio?(message: ArrayBuffer): void;
-  /** Audio has come, or a beacon in its place. */
-  onHeard?(): void;
   /** The server names its standby, or renews the ticket for that. */
   onStandby?(url: string, ticket: string): void;
   /** The server is too full, and asks the listener to move to its standby. */
@@ -53,9 +70,15 @@ export interface LineEvents {
 /** A WebSocket to one server. It brings the session's status and the server's clock, and may carry the audio too. */
 export class Line {
   readonly clock = new ServerClock();
+  /** When audio last came, or a beacon in its place. */
+  heardMs = 0;
   readonly #socket: WebSocket;
   readonly #events: LineEvents;
   #patienceMs: number;
+  #messages = 0;
+  #hurriedMs = -Infinity;
+  /** How much longer an answer may take if the whole room asks at once. */
+  #slackMs = 0;
   #watchdog: ReturnType<typeof setTimeout> | undefined;
 
   constructor(url: URL, credential: string, events: LineEvents, standsBy = false) {
@@ -72,7 +95,7 @@ export class Line {
     this.clock.onForgotten = () => {
       if (this.#socket.readyState !== WebSocket.OPEN) return;
       this.#ask();
-      this.#socket.send("!now");
+      this.#hurry();
     };
     // The first answer also waits for TLS and for the join to be committed.
     this.#watch(2 * SILENT_MS);
@@ -81,6 +104,17 @@ export class Line {
   /** Drops the message if earlier ones are still waiting: it would arrive too late. */
   send(message: Uint8Array<ArrayBuffer>): void {
     if (this.#socket.readyState === WebSocket.OPEN && this.#socket.bufferedAmount < 4096) this.#socket.send(message);
+  }
+
+  /** Asks the server for a sign of life, and says whether one came in time. */
+  async answers(): Promise<boolean> {
+    const before = this.#messages;
+    await sleep(Math.max(0, this.#hurriedMs + HURRY_EVERY_MS - performance.now()));
+    if (this.#messages === before && this.#socket.readyState === WebSocket.OPEN) {
+      this.#hurry();
+      await sleep(this.clock.rttMs + this.#slackMs + ANSWER_MARGIN_MS);
+    }
+    return this.#messages > before;
   }
 
   /** Has a standby play for a while, or prolongs its session with a newer ticket. */
@@ -107,8 +141,9 @@ export class Line {
   }
 
   #onMessage(data: string | ArrayBuffer): void {
+    this.#messages++;
     if (typeof data !== "string") {
-      this.#events.onHeard?.();
+      this.heardMs = performance.now();
       this.#events.onAudio?.(data);
       return;
     }
@@ -120,11 +155,12 @@ export class Line {
     } else if (message.type === "standby") {
       this.#events.onStandby?.(message.url, message.ticket);
     } else if (message.type === "beacon") {
-      this.#events.onHeard?.();
+      this.heardMs = performance.now();
     } else if (message.type === "yield") {
       this.#events.onYield?.();
     } else if (message.type === "status") {
       this.clock.onAnswer(Number(message.asked), message.heardMs, message.sentMs);
+      this.#slackMs = message.slackMs ?? 0;
       // Asking in reply, rather than on a timer, goes on working in a background tab.
       this.#ask();
       this.#watch(this.#patienceMs);
@@ -134,6 +170,11 @@ export class Line {
 
   #ask(): void {
     this.#socket.send(String(performance.now()));
+  }
+
+  #hurry(): void {
+    this.#hurriedMs = performance.now();
+    this.#socket.send("!now");
   }
 
   #watch(patienceMs: number): void {

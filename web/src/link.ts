@@ -1,18 +1,26 @@
 import { Line, type Status } from "./line.js";
 import { RelayError } from "./relay-error.js";
+import type { Transport } from "./transports.js";
+
+/** A status is due each second, and may wait 200 ms to leave with audio. */
+const STATUS_LIFE_MS = 1500;
+
+export interface LinkEvents {
+  onStatus?(link: Link, status: Status): void;
+  /** A receipt stands in for the link's token for a few minutes. */
+  onReceipt?(receipt: string): void;
+  /** Called once, when it stops playing. */
+  onLost?(link: Link, cause: RelayError): void;
+}
 
 /** One connection to one server, from the first attempt until it should be replaced. */
 export class Link {
-  status: Status | undefined;
   /** Resolves when this link needs a successor, with the cause. */
   readonly trouble: Promise<RelayError>;
-  readonly fail: (error: RelayError) => void;
-  /** Resolves when no more audio will come, which may be long after that. */
+  /** Resolves when it no longer plays, which may be long after that. */
   readonly silent: Promise<void>;
-  /** The newest, which stands in for this link's token for a few minutes. */
-  receipt: string | undefined;
-  /** Whether the audio goes on for now, from the standby or from the server itself. */
-  stillPlays = false;
+  /** The WebSocket that `openLine` made last. */
+  line: Line | undefined;
   /** Whether a WebRTC listener was given a second address, which it may or may not reach. */
   standbyOffered = false;
   /** What a listener hears. */
@@ -20,51 +28,69 @@ export class Link {
   latencyMs: () => Promise<number | undefined> = async () => undefined;
 
   readonly #cleanups: (() => void)[] = [];
+  #told: { status: Status; atMs: number } | undefined;
+  #plays = true;
   #closed = false;
+  #fail: (error: RelayError) => void = () => {};
   #fallSilent = () => {};
 
-  constructor(private readonly onStatus: (link: Link) => void) {
-    let fail!: (error: RelayError) => void;
+  constructor(
+    readonly transport: Transport,
+    private readonly events: LinkEvents = {},
+  ) {
     this.trouble = new Promise((resolve) => {
-      fail = resolve;
+      this.#fail = resolve;
     });
-    this.fail = fail;
     this.silent = new Promise((resolve) => {
       this.#fallSilent = resolve;
     });
   }
 
-  /** Fails with nothing left that plays. */
-  lose(error: RelayError): void {
-    this.stillPlays = false;
-    this.#fallSilent();
-    this.fail(error);
+  /** Undefined once the server is lost or overdue, since what it said last may no longer hold. */
+  get status(): Status | undefined {
+    return this.#told && performance.now() - this.#told.atMs < STATUS_LIFE_MS ? this.#told.status : undefined;
   }
 
-  /** Opens this link's WebSocket. `ready` resolves with the first status. */
-  openLine(url: URL, credential: string) {
-    let line!: Line;
-    const ready = new Promise<void>((resolve) => {
-      line = new Line(url, credential, {
+  /** Whether the audio goes on, through the server or its standby. */
+  get plays(): boolean {
+    return this.#plays;
+  }
+
+  get isClosed(): boolean {
+    return this.#closed;
+  }
+
+  /** Fails with nothing left that is known to play. It stays open, in case something does. */
+  lose(error: RelayError): void {
+    if (!this.#plays) return;
+    this.#plays = false;
+    this.#fallSilent();
+    this.#fail(error);
+    this.events.onLost?.(this, error);
+  }
+
+  /** Opens this link's WebSocket, and resolves with its first status. */
+  openLine(url: URL, credential: string): Promise<Line> {
+    return new Promise((resolve) => {
+      const line = new Line(url, credential, {
         onStatus: (status) => {
           this.report(status);
-          resolve();
+          resolve(line);
         },
-        onReceipt: (receipt) => {
-          this.receipt = receipt;
-        },
+        onReceipt: (receipt) => this.keep(receipt),
         onEnded: (error) => {
           // Behind a load balancer, the socket that follows a session may reach another node than the offer did.
           const owner = error.elsewhere && url.pathname.endsWith("/follow") && `${error.elsewhere}/v1/follow`;
-          if (owner && owner !== url.href) return resolve(this.openLine(new URL(owner), credential).ready);
-          this.stillPlays = error.reason === "connection_lost" && this.status?.standby === true;
-          if (this.stillPlays) this.fail(error);
+          if (owner && owner !== url.href) return resolve(this.openLine(new URL(owner), credential));
+          const isCovered = error.reason === "connection_lost" && this.#told?.status.standby === true;
+          this.#told = undefined;
+          if (isCovered) this.#fail(error);
           else this.lose(error);
         },
       });
+      this.line = line;
+      this.onClose(() => line.close());
     });
-    this.onClose(() => line.close());
-    return { line, ready };
   }
 
   onClose(cleanup: () => void): void {
@@ -79,14 +105,17 @@ export class Link {
   }
 
   report(status: Status): void {
-    this.status = status;
+    this.#told = { status, atMs: performance.now() };
     if (status.move) this.move();
-    this.onStatus(this);
+    this.events.onStatus?.(this, status);
+  }
+
+  keep(receipt: string): void {
+    this.events.onReceipt?.(receipt);
   }
 
   /** Asks for a successor, and plays on until that is there. */
   move(): void {
-    this.stillPlays = true;
-    this.fail(new RelayError("asked_to_move"));
+    this.#fail(new RelayError("asked_to_move"));
   }
 }

@@ -1,13 +1,16 @@
+import { Admission } from "./admission.js";
 import { Gate } from "./gate.js";
 import { Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
+import { watchPulse } from "./pulse.js";
 import { RelayError } from "./relay-error.js";
 import type { ServerClock } from "./server-clock.js";
 import { SocketPair } from "./socket-pair.js";
 import { SocketPlayer } from "./socket-player.js";
-import type { Transport } from "./transports.js";
+import { type Transport, Transports } from "./transports.js";
+import { baseUrls } from "./urls.js";
 import { delayMeter, negotiate, peerConnection } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
@@ -31,14 +34,27 @@ export class Listener extends Keeper {
   readonly #gate = new Gate();
   readonly #onStream: ListenerOptions["onStream"];
   readonly #urls: string[];
+  readonly #transports: Transports;
+  #turn = 0;
   #unfedSinceMs: number | undefined;
   #standbyWaitMs = FIRST_STANDBY_WAIT_MS;
   #standbyDueMs = Infinity;
 
   constructor(options: ListenerOptions) {
-    super(options, SPREAD_MS);
+    const urls = baseUrls(options.url);
+    super(new Admission(options.token), { spreadMs: SPREAD_MS, quietAttempts: urls.length }, options);
     this.#onStream = options.onStream;
-    this.#urls = [options.url].flat();
+    this.#urls = urls;
+    this.#transports = new Transports(options.transport, urls.length);
+  }
+
+  get transport(): Transport {
+    return this.link?.plays ? this.link.transport : this.#transports.next;
+  }
+
+  /** Whether the servers answer, and yet WebRTC does not get through. */
+  get udpBlocked(): boolean {
+    return this.#transports.udpBlocked;
   }
 
   /** From capture to the end of this browser's buffer. Undefined while nobody speaks. */
@@ -46,11 +62,36 @@ export class Listener extends Keeper {
     return this.link?.latencyMs();
   }
 
-  protected override async dial(link: Link, transport: Transport, base: URL, token: string): Promise<void> {
-    if (transport === "webrtc") {
+  protected override nextUrl(): string {
+    return this.#urls[this.#turn++ % this.#urls.length] ?? "";
+  }
+
+  protected override nextTransport(): Transport {
+    return this.#transports.next;
+  }
+
+  protected override onRefused(refusal: RelayError): "end" | "retry" | "retry now" {
+    const tried = this.#transports.next;
+    this.#transports.onTrouble(refusal);
+    if (this.#transports.next === tried) return refusal.isFinal ? "end" : "retry";
+    return tried === "webrtc" ? "retry now" : "retry";
+  }
+
+  protected override onLost(_link: Link, cause: RelayError): void {
+    if (cause.reason !== "connection_lost") this.#transports.onTrouble(cause);
+  }
+
+  protected override async dial(link: Link, base: URL, token: string): Promise<void> {
+    if (link.transport === "webrtc") {
       const peer = peerConnection(link);
       const delayMs = delayMeter(peer);
-      link.stream = new MediaStream([peer.addTransceiver("audio", { direction: "recvonly" }).receiver.track]);
+      const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
+      link.stream = new MediaStream([receiver.track]);
+      watchPulse(
+        link,
+        () => receiver.getSynchronizationSources()[0]?.rtpTimestamp,
+        () => [link.line],
+      );
       link.latencyMs = async () => {
         const here = await delayMs();
         return here === undefined ? undefined : here + (link.status?.ageMs ?? 0);
@@ -96,6 +137,8 @@ export class Listener extends Keeper {
   protected override onLink(link: Link | undefined): void {
     this.#unfedSinceMs = undefined;
     this.#standbyDueMs = link?.standbyOffered ? performance.now() + this.#standbyWaitMs : Infinity;
+    if (link) this.#transports.onConnected(link.transport);
+    if (link && link.transport !== this.#transports.next) link.move();
     const stream = link?.stream;
     this.audio.srcObject = stream ?? null;
     if (stream) notify(() => this.#onStream?.(stream));

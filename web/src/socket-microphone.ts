@@ -18,21 +18,26 @@ const COLLECTOR = `registerProcessor("collector", class extends AudioWorkletProc
   }
 });`;
 
+export function requireEncoder(): void {
+  if (typeof AudioEncoder === "undefined") throw new RelayError("unsupported_browser");
+}
+
 /** Turns a microphone into Opus packets until the link closes. Capture times are on `performance.now()`. */
 export async function encodeMicrophone(
   link: Link,
   track: MediaStreamTrack,
   send: (packet: EncodedAudioChunk, captureMs: number) => void,
 ): Promise<void> {
-  if (typeof AudioEncoder === "undefined") throw new RelayError("unsupported_browser");
   const context = new AudioContext({ sampleRate: SAMPLE_RATE });
   link.onClose(() => void context.close());
-  await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(COLLECTOR)}`);
+  await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(COLLECTOR)}`).catch(() => {
+    throw new RelayError("unsupported_browser"); // as under a content security policy that forbids such scripts
+  });
 
   const capturedMs: number[] = [];
   const encoder = new AudioEncoder({
     output: (packet) => send(packet, capturedMs.shift() ?? 0),
-    error: () => link.fail(new RelayError("unsupported_browser")),
+    error: () => link.lose(new RelayError("unsupported_browser")),
   });
   encoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1, bitrate: BITS_PER_SECOND });
 

@@ -1,7 +1,9 @@
 import { Line, type Status } from "./line.js";
 import type { Link } from "./link.js";
+import { watchPulse } from "./pulse.js";
 import type { RelayError } from "./relay-error.js";
 import type { ServerClock } from "./server-clock.js";
+import { canonical, isBehindProxy } from "./urls.js";
 
 /** A server that plays sends audio or a beacon at least every 200 ms. */
 const COVER_AFTER_MS = 300;
@@ -36,8 +38,6 @@ export class SocketPair {
   readonly #urls = new WeakMap<Line, string>();
   #turn = 0;
   #failures = 0;
-  #serverHeardMs = 0;
-  #standbyHeardMs = 0;
   #watchTimer: ReturnType<typeof setTimeout> | undefined;
   #dialTimer: ReturnType<typeof setTimeout> | undefined;
 
@@ -53,6 +53,11 @@ export class SocketPair {
     });
     this.#server = this.#open(url, credential, false);
     link.onClose(() => this.#close());
+    watchPulse(
+      link,
+      () => Math.max(this.#server.heardMs, this.#standby?.heardMs ?? 0),
+      () => [this.#server, this.#standby],
+    );
   }
 
   #open(url: URL, credential: string, standsBy: boolean): Line {
@@ -60,15 +65,9 @@ export class SocketPair {
       url,
       credential,
       {
-        onHeard: () => {
-          if (line === this.#server) this.#serverHeardMs = performance.now();
-          else if (line === this.#standby) this.#standbyHeardMs = performance.now();
-        },
         onAudio: (message) => this.onAudio(message, line.clock),
         onStatus: (status) => this.#onStatus(line, status),
-        onReceipt: (receipt) => {
-          this.link.receipt = receipt;
-        },
+        onReceipt: (receipt) => this.link.keep(receipt),
         onStandby: (named, ticket) => this.#onNamed(named, ticket),
         onYield: () => this.#onYield(),
         onEnded: (error) => this.#onEnded(line, error),
@@ -115,7 +114,7 @@ export class SocketPair {
   #choices(named: string): string[] {
     const own = this.#urls.get(this.#server) ?? "";
     const given = this.given.map(canonical);
-    const hidden = isUnderAPrefix(own) && isBareAddress(named);
+    const hidden = isBehindProxy(named, own);
     return [...new Set([...(hidden ? [] : [named]), ...given.filter((url) => url !== own), ...given])];
   }
 
@@ -149,7 +148,7 @@ export class SocketPair {
   }
 
   #watch(): void {
-    const quietMs = performance.now() - this.#serverHeardMs;
+    const quietMs = performance.now() - this.#server.heardMs;
     if (quietMs < COVER_AFTER_MS) {
       this.#after(COVER_AFTER_MS - quietMs, () => this.#watch());
     } else if (this.#standby) {
@@ -157,7 +156,7 @@ export class SocketPair {
       this.#standby.order("cover");
       this.#after(LEAVE_AFTER_MS, () => {
         // If both are silent, the trouble is the listener's own.
-        if (this.#serverHeardMs < askedMs && this.#standbyHeardMs > askedMs) this.#takeOver();
+        if (this.#server.heardMs < askedMs && (this.#standby?.heardMs ?? 0) > askedMs) this.#takeOver();
         else this.#watch();
       });
     }
@@ -176,8 +175,8 @@ export class SocketPair {
     this.#leaveFormer();
     this.#former = this.#server;
     this.#former.ignore();
-    this.#serverHeardMs = performance.now();
     this.#server = this.#standby;
+    this.#server.heardMs = performance.now();
     this.#standby = this.#named = undefined;
     this.#server.takeSeat();
     return true;
@@ -196,18 +195,4 @@ export class SocketPair {
     this.#standby?.close();
     this.#standby = undefined;
   }
-}
-
-function canonical(url: string): string {
-  return new URL(url).href.replace(/\/$/, "");
-}
-
-/** Only a reverse proxy serves a node under a path. */
-function isUnderAPrefix(url: string): boolean {
-  return new URL(url).pathname !== "/";
-}
-
-/** What a node is called that has neither a public URL nor a host name. Behind a proxy, that is another network's. */
-function isBareAddress(url: string): boolean {
-  return /^https?:\/\/([\d.]+|\[.*\]):\d+$/.test(url);
 }

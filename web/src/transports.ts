@@ -2,41 +2,42 @@ import type { RelayError } from "./relay-error.js";
 
 export type Transport = "webrtc" | "websocket";
 
-/** Chooses the transport of each attempt. A network may start or stop blocking either at any time. */
+/** Chooses the transport of a listener's next attempt. A network may start or stop blocking either at any time. */
 export class Transports {
-  #next: Transport;
+  #udpBlocked = false;
   #webRtcHasWorked = false;
-  #socketFailures = 0;
+  /** How many more attempts by WebSocket may fail before WebRTC is tried again. */
+  #socketAttempts = 0;
 
   constructor(
     private readonly only: Transport | undefined,
     private readonly urls: number,
-  ) {
-    this.#next = only ?? "webrtc";
-  }
+  ) {}
 
   get next(): Transport {
-    return this.#next;
+    return this.only ?? (this.#socketAttempts > 0 ? "websocket" : "webrtc");
   }
 
-  onConnected(): void {
-    this.#webRtcHasWorked ||= this.#next === "webrtc";
-    this.#socketFailures = 0;
+  get udpBlocked(): boolean {
+    return this.#udpBlocked;
   }
 
-  /** Returns whether it has turned to the other transport. */
-  turnsFrom(refusal: RelayError): boolean {
-    if (this.only) return false;
-    if (this.#next === "webrtc") {
-      if (refusal.reason !== "udp_blocked") return false;
-      this.#next = "websocket";
-      return true;
-    }
-    if (refusal.reason === "connection_lost") this.#socketFailures++;
-    const useless = refusal.reason === "unsupported_browser" || this.#socketFailures >= this.urls;
-    if (!useless || !this.#webRtcHasWorked) return false;
-    this.#next = "webrtc";
-    this.#socketFailures = 0;
-    return true;
+  onConnected(by: Transport): void {
+    this.#webRtcHasWorked ||= by === "webrtc";
+    this.#udpBlocked &&= by === "websocket";
+    if (this.#udpBlocked) this.#useSockets();
+    else this.#socketAttempts = 0;
+  }
+
+  /** A path that has gone silent is replaced by a WebSocket first, which takes half the round trips. */
+  onTrouble({ reason }: RelayError): void {
+    this.#udpBlocked ||= reason === "udp_blocked";
+    if (reason === "udp_blocked" || reason === "no_answer") this.#useSockets();
+    else if (reason === "unsupported_browser" && this.#webRtcHasWorked) this.#socketAttempts = 0;
+    else if (reason === "connection_lost" || reason === "unreachable") this.#socketAttempts--;
+  }
+
+  #useSockets(): void {
+    this.#socketAttempts = this.#webRtcHasWorked ? this.urls : Infinity;
   }
 }

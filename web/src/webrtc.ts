@@ -31,7 +31,7 @@ export async function negotiate(link: Link, peer: RTCPeerConnection, endpoint: U
   const session = new URL(response.headers.get("Location") ?? "", response.url);
   // If the server has died, its standby finds out that we left when we stop answering.
   link.onClose(() => void fetch(session, { method: "DELETE", keepalive: true }).catch(() => {}));
-  const { ready } = link.openLine(new URL("../follow", session), session.pathname.split("/").at(-1) ?? "");
+  const ready = link.openLine(new URL("../follow", session), session.pathname.split("/").at(-1) ?? "");
   link.standbyOffered = body.split("a=candidate:").length > 2;
   await peer.setRemoteDescription({ type: "answer", sdp: body });
   await Promise.all([ready, connected(link, peer)]);
@@ -60,7 +60,7 @@ function askForStereo({ type, sdp = "" }: RTCSessionDescriptionInit): RTCSession
 }
 
 function connected(link: Link, peer: RTCPeerConnection): Promise<void> {
-  const timer = setTimeout(() => link.fail(new RelayError("udp_blocked")), CONNECT_MS);
+  const timer = setTimeout(() => link.lose(new RelayError("udp_blocked")), CONNECT_MS);
   link.onClose(() => clearTimeout(timer));
   return new Promise((resolve) => {
     let wasConnected = false;
@@ -70,7 +70,8 @@ function connected(link: Link, peer: RTCPeerConnection): Promise<void> {
         clearTimeout(timer);
         resolve();
       } else if (peer.connectionState === "disconnected" || peer.connectionState === "failed") {
-        link.lose(new RelayError(wasConnected ? "connection_lost" : "udp_blocked"));
+        // A server that still reports by TCP is not what has failed.
+        link.lose(new RelayError(wasConnected && !link.status ? "connection_lost" : "udp_blocked"));
       }
     };
   });

@@ -62,6 +62,7 @@ for (const role of ["listener", "speaker"]) {
     await cluster.run("room", "end", room);
     await fan.press("Listen");
     await fan.sees(/The room has ended/, 5000);
+    assert.doesNotMatch(await fan.text(), /Listen|Take the floor/);
     await assert.rejects(floorOf(room), /there is no room/);
   });
 }

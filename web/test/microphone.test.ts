@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
-import { eventually } from "./support/cluster.js";
+import { eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
 import { TcpProxy } from "./support/tcp-proxy.js";
 import { Visitor } from "./support/visitor.js";
@@ -17,10 +17,14 @@ before(async () => {
 after(() => studio.close());
 
 /** Opens the same new room for each name. */
-async function room(t: TestContext): Promise<(name: string, url?: string) => Promise<Visitor>> {
+async function room(t: TestContext): Promise<(name: string, proxy?: string) => Promise<Visitor>> {
   const token = await studio.cluster.token(await studio.room(), "guest", "speaker");
   const direct = await studio.cluster.url(NODE);
-  return (name, url = direct) => Visitor.open(t, studio.browser, `${url}/#token=${token}`, name);
+  return async (name, proxy) => {
+    const visitor = await Visitor.open(t, studio.browser, `${proxy ?? direct}/#token=${token}`, name);
+    if (proxy) await visitor.reachesNoOtherServer();
+    return visitor;
+  };
 }
 
 async function onAir(visitor: Visitor): Promise<Visitor> {
@@ -97,9 +101,65 @@ test("neither a double click nor a held key on Leave the floor takes it again", 
   await assertIdle(zoe);
 
   await onAir(zoe);
+  await button.click({ trial: true }); // waits until it takes presses again
   await zoe.page.keyboard.down("Enter");
   await zoe.page.keyboard.down("Enter");
   await assertIdle(zoe);
+});
+
+test("a second press that follows within 300 ms does not stop what the first has started", async (t) => {
+  const visit = await room(t);
+  for (const apartMs of [60, 300]) {
+    const zoe = await visit("Zoë");
+    for (const button of ["#listen", "#speak"]) {
+      await zoe.page.locator(button).evaluate(async (element: HTMLElement, ms) => {
+        element.click();
+        await new Promise((resolve) => setTimeout(resolve, ms));
+        element.click();
+      }, apartMs);
+    }
+    await zoe.sees(/You are on air.*Stop listening.*Leave the floor/s, 10_000);
+  }
+});
+
+test("a press that was meant to leave the floor does not take it back, and the button stays in place", async (t) => {
+  const visit = await room(t);
+  const [zoe, max] = [await onAir(await visit("Zoë")), await visit("Max")];
+  const place = () => zoe.page.locator("#speak").boundingBox();
+  const before = await place();
+  await max.press("Take the floor");
+  await zoe.sees(/has the floor now/);
+  await sleep(500);
+  await zoe.page.keyboard.press("Space");
+
+  await assertIdle(zoe);
+  assert.deepEqual(await place(), before);
+  await max.sees(ON_AIR);
+});
+
+test("in a hand-off, the old speaker and the listeners are told the new name at once, and nothing else", async (t) => {
+  const visit = await room(t);
+  const [zoe, fan] = [await onAir(await visit("Zoë")), await visit("Fan")];
+  await fan.press("Listen");
+  await fan.sees(/Zoë/);
+  const max = await visit("Max");
+  const [byZoe, byFan] = [await zoe.recordHeadlines(), await fan.recordHeadlines()];
+
+  await onAir(max);
+
+  assert.match(await fan.text(), /Max/);
+  assert.match(await zoe.text(), /“Max” has the floor now/);
+  await fan.sees(/Max\s+has the floor/);
+  assert.doesNotMatch(await byZoe(), /Waiting/);
+  assert.doesNotMatch(await byFan(), /Nobody|not connected/);
+});
+
+test("a speaker who is named like a message of the page is plainly a name", async (t) => {
+  const visit = await room(t);
+  await onAir(await visit("You are on air"));
+  const fan = await visit("Fan");
+  await fan.press("Listen");
+  await fan.sees(/You are on air\s+has the floor/, 5000);
 });
 
 test("Listen works while the browser asks about the microphone", async (t) => {
@@ -107,6 +167,7 @@ test("Listen works while the browser asks about the microphone", async (t) => {
   await zoe.holdPrompt();
   await zoe.press("Take the floor");
   await zoe.isPrompted();
+  await zoe.sees(/browser is asking whether this page may use the microphone/);
   await zoe.press("Listen");
   await zoe.sees(/Stop listening.*Connected/s);
 });
@@ -117,7 +178,7 @@ test("listeners are told that the speaker's tab is gone", async (t) => {
   await fan.press("Listen");
   await fan.hearsSpeech();
   await zoe.crash();
-  await fan.sees(/Zoë \(not connected\)/, 45_000);
+  await fan.sees(/Zoë\s+\(not connected\)/, 45_000);
 });
 
 test("a listener who still hears is not told that no server can take it", async (t) => {
@@ -135,6 +196,7 @@ test("somebody who leaves before learning of their grant does not keep the floor
   const visit = await room(t);
   const [max, fan] = [await visit("Max"), await visit("Fan")];
   await fan.press("Listen");
+  await max.speaksOnlyByWebRtc();
   await max.page.route(/v1\/whip/, () => {});
   await max.page.route(/demo\/floor(?!\?release)/, (route) =>
     route

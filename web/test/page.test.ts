@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
 import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
+import { UdpGate } from "./support/udp-gate.js";
 import { Visitor } from "./support/visitor.js";
 
 const ON_AIR = /You are on air/;
@@ -47,7 +48,7 @@ test("a speaker who loses the floor is told, and the microphone closes", async (
   const [token, room] = await invitation();
   const zoe = await onAir(t, token, "Zoë");
   const max = await onAir(t, token, "Max");
-  await zoe.sees(/Max has the floor now, and your microphone is off/);
+  await zoe.sees(/“Max” has the floor now, and your microphone is off/);
   await cluster.run("floor", "revoke", room);
   await max.sees(/The floor was taken from you/);
   assert.deepEqual([await zoe.hasOpenMicrophone(), await max.hasOpenMicrophone()], [false, false]);
@@ -58,7 +59,10 @@ test("of two who take the floor at once, one is on air and the other's microphon
   const both = [await visit(t, token, "Zoë"), await visit(t, token, "Max")];
   // Neither connects until both were granted the floor, so the first never sees that it had it.
   const granted = Promise.all(both.map(({ page }) => page.waitForResponse(/demo\/floor\?turn/)));
-  for (const { page } of both) await page.route(/v1\/whip/, (route) => granted.then(() => route.continue()));
+  for (const each of both) {
+    await each.speaksOnlyByWebRtc();
+    await each.page.route(/v1\/whip/, (route) => granted.then(() => route.continue()));
+  }
   await Promise.all(both.map((each) => each.press("Take the floor")));
   await granted;
 
@@ -76,7 +80,7 @@ test("two who type the same name both listen, and pass the floor like any others
   await second.hearsSpeech();
   await second.press("Take the floor");
   await second.sees(ON_AIR);
-  await first.sees(/Sam has the floor now/);
+  await first.sees(/“Sam” has the floor now/);
   await first.hearsSpeech();
   for (const each of [first, second]) await each.sees(/Stop listening/);
 });
@@ -101,6 +105,7 @@ test("an expired, cut or wrong link says what to do next", async (t) => {
     [`${head}.${otherClaims}.${signature}`, true, /not valid here.*new link/],
     [token.slice(0, -10), false, /cut short.*Copy the whole link/],
     [token.slice(0, 100), false, /cut short.*Copy the whole link/],
+    ...["”", "…", "\u200b"].map((end): [string, boolean, RegExp] => [token + end, false, /damaged.*Copy the whole/]),
     [await cluster.token(room, "boss", "admin"), false, /does not allow that.*Ask/],
     ["", false, /has no token.*Open the whole link/],
   ];
@@ -118,6 +123,27 @@ test("Listen passes over a paused first node", async (t) => {
   await fan.press("Listen");
   await fan.sees(/ana.*Connected/s, 15_000);
   assert.match(await fan.text(), new RegExp(room));
+});
+
+test("a listener whose server and standby are frozen is soon shown no speaker and no connection", async (t) => {
+  const [token] = await invitation("listener");
+  const fan = await visit(t, token);
+  await fan.press("Listen");
+  await fan.sees(/ana.*Connected.*Ready/s);
+  await pause(t, VOICE);
+  await fan.sees(/No server can tell.*Reconnecting/s, 2500);
+  assert.doesNotMatch(await fan.text(), /ana|Ready/);
+});
+
+test("a listener whose own network starts to block UDP is told so, and no server is blamed", async (t) => {
+  const [token] = await invitation("listener");
+  const fan = await visit(t, token);
+  const gate = await UdpGate.before(t, fan.page);
+  await fan.press("Listen");
+  await fan.sees(/WebRTC to/);
+  gate.blocks = () => true;
+  await fan.sees(/WebSocket to/);
+  assert.match(await fan.text(), /Your network blocks WebRTC/);
 });
 
 test("a speaker is not on air while the brokers or all nodes are gone, and is again afterwards", async (t) => {

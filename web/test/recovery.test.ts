@@ -114,7 +114,8 @@ test("a speaker whose node reaches no broker tries another node", async (t) => {
 
   const signal = (name: NodeJS.Signals) => Promise.all([1, 2, 3].map((i) => cluster.signal(`core-${i}`, name)));
   t.after(() => signal("SIGCONT"));
-  await Promise.all([page.waitForRequest(`${options.url[1]}/v1/whip`), signal("SIGSTOP")]);
+  const offerElsewhere = new RegExp(`^(?!${options.url[0]}/).*/v1/whip`);
+  await Promise.all([page.waitForRequest(offerElsewhere), signal("SIGSTOP")]);
   await signal("SIGCONT");
   await onAir();
 });

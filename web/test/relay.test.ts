@@ -175,7 +175,7 @@ for (const transport of ["webrtc", "websocket"] as const) {
     await Promise.all([...lost, "cell-1-3"].map((node) => cluster.signal(node, "SIGKILL")));
     t.after(() => cluster.run("up"));
     const servers = () => page.evaluate(() => `${probe.listener?.status?.server} ${probe.speaker?.status?.server}`);
-    const wanted = new RegExp(`^${next.slice(0, -1)}[12] cell-1-1$`); // a busy server sends the listener to its neighbour
+    const wanted = new RegExp(`^${next.slice(0, -1)}[12] cell-1-[12]$`); // each may be at its URL's neighbour
     await eventually("other servers", async () => wanted.test(await servers()));
     await studio.hears(page, "ben");
 
@@ -219,7 +219,8 @@ test("a second WHIP encoder takes over when the first dies", async (t) => {
 test("the same RTP sent to two nodes loses no frame when one dies", async (t) => {
   const room = await studio.room();
   const headers = { Authorization: `Bearer ${await cluster.token(room, "ana", "speaker")}` };
-  const register = async (node: string) => fetch(`${await cluster.url(node)}/v1/rtp/7`, { method: "PUT", headers });
+  const register = async (node: string) =>
+    fetch(`${await cluster.url(node)}/v1/rtp/7?twin=true`, { method: "PUT", headers });
   const twins = ["cell-1-3", "cell-2-3"];
   assert.equal((await register("cell-1-3")).status, 403, "RTP is off by default");
 

@@ -13,7 +13,7 @@ function newest(): Socket {
 async function listener(t: TestContext): Promise<{ link: Link; server: Socket; standby: Socket }> {
   Object.assign(globalThis, { WebSocket: Socket });
   Socket.opened = [];
-  const link = new Link(() => {});
+  const link = new Link("websocket");
   t.after(() => link.close());
   new SocketPair(link, new URL("https://a.example/v1/listen"), "token", () => {});
   const server = newest().accept("a");
@@ -86,7 +86,7 @@ async function behindAProxy(t: TestContext, given: string[]): Promise<Socket> {
   t.mock.method(Math, "random", () => 0);
   Object.assign(globalThis, { WebSocket: Socket });
   Socket.opened = [];
-  const link = new Link(() => {});
+  const link = new Link("websocket");
   t.after(() => link.close());
   new SocketPair(link, new URL(`${given[0]}/v1/listen`), "token", () => {}, given);
   const server = newest().accept("a");

@@ -1,44 +1,113 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
-import { Speaker } from "../src/speaker.js";
+import { Speaker, type SpeakerOptions } from "../src/speaker.js";
+import { offerWebRtc, Peer } from "./support/peer.js";
 import { AUDIO, MICROPHONE } from "./support/silent-audio.js";
 import { Socket } from "./support/socket.js";
 
 const PROMISED_GAP_MS = 500;
 const STEP_MS = 10;
 
-/** How long a caster on WebSocket takes to dial its second node once the first is lost, in simulated time. */
-async function redialMs(t: TestContext, lose: (socket: Socket) => void): Promise<number> {
-  Object.assign(globalThis, { WebSocket: Socket, ...AUDIO });
+/** A caster on WebSocket with two nodes, unless the options say otherwise, in simulated time. */
+async function cast(t: TestContext, options: Partial<SpeakerOptions> = {}, lacking = {}): Promise<Speaker> {
+  Object.assign(globalThis, { WebSocket: Socket, ...AUDIO, ...lacking });
   Socket.opened = [];
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  const speaker = new Speaker(MICROPHONE, { url: ["http://one", "http://two"], token: "t", transport: "websocket" });
+  const url = ["http://one", "http://two"];
+  const speaker = new Speaker(MICROPHONE, { url, token: "t", transport: "websocket", ...options });
+  t.after(() => speaker.close());
   await settle();
-  const first = Socket.opened[0]?.accept("one") ?? assert.fail("no socket was opened");
-  await settle();
-  assert.equal(speaker.state, "connected");
+  return speaker;
+}
 
-  lose(first);
-  let waitedMs = 0;
-  for (; Socket.opened.length === 1 && waitedMs < 10_000; waitedMs += STEP_MS) {
+async function accept(index: number, server: string, status: object = {}): Promise<Socket> {
+  const socket = Socket.opened[index]?.accept(server, status) ?? assert.fail(`there is no socket ${index}`);
+  await settle();
+  return socket;
+}
+
+async function pass(t: TestContext, ms: number): Promise<void> {
+  for (let passedMs = STEP_MS; passedMs < ms; passedMs += STEP_MS) {
     t.mock.timers.tick(STEP_MS);
     await settle();
   }
-  speaker.close();
-  assert.equal(Socket.opened[1]?.url, "ws://two/v1/speak");
-  return waitedMs;
 }
 
-test("a caster whose node is killed dials another at once", async (t) => {
-  const waitedMs = await redialMs(t, (socket) => socket.onclose?.());
+function hosts(): string[] {
+  return Socket.opened.map(({ url }) => new URL(url).host);
+}
 
-  assert.ok(waitedMs < PROMISED_GAP_MS, `it waited ${waitedMs} ms`);
+test("a caster opens a main and a backup source of one application, on two nodes, with one token", async (t) => {
+  const token = t.mock.fn(() => "t");
+  await cast(t, { token });
+  const [main, backup] = Socket.opened.map(({ url }) => new URL(url).searchParams);
+
+  assert.deepEqual(hosts(), ["one", "two"]);
+  assert.deepEqual([main?.get("way"), backup?.get("way")], ["main", "backup"]);
+  assert.match(main?.get("app") ?? "", /^[0-9a-f]{16}$/);
+  assert.equal(main?.get("app"), backup?.get("app"));
+  assert.equal(token.mock.callCount(), 1);
 });
 
-test("known issue: so does one whose node falls silent", async (t) => {
-  const waitedMs = await redialMs(t, () => {});
+test("a caster whose node is killed stays connected, and dials another at once", async (t) => {
+  const speaker = await cast(t);
+  const first = await accept(0, "one");
+  await accept(1, "two");
+  assert.equal(speaker.status?.standby, true);
 
-  const expected = () => assert.ok(waitedMs < PROMISED_GAP_MS, `it waited ${waitedMs} ms`);
-  assert.throws(expected, /it waited 2\d{3} ms/, "this is fixed: remove its mark, and its row in the README");
+  first.onclose?.();
+  await pass(t, PROMISED_GAP_MS);
+
+  assert.deepEqual(hosts(), ["one", "two", "two"]);
+  assert.deepEqual([speaker.state, speaker.status?.server, speaker.status?.standby], ["connected", "two", false]);
+});
+
+test("a caster with one URL moves the way that is not heard to a machine that its node names", async (t) => {
+  await cast(t, { url: "http://one" });
+  const otherMachines = ["http://three"];
+  const waiting = await accept(0, "one", { otherMachines, yielding: true });
+  const heard = await accept(1, "one", { otherMachines, onAir: true });
+  await pass(t, 100);
+  assert.deepEqual([hosts(), waiting.closed], [["one", "one", "three"], false]);
+
+  await accept(2, "three");
+
+  assert.deepEqual([waiting.closed, heard.closed], [true, false]);
+});
+
+test("a caster yields only to a source that is not its own", async (t) => {
+  const speaker = await cast(t);
+  await accept(0, "one", { yielding: true });
+  await accept(1, "two", { onAir: true, yielding: false });
+  assert.equal(speaker.status?.yielding, false);
+
+  await accept(1, "two", { onAir: false, yielding: true });
+
+  assert.equal(speaker.status?.yielding, true);
+});
+
+test("a caster is not on air by the word of a node that has missed a hand-off", async (t) => {
+  const speaker = await cast(t);
+  await accept(0, "one", { grant: 5, onAir: true });
+  await accept(1, "two", { grant: 9, onAir: false });
+
+  assert.equal(speaker.status?.onAir, false);
+});
+
+test("a browser that cannot encode for a WebSocket sends twice by WebRTC", async (t) => {
+  offerWebRtc(t);
+  const speaker = await cast(t, { transport: undefined }, { AudioEncoder: undefined });
+  await accept(0, "one");
+  await accept(1, "two");
+
+  assert.deepEqual([Peer.opened.length, speaker.status?.standby], [2, true]);
+});
+
+test("a browser with neither WebRTC nor an encoder ends as unsupported", async (t) => {
+  const onState = t.mock.fn<NonNullable<SpeakerOptions["onState"]>>();
+  await cast(t, { transport: undefined, onState }, { AudioEncoder: undefined });
+
+  const [state, cause] = onState.mock.calls.at(-1)?.arguments ?? [];
+  assert.deepEqual([state, cause?.reason], ["ended", "unsupported_browser"]);
 });

@@ -6,14 +6,14 @@ import { Transports } from "../src/transports.js";
 /** The transport of the attempt after each of these refusals. */
 function after(transports: Transports, ...reasons: string[]): string[] {
   return reasons.map((reason) => {
-    transports.turnsFrom(new RelayError(reason));
+    transports.onTrouble(new RelayError(reason));
     return transports.next;
   });
 }
 
 function onceOnWebRtc(): Transports {
   const transports = new Transports(undefined, 2);
-  transports.onConnected();
+  transports.onConnected("webrtc");
   return transports;
 }
 
@@ -35,9 +35,14 @@ test("a client keeps the transport that it was given", () => {
   assert.deepEqual(after(new Transports("webrtc", 1), "udp_blocked"), ["webrtc"]);
 });
 
-test("known issue: a page whose worklet does not load goes back to WebRTC", () => {
+test("a listener goes back to WebRTC when its sockets fail in any other way", () => {
   const tried = after(onceOnWebRtc(), "udp_blocked", "unreachable", "unreachable", "unreachable");
+  assert.ok(tried.includes("webrtc"), "it stays on the socket");
+});
 
-  const expected = () => assert.ok(tried.includes("webrtc"), "it stays on the socket");
-  assert.throws(expected, /it stays on the socket/, "this is fixed: remove its mark, and its row in the README");
+test("a listener whose path falls silent comes back by WebSocket, and then returns to WebRTC", () => {
+  const transports = onceOnWebRtc();
+  assert.deepEqual(after(transports, "no_answer"), ["websocket"]);
+  transports.onConnected("websocket");
+  assert.equal(transports.next, "webrtc");
 });

@@ -3,7 +3,6 @@ import { type TestContext, test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import type { Backstage } from "../page/backstage.js";
 import { Turn } from "../page/turn.js";
-import { offerWebRtc, Peer } from "./support/peer.js";
 import { AUDIO, MICROPHONE } from "./support/silent-audio.js";
 import { Socket } from "./support/socket.js";
 
@@ -63,7 +62,7 @@ test("a turn is lost if the floor has left and come back unseen", async (t) => {
   assert.match(seen.lost, /The floor was taken from you/);
 });
 
-test("but not if it sees the last turn's grant while it asks for its own", async (t) => {
+test("a turn is not lost if it sees the last turn's grant while it asks for its own", async (t) => {
   const seen = await open(t, () => new Promise(() => {}));
   await tellOwnGrant(5);
   await tellOwnGrant(9);
@@ -71,13 +70,14 @@ test("but not if it sees the last turn's grant while it asks for its own", async
   assert.equal(seen.lost, "");
 });
 
-test("known issue: a page that is out of touch sends nothing that a later grant could put on air", async (t) => {
-  offerWebRtc(t);
+test("a turn's sources are bound to the next grant, and to its number once that is known", async (t) => {
   const seen = await open(t);
+  const before = Socket.opened.length;
   await tellOwnGrant(5);
 
   await runUntilLost(t, seen, 6000);
 
-  const expected = () => assert.ok(Peer.opened[0]?.closed ?? assert.fail("no WebRTC"), "it still sends");
-  assert.throws(expected, /it still sends/, "this is fixed: remove its mark, and its row in the README");
+  const grants = Socket.opened.map(({ url }) => new URL(url).searchParams.get("grant"));
+  assert.deepEqual([...new Set(grants.slice(0, before))], ["next"]);
+  assert.deepEqual([...new Set(grants.slice(before))], ["5"]);
 });

@@ -9,10 +9,18 @@ import { WEB } from "./cluster.js";
 /** The policy with which an organisation keeps WebRTC off UDP. */
 export const NO_UDP = "--webrtc-ip-handling-policy=disable_non_proxied_udp";
 
+export function chromiumPath(): string {
+  return process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim();
+}
+
 /** Starts Chromium with a sound file as its microphone. It talks to this machine only. */
 export function launch(microphoneFile: string, ...flags: string[]): Promise<Browser> {
+  return launchFrom(chromiumPath(), microphoneFile, flags);
+}
+
+export function launchFrom(executablePath: string, microphoneFile: string, flags: string[] = []): Promise<Browser> {
   return chromium.launch({
-    executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim(),
+    executablePath,
     // Every visitor's browser has this cache.
     ignoreDefaultArgs: ["--disable-back-forward-cache"],
     args: [

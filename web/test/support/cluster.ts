@@ -28,14 +28,21 @@ export class Cluster {
     return (await promisify(execFile)(join(WEB, "../stagecast"), args, { env })).stdout.trim();
   }
 
+  /** Signed here, as a backend would, which spares starting a JVM for each. */
   token(room: string, participant: string, role = "listener"): Promise<string> {
-    return this.run("token", "--room", room, "--sub", participant, "--role", role);
+    return this.tokenUntil(Date.now() + 3_600_000, room, participant, role);
   }
 
   /** A token that the relay refuses as expired from that time on. */
   async tokenUntil(refusedAtMs: number, room: string, sub: string, role: string): Promise<string> {
     const jwk = JSON.parse(await readFile(join(this.dir, "secrets", "token.jwk"), "utf8"));
-    const claims = { sub, room, role, exp: Math.floor(refusedAtMs / 1000) - LEEWAY_S };
+    const claims = {
+      sub,
+      room,
+      role,
+      iat: Math.floor(Date.now() / 1000),
+      exp: Math.floor(refusedAtMs / 1000) - LEEWAY_S,
+    };
     const encode = (part: object) => Buffer.from(JSON.stringify(part)).toString("base64url");
     const signed = `${encode({ alg: "EdDSA", kid: jwk.kid })}.${encode(claims)}`;
     const signature = sign(null, Buffer.from(signed), createPrivateKey({ key: jwk, format: "jwk" }));

@@ -1,5 +1,5 @@
 /** Runs in the browser, on a page of another origin than the relay's, and is called by the tests. */
-import { Listener, type Options, Speaker } from "../../src/index.js";
+import { Listener, type Options, Speaker, type SpeakerOptions } from "../../src/index.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
   power = 0;
@@ -46,6 +46,7 @@ export class Probe {
   listening: WebSocket | undefined;
   #peer: RTCPeerConnection | undefined;
   #stream: MediaStream | undefined;
+  #onStream = () => {};
 
   /** A WHEP player that knows nothing of Stagecast. Returns the URL of its session. One that insists follows no redirect. */
   async playStock(url: string, token: string, insists = false): Promise<string> {
@@ -89,6 +90,7 @@ export class Probe {
       onState: (state, cause) => this.states.push(state === "ended" ? `ended: ${cause?.reason}` : state),
       onStream: (stream) => {
         this.#stream = stream;
+        this.#onStream();
       },
     });
   }
@@ -107,7 +109,7 @@ export class Probe {
     });
   }
 
-  async speak(options: Options): Promise<void> {
+  async speak(options: SpeakerOptions): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
     this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
   }
@@ -193,14 +195,21 @@ export class Probe {
     const context = new AudioContext({ sampleRate: 48_000 });
     await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(RECORDER)}`);
     const recorder = new AudioWorkletNode(context, "recorder", { processorOptions: { windowSamples } });
-    const source = this.#stream && context.createMediaStreamSource(this.#stream);
     const speakers = new GainNode(context, { channelCount: 2, channelCountMode: "explicit" });
-    source?.connect(speakers).connect(context.createChannelSplitter(2)).connect(recorder, side);
+    let source: AudioNode | undefined;
+    this.#onStream = () => {
+      source?.disconnect();
+      source = this.#stream && context.createMediaStreamSource(this.#stream);
+      source?.connect(speakers);
+    };
+    this.#onStream();
+    speakers.connect(context.createChannelSplitter(2)).connect(recorder, side);
     recorder.connect(context.destination);
     const loudness: number[] = [];
     await new Promise<void>((resolve) => {
       recorder.port.onmessage = ({ data }) => loudness.push(data) >= windows && resolve();
     });
+    this.#onStream = () => {};
     await context.close();
     return loudness.slice(0, windows);
   }

@@ -23,9 +23,9 @@ export class Socket {
     this.onmessage?.({ data: JSON.stringify(message) });
   }
 
-  accept(server: string): this {
+  accept(server: string, status: object = {}): this {
     this.onopen?.();
-    this.tell({ type: "status", server, asked: "0", heardMs: 0, sentMs: 0 });
+    this.tell({ type: "status", server, machine: server, grant: 1, asked: "0", heardMs: 0, sentMs: 0, ...status });
     this.tell({ type: "beacon" });
     return this;
   }

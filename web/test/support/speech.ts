@@ -38,6 +38,12 @@ export class Speech {
     return this.#send("64k", "-af", "pan=stereo|c0=c0", "-f", "whip", "-authorization", token, `${url}/v1/whip`);
   }
 
+  /** In place of the speech, a hum that never pauses, so that any silence is a fault. */
+  sendHum(url: string, token: string): ChildProcess {
+    const hum = ["-af", "aeval=sin(2*PI*440*t)/4"];
+    return this.#send(BITRATE, ...hum, "-f", "whip", "-authorization", token, `${url}/v1/whip`);
+  }
+
   /** Sends plain RTP with this SSRC to one port. */
   sendByRtp(ssrc: number, port: number): ChildProcess {
     return this.#send(BITRATE, "-f", "rtp", "-ssrc", String(ssrc), `rtp://127.0.0.1:${port}?rtcpport=${port}`);

@@ -8,10 +8,14 @@ export class TcpProxy {
   readonly #server = createServer((near) => this.#onConnection(near));
   #isCut = false;
 
-  private constructor(private readonly port: number) {}
+  private constructor(
+    private readonly port: number,
+    private readonly roundTripMs: number,
+  ) {}
 
-  static async open(test: TestContext, port: number): Promise<TcpProxy> {
-    const proxy = new TcpProxy(port);
+  /** With a round trip, each connection first waits for two, as for the handshakes of TCP and TLS. */
+  static async open(test: TestContext, port: number, roundTripMs = 0): Promise<TcpProxy> {
+    const proxy = new TcpProxy(port, roundTripMs);
     await once(proxy.#server.listen(0, "127.0.0.1"), "listening");
     test.after(() => {
       proxy.cut();
@@ -41,7 +45,14 @@ export class TcpProxy {
     const far = connect(this.port, "127.0.0.1");
     near.on("error", () => far.destroy());
     far.on("error", () => near.destroy());
-    near.pipe(far).pipe(near);
+    setTimeout(() => this.#pass(near, far), 2 * this.roundTripMs);
+    this.#pass(far, near);
     this.#sockets.push(near, far);
+  }
+
+  #pass(from: Socket, to: Socket): void {
+    to.setNoDelay();
+    from.on("data", (bytes) => setTimeout(() => to.write(bytes), this.roundTripMs / 2));
+    from.on("end", () => setTimeout(() => to.end(), this.roundTripMs / 2));
   }
 }

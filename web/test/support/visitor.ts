@@ -65,6 +65,29 @@ export class Visitor {
     });
   }
 
+  /** From now on the page can call only the server that it came from. */
+  async reachesNoOtherServer(): Promise<void> {
+    await this.page.evaluate(() => {
+      const policy = { httpEquiv: "Content-Security-Policy", content: "connect-src 'self'" };
+      document.head.append(Object.assign(document.createElement("meta"), policy));
+    });
+  }
+
+  /** As in a browser without WebCodecs. */
+  async speaksOnlyByWebRtc(): Promise<void> {
+    await this.page.evaluate(() => Reflect.deleteProperty(window, "AudioEncoder"));
+  }
+
+  /** The result gives all that the stage has said since. */
+  async recordHeadlines(): Promise<() => Promise<string>> {
+    const said = await this.page.locator("#speaker").evaluateHandle((stage) => {
+      const all: string[] = [];
+      new MutationObserver(() => all.push(stage.textContent)).observe(stage, { childList: true, subtree: true });
+      return all;
+    });
+    return async () => (await said.jsonValue()).join("; ");
+  }
+
   hearsSpeech(): Promise<unknown> {
     const level = async () => Number(await this.page.getByRole("meter").getAttribute("aria-valuenow"));
     return eventually("a level", async () => (await level()) > 40);

@@ -43,6 +43,7 @@ public interface Session {
     record Status(
             long room,
             String participant,
+            boolean speaks,
             long ageNs,
             boolean hasStandby,
             boolean mustMove,
@@ -50,12 +51,12 @@ public interface Session {
             boolean yielding,
             boolean late) {
         public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
-            return new Status(room, participant, ageNs, standby, move, false, false, false);
+            return new Status(room, participant, false, ageNs, standby, move, false, false, false);
         }
 
         public static Status ofSpeaker(
                 long room, String participant, boolean move, boolean onAir, boolean yielding, boolean late) {
-            return new Status(room, participant, 0, false, move, onAir, yielding, late);
+            return new Status(room, participant, true, 0, false, move, onAir, yielding, late);
         }
     }
 }

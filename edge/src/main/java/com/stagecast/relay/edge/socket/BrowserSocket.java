@@ -41,6 +41,9 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     private static final long RENEW_AGAIN_NS = 2 * Timing.SECOND;
 
+    /** While its audio arrives, a speaker is told so this often, and so soon notices a path that has died. */
+    private static final long BEACON_EVERY_NS = 160 * Timing.MS;
+
     private final Opener opener;
     private volatile @Nullable Channel channel;
     private volatile Statuses.@Nullable Question question;
@@ -54,7 +57,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     private String credential = "";
     private @Nullable Session session;
     private boolean gone;
+    private long room;
     private long renewAtNs;
+    private long beaconAtNs;
 
     /** Asks for the session, on the voice server's thread. */
     interface Opener {
@@ -87,10 +92,18 @@ final class BrowserSocket extends SocketHandler implements Client {
             sockets.env.post(() -> {
                 if (session instanceof Source source) {
                     source.send(packet, Math.max(0, captureNs));
+                    sendBeaconIfDue();
                 }
             });
         } else {
             counters.dropped("malformed").increment();
+        }
+    }
+
+    private void sendBeaconIfDue() {
+        if (sockets.env.nowNs() >= beaconAtNs) {
+            beaconAtNs = sockets.env.nowNs() + BEACON_EVERY_NS;
+            Backlog.offer(channel(), text(message("beacon")));
         }
     }
 
@@ -158,6 +171,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     public void channelInactive(ChannelHandlerContext context) {
         sockets.env.post(() -> {
             gone = true;
+            sockets.floorNews.remove(room, this);
             if (session != null) {
                 session.close();
             }
@@ -171,6 +185,9 @@ final class BrowserSocket extends SocketHandler implements Client {
         Places.keep(channel());
         if (gone) {
             opened.close();
+        } else {
+            room = opened.status().room();
+            sockets.floorNews.add(room, this);
         }
         onChanged();
     }
@@ -178,6 +195,12 @@ final class BrowserSocket extends SocketHandler implements Client {
     @Override
     public void onChanged() {
         report(true);
+    }
+
+    void onFloorChanged() {
+        if (!standsBy) {
+            report(false);
+        }
     }
 
     private void report(boolean isUrgent) {
@@ -230,7 +253,7 @@ final class BrowserSocket extends SocketHandler implements Client {
         }
     }
 
-    private Channel channel() {
+    Channel channel() {
         return Objects.requireNonNull(channel);
     }
 

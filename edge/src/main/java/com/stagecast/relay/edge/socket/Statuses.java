@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -45,6 +46,22 @@ final class Statuses {
                     room == null || room.floor().pending() ? 0 : room.floor().grant());
             json.writeBooleanField("yielding", status.yielding());
             json.writeBooleanField("onAir", status.onAir());
+            json.writeBooleanField("late", status.late());
+            json.writeNumberField("slackMs", sockets.floorNews.roundNs(status.room()) / Timing.MS);
+            if (room != null && room.floor().pending()) {
+                json.writeObjectFieldStart("handOff");
+                json.writeNumberField("grant", room.floor().grant());
+                json.writeStringField("speaker", room.floor().speaker());
+                json.writeEndObject();
+            }
+            if (status.speaks()) {
+                json.writeStringField("machine", sockets.self.machine());
+                json.writeArrayFieldStart("otherMachines");
+                for (String url : sockets.otherMachines.urls()) {
+                    json.writeString(url);
+                }
+                json.writeEndArray();
+            }
             json.writeEndObject();
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);

@@ -1,0 +1,36 @@
+import type { Status } from "../src/index.js";
+
+/** What the stage says: a name, if it is about somebody else, and the page's own words. */
+export interface Headline {
+  name?: string;
+  words: string;
+}
+
+/** A new holder may still be connecting, and the status that says otherwise comes up to a second late. */
+const CONNECTS_WITHIN_MS = 2000;
+
+let seen = { grant: 0, sinceMs: 0 };
+
+export function listenersHeadline({ speaker, speakerState, handOff, grant }: Status): Headline {
+  if (grant !== seen.grant) seen = { grant, sinceMs: performance.now() };
+  if (handOff) return handOff.speaker ? { name: handOff.speaker, words: "is getting the floor" } : { words: "Nobody" };
+  if (!speaker) return { words: "Nobody" };
+  const isAway = speakerState === "lost" && performance.now() - seen.sinceMs > CONNECTS_WITHIN_MS;
+  return { name: speaker, words: isAway ? "(not connected)" : "has the floor" };
+}
+
+export function speakersHeadline(status: Status): Headline {
+  if (status.onAir) return { words: "You are on air" };
+  if (status.late) return { words: "You may be on air" };
+  return { words: status.speaker === status.participant ? "You are not on air" : "Waiting for the floor…" };
+}
+
+/** Why a speaker is not on air. */
+export function speakersNotice(status: Status): string {
+  if (status.speaker !== status.participant) {
+    return "You go on air as soon as you are given the floor. Press Leave the floor to close your microphone.";
+  }
+  return status.late
+    ? "Your audio arrives so late that listeners miss some or all of it. Try a better network."
+    : "You have the floor, but your audio does not reach the room. Wait: your microphone goes on air as soon as it can.";
+}

@@ -1,0 +1,46 @@
+export type TokenSource = string | (() => string | Promise<string>);
+
+/** The token that let a client in, and the newest receipt for it. All of a client's links share it. */
+export class Admission {
+  #token: Promise<string> | undefined;
+  #isAdmitted = false;
+  #receipt: string | undefined;
+
+  constructor(private readonly source: TokenSource) {}
+
+  /** What one attempt shows, and how it reports what came of that. */
+  credential(): Credential {
+    this.#token ??= (async () => (typeof this.source === "string" ? this.source : this.source()))();
+    const token = this.#token;
+    const receipt = this.#receipt;
+    return {
+      text: token.then((text) => (receipt ? `${text}~${receipt}` : text)),
+      onAdmitted: (newer) => {
+        if (token !== this.#token && this.#isAdmitted) return;
+        this.#token = token;
+        this.#isAdmitted = true;
+        this.#receipt = newer ?? this.#receipt;
+      },
+      onFailed: () => {
+        if (token === this.#token && !this.#isAdmitted) this.#token = undefined;
+      },
+      renews: () => {
+        if (typeof this.source === "string") return false;
+        if (token !== this.#token) return true;
+        const wasAdmitted = this.#isAdmitted;
+        this.#token = this.#receipt = undefined;
+        this.#isAdmitted = false;
+        return wasAdmitted;
+      },
+    };
+  }
+}
+
+export interface Credential {
+  text: Promise<string>;
+  onAdmitted(receipt: string | undefined): void;
+  /** A token that has let nobody in yet is asked for anew, since it may expire meanwhile. */
+  onFailed(): void;
+  /** Takes the relay's refusal of the token, and says whether another is worth trying. */
+  renews(): boolean;
+}

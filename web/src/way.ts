@@ -1,0 +1,131 @@
+import type { Admission } from "./admission.js";
+import { type Events, Keeper } from "./keeper.js";
+import type { Link } from "./link.js";
+import { watchPulse } from "./pulse.js";
+import type { RelayError } from "./relay-error.js";
+import { encodeMicrophone, requireEncoder } from "./socket-microphone.js";
+import type { Transport } from "./transports.js";
+import { canonical, isBehindProxy } from "./urls.js";
+import { negotiate, peerConnection } from "./webrtc.js";
+
+const FIRST_MOVE_WAIT_MS = 500;
+const LONGEST_MOVE_WAIT_MS = 60_000;
+
+/** What a speaker's ways share. */
+export interface Caster {
+  readonly track: MediaStreamTrack;
+  readonly admission: Admission;
+  /** Those that the application gave, and then any other that has worked. */
+  readonly urls: Set<string>;
+  ways(): Way[];
+  /** How each source describes itself to its node. */
+  declaration(): Record<string, string>;
+}
+
+/** One of a speaker's ways in. It sends the microphone by one transport, and never gives that up. */
+export class Way extends Keeper {
+  /** Why it is down, unless it has only just begun. */
+  setback: RelayError | undefined;
+  #url = "";
+  readonly #tried = new Set<string>();
+  #move = { dueMs: 0, waitMs: FIRST_MOVE_WAIT_MS };
+
+  constructor(
+    private readonly caster: Caster,
+    readonly transport: Transport,
+    private readonly role: "main" | "backup",
+    events: Events,
+  ) {
+    super(caster.admission, { spreadMs: 0, quietAttempts: Infinity }, events);
+  }
+
+  get isUp(): boolean {
+    return this.state === "connected";
+  }
+
+  /** Whether a link of its own goes on sending, with no server to say whether that is heard. */
+  get sendsUnseen(): boolean {
+    return this.link?.isClosed === false && !this.status;
+  }
+
+  override redial(): void {
+    super.redial();
+  }
+
+  /** Looks for another machine, less and less often, since there may be none within reach. */
+  moveAway(): void {
+    const { dueMs, waitMs } = this.#move;
+    if (performance.now() < dueMs) return;
+    this.#move = { dueMs: performance.now() + waitMs, waitMs: Math.min(2 * waitMs, LONGEST_MOVE_WAIT_MS) };
+    this.link?.move();
+  }
+
+  onApart(): void {
+    this.#move = { dueMs: 0, waitMs: FIRST_MOVE_WAIT_MS };
+  }
+
+  protected override nextTransport(): Transport {
+    return this.transport;
+  }
+
+  /** Goes round all that are known, and comes last to those of the other ways. */
+  protected override nextUrl(): string {
+    const others = this.caster.ways().filter((way) => way !== this && !way.setback);
+    const known = [...this.caster.urls, ...others.flatMap((way) => way.#neighbours())];
+    if (known.every((url) => this.#tried.has(url))) this.#tried.clear();
+    const untried = known.filter((url) => !this.#tried.has(url));
+    this.#url = untried.find((url) => others.every((way) => way.#url !== url)) ?? untried[0] ?? "";
+    this.#tried.add(this.#url);
+    return this.#url;
+  }
+
+  #neighbours(): string[] {
+    return (this.status?.otherMachines ?? []).filter((url) => !isBehindProxy(url, this.#url)).map(canonical);
+  }
+
+  /** While another way is up, one node's doubt about the token ends nothing: that way may bring a receipt. */
+  protected override onRefused(refusal: RelayError): "end" | "retry" {
+    this.setback = refusal;
+    const isVouchedFor = refusal.blamesToken && this.caster.ways().some((way) => way.isUp);
+    return refusal.isFinal && !isVouchedFor ? "end" : "retry";
+  }
+
+  protected override onLink(link: Link | undefined): void {
+    if (!link) return;
+    this.setback = undefined;
+    this.caster.urls.add(this.#url);
+  }
+
+  protected override onLost(link: Link, cause: RelayError): void {
+    this.setback = cause;
+    this.#tried.clear();
+    this.#tried.add(this.#url);
+    if (cause.reason === "udp_blocked") link.close();
+  }
+
+  protected override async dial(link: Link, base: URL, token: string): Promise<void> {
+    const { track } = this.caster;
+    const query = new URLSearchParams({ ...this.caster.declaration(), way: this.role });
+    if (this.transport === "webrtc") {
+      const peer = peerConnection(link);
+      peer.addTransceiver(track, { direction: "sendonly" });
+      return negotiate(link, peer, new URL(`whip?${query}`, base), token);
+    }
+    requireEncoder();
+    const line = await link.openLine(new URL(`speak?${query}`, base), token);
+    watchPulse(
+      link,
+      () => line.heardMs,
+      () => [line],
+    );
+    await encodeMicrophone(link, track, (packet, captureMs) => {
+      const serverMs = line.clock.toServerMs(captureMs);
+      // Undated, it would be numbered and then dropped, and the frames after it would wait for it.
+      if (serverMs === 0) return;
+      const message = new Uint8Array(8 + packet.byteLength);
+      new DataView(message.buffer).setBigUint64(0, BigInt(Math.floor(1000 * serverMs)));
+      packet.copyTo(message.subarray(8));
+      line.send(message);
+    });
+  }
+}
