@@ -103,3 +103,9 @@ test("a name outlives a reload, and one that the relay would refuse gets plain a
   await zoe.press("Listen");
   await zoe.sees(/character that cannot be shown/);
 });
+
+test("up prints a new link when given the cluster's own port and size, and refuses others", async () => {
+  const port = await cluster.port("core-1");
+  assert.match(await cluster.run("up", `--port=${port}`, "--voice-servers=2"), /room page/);
+  await assert.rejects(cluster.run("up", `--port=${port + 1}`), /--port differs/);
+});

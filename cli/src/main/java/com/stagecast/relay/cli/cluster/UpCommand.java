@@ -4,6 +4,7 @@ import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
@@ -25,9 +26,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -73,11 +75,8 @@ public final class UpCommand implements Callable<Integer> {
     private void bringUp(ClusterDir dir) throws IOException {
         if (!dir.exists()) {
             ClusterDir.create(dir.path(), layOut());
-        } else if (Stream.of("--cells", "--voice-servers", "--seats", "--port")
-                .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
-            throw new IllegalArgumentException(dir.clusterFile()
-                    + " already sets this cluster's size and ports. Leave those options out, or name a new --dir.");
         } else {
+            refuseAnotherShape(dir);
             markForDevelopment(dir);
             dir.issueKeys(false);
         }
@@ -93,6 +92,24 @@ public final class UpCommand implements Callable<Integer> {
         if (dir.read().refusal().isPresent()) {
             String unmarked = Files.readString(dir.clusterFile()).replaceAll("\\uFEFF|(?m)^\\h*development\\h*=.*", "");
             SafeFiles.writePublic(dir.clusterFile(), ClusterFile.DEVELOPMENT_MARK + "\n" + unmarked);
+        }
+    }
+
+    /** The command that made a cluster starts it again. */
+    private void refuseAnotherShape(ClusterDir dir) throws IOException {
+        ClusterFile file = dir.read();
+        List<Node> servers = file.nodes(Role.VOICE).stream().map(NodeConfig::node).toList();
+        Collection<List<Node>> byCell = servers.stream().collect(Collectors.groupingBy(Node::cell)).values();
+        refuseUnless(byCell.size() == cells, "--cells", dir);
+        refuseUnless(byCell.stream().allMatch(cell -> cell.size() == voiceServers), "--voice-servers", dir);
+        refuseUnless(servers.stream().allMatch(server -> server.seats() == seats), "--seats", dir);
+        refuseUnless(file.nodes().getFirst().node().address().port() == port, "--port", dir);
+    }
+
+    private void refuseUnless(boolean fits, String option, ClusterDir dir) {
+        if (!fits && spec.commandLine().getParseResult().hasMatchedOption(option)) {
+            throw new IllegalArgumentException(dir.clusterFile() + " already sets this cluster's size and ports, and "
+                    + option + " differs. Leave it out, or name a new --dir.");
         }
     }
 
