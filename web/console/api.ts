@@ -11,7 +11,8 @@ export interface Drainable {
 
 export interface Cell extends Drainable {
   weight: number;
-  canary?: "none" | "idle" | "quiet" | "hearing" | "deaf";
+  /** Only the console says `joining`. */
+  canary?: "joining" | "none" | "idle" | "quiet" | "hearing" | "deaf";
 }
 
 export interface Node extends Drainable {

@@ -1,6 +1,8 @@
 import { ApiError, type Cluster, call, session } from "./api.js";
+import { withoutStaleCanaries } from "./canaries.js";
 import { showCluster } from "./cluster.js";
 import { diagnose } from "./diagnosis.js";
+import { dropQuestions, reviewFailure } from "./dialogs.js";
 import { clearMark, markFresh, markStale } from "./freshness.js";
 import { find, onSubmit, refreshNow, say } from "./page.js";
 import { fetchRooms, showRooms } from "./rooms.js";
@@ -17,6 +19,7 @@ let wake = () => {};
 function showLogin(message: string): void {
   session.close();
   clearMark();
+  dropQuestions();
   find("main").hidden = find("#log-out").hidden = true;
   login.hidden = false;
   find("#summary").textContent = "";
@@ -25,8 +28,14 @@ function showLogin(message: string): void {
 
 async function refresh(): Promise<void> {
   try {
-    const [cluster, overview] = await Promise.all([call<Cluster>("GET", "/v1/cluster"), fetchRooms(), diagnose()]);
+    const [told, overview] = await Promise.all([
+      call<Cluster>("GET", "/v1/cluster"),
+      fetchRooms(),
+      diagnose(),
+      reviewFailure(),
+    ]);
     if (!session.isOpen()) return;
+    const cluster = withoutStaleCanaries(told);
     showTroubles(cluster, overview);
     showCluster(cluster);
     if (!outdated) showRooms(overview, cluster);

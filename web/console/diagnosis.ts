@@ -1,16 +1,22 @@
 import { call, type Finding, path } from "./api.js";
+import { fitsAPath } from "./names.js";
 import { find, onSubmit, refreshNow, say } from "./page.js";
 import { type Column, fill, verdict } from "./table.js";
 
 const FINDINGS: Column<Finding>[] = [
   ["Step", ({ step, ok }) => verdict(ok, `${ok ? "✓" : "✗"} ${step}`)],
-  ["Finding", (finding) => finding.detail],
+  ["Finding", ({ step, detail }) => (step === "seat" ? inLocalTime(detail) : detail)],
 ];
 
 const form = find<HTMLFormElement>("#diagnose");
 
 /** What is being asked, at each refresh, until a name is changed. */
 let target = "";
+
+/** The API dates a removal in UTC, and every other time on this page is local. */
+function inLocalTime(text: string): string {
+  return text.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, (time) => new Date(time).toLocaleString());
+}
 
 function show(findings: Finding[], problem: string): void {
   fill(find("#findings"), FINDINGS, findings);
@@ -33,6 +39,10 @@ form.oninput = () => {
 };
 
 onSubmit(form, (field) => {
+  if (![field("room"), field("participant")].every(fitsAPath)) {
+    target = "";
+    return show([], 'No room or participant has a name that is blank, "." or "..". Check both names.');
+  }
   target = path`/v1/rooms/${field("room")}/listeners/${field("participant")}/diagnosis`;
   refreshNow();
 });

@@ -1,5 +1,5 @@
-import { type Cell, type Cluster, call, type Node, path, type Slot } from "./api.js";
-import { ask } from "./page.js";
+import { ApiError, type Cell, type Cluster, call, type Node, path, type Slot } from "./api.js";
+import { ask } from "./dialogs.js";
 import { button, count, element, toned } from "./table.js";
 
 /** A drain moves only listeners and slots, so a node with any other role runs on after it. */
@@ -46,23 +46,54 @@ function obstacle(slots: Slot[], cluster: Cluster): string {
 }
 
 export function drainControl(part: Cell | Node, cluster: Cluster): HTMLElement {
-  const { name } = part;
-  const target = path`/v1/${"roles" in part ? "nodes" : "cells"}/${name}/drain`;
-  if (part.drain_by_ms === 0) {
-    return button("Drain", `Drain ${name}`, () =>
-      ask("drain", `Drain ${name}?`, consequence(part), (field) =>
-        call("PUT", target, { within_ms: 1000 * Number(field("seconds")), force: field("force") !== "" }),
-      ),
-    );
-  }
-  const after =
-    "roles" in part && isStopped(part)
-      ? `It has stopped, and this does not start it. Run systemctl start stagecast@${name} on its host too.`
-      : "It takes work again.";
-  const undo = button("Undrain", `Undrain ${name}`, () =>
-    ask("confirm", `Undrain ${name}?`, after, () => call("DELETE", target)),
-  );
+  if (part.drain_by_ms === 0) return button("Drain", `Drain ${part.name}`, () => askToDrain(part));
+  const undo = button("Undrain", `Undrain ${part.name}`, () => askToUndrain(part, cluster));
   return element("span", toned("warn", progress(part, cluster)), " ", undo);
+}
+
+function drainOf(part: Cell | Node): string {
+  return path`/v1/${"roles" in part ? "nodes" : "cells"}/${part.name}/drain`;
+}
+
+async function lookAgain(part: Cell | Node): Promise<[Cell | Node, Cluster]> {
+  const cluster = await call<Cluster>("GET", "/v1/cluster");
+  return [("roles" in part ? cluster.nodes : cluster.cells).find(({ name }) => name === part.name) ?? part, cluster];
+}
+
+function askToDrain(part: Cell | Node): void {
+  ask({
+    dialog: "drain",
+    title: `Drain ${part.name}?`,
+    explanation: consequence(part),
+    change: (field) =>
+      call("PUT", drainOf(part), { within_ms: 1000 * Number(field("seconds")), force: field("force") !== "" }),
+    isDone: async () => (await lookAgain(part))[0].drain_by_ms !== 0,
+  });
+}
+
+/** The deadline may pass while the dialog is open. It then says so, and may be confirmed again. */
+function askToUndrain(part: Cell | Node, cluster: Cluster): void {
+  ask({
+    dialog: "confirm",
+    title: `Undrain ${part.name}?`,
+    explanation: afterUndrain(part, cluster),
+    async change() {
+      const shown = this.explanation;
+      this.explanation = afterUndrain(...(await lookAgain(part)));
+      if (this.explanation !== shown) throw new ApiError(409, "That is new. Press again to undrain it all the same.");
+      await call("DELETE", drainOf(part));
+    },
+    isDone: async () => (await lookAgain(part))[0].drain_by_ms === 0,
+  });
+}
+
+/** A node that has just stopped still reads as up for a moment. */
+function afterUndrain(part: Cell | Node, { slots }: Cluster): string {
+  const isDue = (node: Node) =>
+    stopsWhenDrained(node) && node.drain_by_ms <= Date.now() && !slots.some(({ broker }) => broker === node.name);
+  return "roles" in part && (part.health === "down" || (part.drain_by_ms !== 0 && isDue(part)))
+    ? `It has stopped, and this does not start it. Run systemctl start stagecast@${part.name} on its host too.`
+    : "It takes work again.";
 }
 
 function consequence(part: Cell | Node): string {

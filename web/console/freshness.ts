@@ -17,7 +17,7 @@ function consoleOf({ address }: Node): URL {
 }
 
 export function markFresh({ nodes }: Cluster): void {
-  members = nodes.filter((node) => node.roles.includes("registry"));
+  members = nodes.filter((node) => node.roles.includes("registry") && node.health !== "down");
   freshMs = Date.now();
   clearMark();
   timer = setTimeout(() => markStale(`${location.host} is slow to answer`), STALE_AFTER_MS);

@@ -1,6 +1,9 @@
-import { type Cluster, call, type Overview, path, type Room, type RoomNow } from "./api.js";
+import { ApiError, type Cluster, call, type Overview, path, type Room, type RoomNow } from "./api.js";
 import { isOverBitrate, rate } from "./bitrate.js";
-import { ask, find, refreshNow, say } from "./page.js";
+import { ask } from "./dialogs.js";
+import { askToFreeFloor, askToPassFloor } from "./floor.js";
+import { legible } from "./names.js";
+import { find, refreshNow, say } from "./page.js";
 import { canBeJoined } from "./seats.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
 
@@ -34,49 +37,34 @@ function egress({ air, bitrate_kbit, listeners }: RoomNow, counted: boolean): st
   return air === "on_air" ? (counted ? "" : "at least ") + rate(bitrate_kbit * listeners) : "";
 }
 
-function holderOf({ floor }: Room): string {
-  return floor.speaker ? `${floor.speaker} has it now.` : "It is free.";
-}
-
-/**
- * The grant is the one that the dialog shows, so that a change made meanwhile by somebody else is not undone unseen. After
- * such a change the dialog shows the new holder, and may be confirmed again.
- */
-function askForFloor({ room, speakers }: RoomNow): void {
-  const target = path`/v1/rooms/${room.name}`;
-  find("#connected").replaceChildren(...speakers.map((speaker) => new Option(speaker, speaker)));
-  const connected = speakers.length > 0 ? `Connected: ${speakers.join(", ")}.` : "No speaker is connected.";
-  let { grant } = room.floor;
-  ask("floor", `Pass the floor of ${room.name}`, `${holderOf(room)} ${connected}`, async (field) => {
-    const speaker = field("speaker");
-    const now = await call<Room>("GET", target);
-    if (now.id !== room.id) throw new Error(`that room has ended, and "${room.name}" is now another one`);
-    if (now.floor.grant !== grant) {
-      grant = now.floor.grant;
-      throw new Error(`The floor has changed meanwhile. ${holderOf(now)} Press again to pass it all the same.`);
-    }
-    await call("PUT", `${target}/floor`, { speaker, expected_grant: grant });
-  });
+/** Undefined if there is none. */
+async function idOfRoom(name: string): Promise<number | undefined> {
+  try {
+    return (await call<Room>("GET", path`/v1/rooms/${name}`)).id;
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 404) return undefined;
+    throw error;
+  }
 }
 
 function askForEnd({ room: { name, id }, listeners }: RoomNow): void {
   const counted = count(listeners, "listener");
   const audience =
     silent.length === 0 ? counted : `all its listeners (${counted} counted, with no answer from ${silent.join(", ")})`;
-  ask("confirm", `End ${name}?`, `This disconnects its speakers and ${audience}, and cannot be undone.`, () =>
-    call("DELETE", path`/v1/rooms/${name}?expected_id=${id}`),
-  );
+  ask({
+    dialog: "confirm",
+    title: `End ${legible(name)}?`,
+    explanation: `This disconnects its speakers and ${audience}, and cannot be undone.`,
+    change: () => call("DELETE", path`/v1/rooms/${name}?expected_id=${id}`),
+    isDone: async () => (await idOfRoom(name)) !== id,
+  });
 }
 
 function controls(now: RoomNow): HTMLElement {
-  const { name, floor } = now.room;
-  const pass = button("Pass floor", `Pass the floor of ${name}`, () => askForFloor(latest(now)));
-  const free = button("Free floor", `Free the floor of ${name}`, () => {
-    const { speaker, grant } = latest(now).room.floor;
-    ask("confirm", `Free the floor of ${name}?`, `${speaker} is cut off at once.`, () =>
-      call("DELETE", path`/v1/rooms/${name}/floor?expected_grant=${grant}`),
-    );
-  });
+  const { floor } = now.room;
+  const name = legible(now.room.name);
+  const pass = button("Pass floor", `Pass the floor of ${name}`, () => askToPassFloor(latest(now)));
+  const free = button("Free floor", `Free the floor of ${name}`, () => askToFreeFloor(latest(now)));
   const end = button("End", `End ${name}`, () => askForEnd(latest(now)));
   return element("span", pass, " ", Object.assign(free, { disabled: floor.speaker === "" }), " ", end);
 }
@@ -99,10 +87,10 @@ export function fetchRooms(): Promise<Overview> {
 
 export function showRooms({ rooms, next, silent_cells }: Overview, cluster: Cluster): void {
   const columns: Column<RoomNow>[] = [
-    ["Room", ({ room }) => room.name],
+    ["Room", ({ room }) => legible(room.name)],
     ["Air", (now) => reach(now, cluster)],
-    ["Floor", ({ room }) => room.floor.speaker || "free"],
-    ["Connected speakers", ({ speakers }) => speakers.join(", ")],
+    ["Floor", ({ room }) => legible(room.floor.speaker) || "free"],
+    ["Connected speakers", ({ speakers }) => speakers.map(legible).join(", ")],
     ["Listeners", ({ listeners }) => (silent_cells.length === 0 ? listeners : atLeast(listeners))],
     ["Bitrate", bitrate],
     ["Audio out", (now) => egress(now, silent_cells.length === 0)],
@@ -126,10 +114,18 @@ function turnTo(first: number): void {
 search.oninput = () => turnTo(0);
 find("#previous").onclick = () => turnTo(offset - PAGE);
 find("#next").onclick = () => turnTo(offset + PAGE);
-find("#new-room").onclick = () =>
-  ask("create", "New room", "", async (field) => {
-    const room = field("room");
-    await call("POST", "/v1/rooms", { room });
-    search.value = room; // An empty room would be pages away.
-    offset = 0;
+find("#new-room").onclick = () => {
+  let room = "";
+  ask({
+    dialog: "create",
+    title: "New room",
+    explanation: "",
+    async change(field) {
+      room = field("room");
+      await call("POST", "/v1/rooms", { room });
+      search.value = room; // An empty room would be pages away.
+      offset = 0;
+    },
+    isDone: async () => (await idOfRoom(room)) !== undefined,
   });
+};

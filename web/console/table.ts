@@ -1,7 +1,7 @@
 /** A column's heading, and what it shows of a row. A string goes into the page as text, never as markup. */
 export type Column<Row> = [heading: string, show: (row: Row) => string | number | HTMLElement];
 
-/** Changes only the cells that differ, so that a refresh takes neither the focus nor a click away. */
+/** Changes only the cells that differ, so that a refresh takes no click away. The focus follows its button. */
 export function fill<Row>(table: HTMLTableElement, columns: Column<Row>[], rows: Row[]): void {
   if (!table.tHead) {
     table
@@ -10,16 +10,20 @@ export function fill<Row>(table: HTMLTableElement, columns: Column<Row>[], rows:
       .append(...columns.map(([heading]) => element("th", heading)));
   }
   const body = table.tBodies[0] ?? table.createTBody();
+  const focused = body.querySelector(":focus")?.ariaLabel;
   while (body.rows.length > rows.length) body.deleteRow(-1);
   rows.forEach((row, index) => {
     const line = body.rows[index] ?? body.insertRow();
-    columns.forEach(([, cell], column) => {
+    columns.forEach(([heading, cell], column) => {
       const value = cell(row);
       const fresh = element("td", typeof value === "number" ? value.toLocaleString("en") : value);
+      fresh.dataset.heading = heading;
       const old = line.cells[column] ?? line.insertCell();
       if (!old.isEqualNode(fresh)) old.replaceWith(fresh);
     });
   });
+  if (focused)
+    [...body.querySelectorAll("button")].find((each) => each.ariaLabel === focused)?.focus({ preventScroll: true });
 }
 
 /** As {@link fill}, for any element's children. */

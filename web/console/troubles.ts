@@ -1,6 +1,7 @@
 import type { Cluster, Overview } from "./api.js";
 import { isOverBitrate, USUAL_KBIT } from "./bitrate.js";
 import { isCounted, isStopped, progress } from "./drains.js";
+import { legible } from "./names.js";
 import { find } from "./page.js";
 import { hasFreeSeat } from "./seats.js";
 import { count, show, toned } from "./table.js";
@@ -17,7 +18,7 @@ function some(names: string[]): string {
 
 /** One line about all the parts that a test picks, or none. */
 function about<T extends { name: string }>(parts: T[], test: (part: T) => boolean, line: (names: string) => string) {
-  const names = parts.filter(test).map(({ name }) => name);
+  const names = parts.filter(test).map(({ name }) => legible(name));
   return names.length === 0 ? [] : [line(some(names))];
 }
 
@@ -27,9 +28,9 @@ function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[
   const dead = dead_air.slice(0, NAMED).map(({ room, air, listeners }) => {
     const sound = air === "late" ? "sends audio that comes late" : "has sent no audio for over 10 s";
     const cause = air === "lost" ? "is not connected" : sound;
-    return `Dead air in ${room.name}, for ${count(listeners, "listener")}: ${room.floor.speaker} ${cause}.`;
+    return `Dead air in ${legible(room.name)}, for ${count(listeners, "listener")}: ${legible(room.floor.speaker)} ${cause}.`;
   });
-  const more = dead_air.slice(NAMED).map(({ room }) => room.name);
+  const more = dead_air.slice(NAMED).map(({ room }) => legible(room.name));
   const noSeat = cells.some(({ seats }) => seats > 0) ? "every seat is taken" : "every voice server is drained or down";
   return [
     ...(cells.some(hasFreeSeat) ? [] : [`Nobody can join: ${noSeat}.`]),

@@ -128,11 +128,8 @@ test("the console creates a room, passes and frees its floor, and ends it", asyn
   await press(page, "Free the floor of semi/1");
   await cluster.run("floor", "grant", "semi/1", "ana");
   await press(page, "Confirm");
-  await onScreen(page, "#confirm", "the room's grant is");
+  await onScreen(page, "#confirm", "ana has it now");
   assert.equal(await floor(), "ana", "a colleague's change is not undone unseen");
-  await press(page, "Cancel");
-  await row.getByText("ana").waitFor();
-  await press(page, "Free the floor of semi/1");
   await press(page, "Confirm");
   await row.getByText("free", { exact: true }).waitFor();
 
@@ -225,6 +222,23 @@ test("the console says that a drain stops a node, and when it has", async (t) =>
   await onScreen(page, "#confirm", "does not start it");
   await press(page, "Confirm");
   await page.locator("#troubles").getByText("Down: cell-1-4").waitFor();
+});
+
+test("an undrain that is confirmed after the drain's deadline says that the node has stopped", async (t) => {
+  const page = await logIn(t);
+  t.after(() => cluster.run("up"));
+  await press(page, "Drain cell-2-4");
+  await page.getByLabel("Within").fill("4");
+  await press(page, "Start the drain");
+  await press(page, "Undrain cell-2-4");
+  await onScreen(page, "#confirm", "It takes work again");
+  await page.locator("#nodes").getByText("drained and stopped").waitFor();
+
+  await press(page, "Confirm");
+
+  await onScreen(page, "#confirm", "It has stopped");
+  await press(page, "Confirm");
+  await page.getByRole("button", { name: "Drain cell-2-4", exact: true }).waitFor();
 });
 
 test("the console marks its data as stale when its own node dies, and leads to another member", async (t) => {
