@@ -151,6 +151,8 @@ test("the console puts live rooms first among 300, finds any, and leads with dea
   const encoder = await studio.cast(t, room, "ana", "cell-1-1");
   await listen(t, room, "fan", "cell-1-1");
   await eventually("the live room to come first", async () => (await roomNames(page))[0] === room);
+  await onScreen(page, "#troubles", `one machine only in ${room}`);
+  const backup = await studio.cast(t, room, "ana", "cell-1-2");
   await onScreen(page, "#troubles", "Nothing is wrong");
 
   await page.getByLabel("Search rooms").fill("LOBBY 3");
@@ -160,7 +162,7 @@ test("the console puts live rooms first among 300, finds any, and leads with dea
   await page.getByLabel("Search rooms").fill("lobby 399");
   await eventually("one room", async () => String(await roomNames(page)) === "lobby 399");
 
-  encoder.kill("SIGKILL");
+  for (const each of [encoder, backup]) each.kill("SIGKILL");
   await studio.kill(t, "cell-2-3");
   await onScreen(page, "#troubles", `Dead air in ${room}, for 1 listener: ana is not connected`);
   await onScreen(page, "#troubles", "Down: cell-2-3");

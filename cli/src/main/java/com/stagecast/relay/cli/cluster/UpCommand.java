@@ -98,8 +98,10 @@ public final class UpCommand implements Callable<Integer> {
     /** The command that made a cluster starts it again. */
     private void refuseAnotherShape(ClusterDir dir) throws IOException {
         ClusterFile file = dir.read();
-        List<Node> servers = file.nodes(Role.VOICE).stream().map(NodeConfig::node).toList();
-        Collection<List<Node>> byCell = servers.stream().collect(Collectors.groupingBy(Node::cell)).values();
+        List<Node> servers =
+                file.nodes(Role.VOICE).stream().map(NodeConfig::node).toList();
+        Collection<List<Node>> byCell =
+                servers.stream().collect(Collectors.groupingBy(Node::cell)).values();
         refuseUnless(byCell.size() == cells, "--cells", dir);
         refuseUnless(byCell.stream().allMatch(cell -> cell.size() == voiceServers), "--voice-servers", dir);
         refuseUnless(servers.stream().allMatch(server -> server.seats() == seats), "--seats", dir);
