@@ -50,7 +50,7 @@ public final class SpentKeys {
         static Row read(Reader in) {
             return new Row(
                     in.u16(),
-                    IntStream.range(0, in.count()).mapToLong(_ -> in.u64()).toArray());
+                    in.list(Reader::u64).stream().mapToLong(Long::longValue).toArray());
         }
     }
 
