@@ -20,3 +20,5 @@ it can play neither speaker. A later first deadline would cover a longer electio
 **Cost.** One more message to each broker for each hand-off.
 
 **Test.** `HandoffSilenceTest.lastsOnlyFromTheDeadlineToTheElectionWhenTheLeaderIsLostWithABroker`.
+
+**Since then.** [A later decision](../../decisions/silence-in-a-hand-off.md) deals with what this entry leaves open.

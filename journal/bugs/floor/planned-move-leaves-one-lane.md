@@ -1,4 +1,4 @@
-# A slot's planned move leaves its rooms on one lane for over 500 ms (open)
+# A slot's planned move leaves its rooms on one lane for over 500 ms
 
 **Found by** a model-run test on real processes.
 
@@ -10,3 +10,5 @@
 would lose frames in every move, with no fault. Having speakers and bridges dial the successor beforehand saves only the round trips after the 420 ms.
 
 **Test.** `BrokerReplacementTest.staysUnder500MsWhenTheOtherLanesBridgeIsLostInAPlannedMove`, which is expected to fail.
+
+**Since then.** [A later decision](../../decisions/moving-a-slot.md) deals with what this entry leaves open.

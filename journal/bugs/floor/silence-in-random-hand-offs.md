@@ -18,3 +18,5 @@ Leaving the pauses out made these schedules easier, so they are back. With them,
 **The large scenarios** now limit `handoff_gap_ms`. They have not been run at full size since, and the last final had 610 ms against its new limit of 500.
 
 **Tests,** both expected to fail: `HandoffSilenceTest.staysUnder500MsWhenAFarListenersServerFailsAsTheFloorChangesHands` and `staysUnder500MsWhenTheRegistryIsLostAfterThePromises`. `RandomSchedulesTest` runs four seeds that pass.
+
+**Since then.** [A later decision](../../decisions/silence-in-a-hand-off.md) deals with what this entry leaves open.

@@ -13,3 +13,5 @@
 **Still open.** By reading, the warden moves slots by the old rule, so a broker's drain can leave such a cell silent until the successor has the slot. That was not tried. And a roll call [proves only one direction](../operations/one-way-cut-bridge-counts.md).
 
 **Tests.** `UnreportedBridgesTest.keepsABrokerThatAloneVouchesForTheOtherLane`, which failed without the fix, and `removesThatBrokerIfTheOtherNamesItsOwnBridge`.
+
+**Since then.** [A later decision](../../decisions/unknown-means-wait.md) deals with what this entry leaves open.

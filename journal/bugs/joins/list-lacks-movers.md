@@ -20,3 +20,5 @@ A count from two slow rounds takes each cell's larger number, so it has those wh
 and the one by which a drain is judged, which could take a room for empty if all its listeners were changing cells just then.
 
 **Tests.** `MoversTest`. On real processes, none of 635 answers was short after the blips, against 25 of 752 before; and none of 226 at 20% loss, against 4 of 373. Nor was any of 762 overviews, against 21 of 728.
+
+**Since then.** [A later decision](../../decisions/unknown-means-wait.md) deals with what this entry leaves open.

@@ -12,3 +12,5 @@
 **Cost.** None in speed or format. A server that is cut from its directory, and that no bridge names to a broker, can be drained though a speaker still reaches the brokers through it, as was already so once its directory had struck it off.
 
 **Tests.** `CutServerTest.countsNoListenersOnceItHasDied…`, `SecondEncoderTest.nobodyIsOnAirThroughANodeThatDied…`, and `aDrainIsStillRefusedOnce…` for the other side.
+
+**Since then.** [A later decision](../../decisions/unknown-means-wait.md) deals with what this entry leaves open.

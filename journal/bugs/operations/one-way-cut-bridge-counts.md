@@ -1,4 +1,4 @@
-# A bridge that sends to its broker, and gets nothing from it, counts as fed (open)
+# A bridge that sends to its broker, and gets nothing from it, counts as fed
 
 **Found by** a model-run test of [an earlier fix](unfed-bridge-counts.md), on real processes.
 
@@ -15,3 +15,5 @@ That may be the right price. It was left out because it reverses a tested rule, 
 **Left to try.** Have a bridge's census say whether it hears that broker. To leave its name out instead would also change `Rolls.mayBeFed` and the status, which read the same names.
 
 **Tests.** `DrainRefusalTest.keepsItInASilentCellWhoseOtherBridgeSendsButHearsNothing`, which is expected to fail. It checks the refusal, and not the silence.
+
+**Since then.** [A later decision](../../decisions/unknown-means-wait.md) deals with what this entry leaves open.

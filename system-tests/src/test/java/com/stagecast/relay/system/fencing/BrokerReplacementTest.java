@@ -131,6 +131,20 @@ class BrokerReplacementTest {
         assertThat(stage.slot(Lane.A)).isEqualTo(before);
     }
 
+    /** No room needs this broker, so only the barrier's prospects keep it in its slot. */
+    @Test
+    void deposesNoIdleBrokerWhoseBarrierCouldNotPass() {
+        Stage pool = new Stage(4, 3);
+        List<Slot> before = List.copyOf(pool.catalog().slots());
+        pool.harm(Stage.Harm.between("registry", "cell"));
+        pool.world.runFor(2 * SECOND);
+
+        pool.pause("broker-a2");
+        pool.world.runFor(3 * SECOND);
+
+        assertThat(pool.catalog().slots()).containsExactlyElementsOf(before);
+    }
+
     @Test
     void deposesNobodyForSilenceWhileTheRegistryWasPaused() {
         List<Slot> before = List.of(stage.slot(Lane.A), stage.slot(Lane.B));

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -227,6 +228,30 @@ class HandoffSilenceTest {
         assertThat(stage.turns("cell-1")).containsExactly("ann", "bob", "cat");
         assertThat(stage.longestGapNs("cell-1")).isLessThan(GOAL_NS + 100 * MS);
         assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue("two hand-offs' round trips")
+    void staysUnder500MsForAFarListenerWhenAFarRegistryGrantsAgainAsATurnOpens() {
+        for (long afterNs = 450 * MS; afterNs <= 600 * MS; afterNs += 50 * MS) {
+            Stage stage = new Stage(3, 1);
+            stage.harm((from, to, _) -> {
+                if (from.equals("abroad") || to.equals("abroad")) {
+                    return 100 * MS;
+                }
+                return from.startsWith("registry") != to.startsWith("registry") ? 75 * MS : 0;
+            });
+            stage.listen("abroad", "cell-1");
+            stage.world.runFor(4 * SECOND);
+            stage.begin(new Write.GrantFloor(ROOM, "bob"));
+            stage.world.runFor(afterNs);
+            stage.grant("cat");
+            stage.world.runFor(SECOND);
+
+            assertThat(stage.longestGapNs("abroad"))
+                    .as("two hand-offs' round trips")
+                    .isLessThan(500 * MS);
+        }
     }
 
     private static long oneWayNs(String one, String other) {

@@ -10,7 +10,9 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,7 +51,7 @@ class HoldoverTest {
     @ValueSource(booleans = {false, true})
     void startsNoSuccessorWhileABrokerBeyondACutMayCarryTheHolder(boolean theOtherRestarts) {
         Stage stage = new Stage(3, 1);
-        grantUpToThePromises(stage);
+        List<Answer<RoomInfo>> answers = grantUpToThePromises(stage);
         stage.world.runFor(600 * MS);
 
         stage.starve("broker-a1");
@@ -58,10 +60,28 @@ class HoldoverTest {
             stage.restart("broker-b1");
             stage.speak("bob"); // who would otherwise dial it again only when all is over
         }
+        assertThat(stage.world.runUntil(() -> !answers.isEmpty(), 2 * SECOND)).isTrue();
+        long answeredNs = stage.world.nowNs();
         stage.world.runFor(2 * SECOND);
 
+        assertThat(stage.played).noneMatch(each -> each.speaker().equals("ann") && each.atNs() >= answeredNs);
         assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
         assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    /** The broker that is left cannot tell whether the other has started the successor. */
+    @Test
+    @KnownIssue("with neither the registry nor the other broker")
+    void staysUnder500MsWhenABrokerIsLostWhileTheRegistryIsUnheard() {
+        Stage stage = new Stage(3, 1);
+        grantUpToThePromises(stage);
+        stage.world.runFor(100 * MS);
+        stage.kill("broker-b1");
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1"))
+                .as("with neither the registry nor the other broker")
+                .isLessThan(500 * MS);
     }
 
     /** The registry gets the promises and commits the wait, but nobody hears of that. */

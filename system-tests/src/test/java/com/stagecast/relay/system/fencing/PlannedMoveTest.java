@@ -9,6 +9,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,10 +22,10 @@ class PlannedMoveTest {
     @Slow
     @CsvSource({
         "cell-1-bridge-a1, 0, 200",
-        "cell-1-bridge-a1, 80, 100",
+        "cell-1-bridge-a1, 80, 200",
         "cell-1-bridge-a1, 150, 40",
         "broker-a1, 0, 200",
-        "broker-a1, 80, 100",
+        "broker-a1, 80, 200",
         "broker-a1, 150, 40"
     })
     void staysUnder500MsWheneverTheOtherLaneIsLost(String lost, int laneRoundTripMs, int phoneRoundTripMs) {
@@ -38,6 +39,22 @@ class PlannedMoveTest {
             assertThat(stage.longestGapNs("cell-1")).as(when).isLessThan(500 * MS);
             assertThat(stage.longestGapNs("phone")).as(when).isLessThan(500 * MS);
             assertThat(stage.fencedFrames()).as(when).isEmpty();
+        }
+    }
+
+    /** The deposed broker's frames expire on their long way, and the barrier takes its round trips on top. */
+    @Test
+    @KnownIssue("a far listener, behind a far lane")
+    void staysUnder500MsForAFarListenerWhenAFarLaneMovesAndTheNearOneIsLost() {
+        for (long atNs = 0; atNs < 200 * MS; atNs += 55 * MS) {
+            Stage stage = beginMove(150, 200, atNs);
+            stage.world.runFor(atNs);
+            stage.kill("cell-1-bridge-a1");
+            stage.world.runFor(2 * SECOND);
+
+            assertThat(stage.longestGapNs("phone"))
+                    .as("a far listener, behind a far lane")
+                    .isLessThan(500 * MS);
         }
     }
 
