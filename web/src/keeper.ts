@@ -78,7 +78,7 @@ export abstract class Keeper {
   protected abstract dial(link: Link, base: URL, token: string): Promise<void>;
 
   /** Says what follows an attempt that has failed. */
-  protected abstract onRefused(refusal: RelayError): "end" | "retry" | "retry now";
+  protected abstract onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" | "retry now";
 
   /** Called with each status of the current link, before the application is. */
   protected onStatus(_link: Link, _status: Status): void {}
@@ -108,9 +108,9 @@ export abstract class Keeper {
       // A standby needs no token to play on, however long no new connection could be made.
       if (trouble.blamesToken && this.#current?.plays) await this.#current.silent;
       // A room that was made a moment ago may not have reached this server yet.
-      const missing = trouble.reason === "no_such_room" && failures >= 3;
-      const next = refusal ? this.onRefused(refusal) : trouble.isFinal ? "end" : "retry";
-      if (next === "end" || missing || this.#isEnded()) return this.#end(trouble);
+      const isFinal = trouble.isFinal || (trouble.reason === "no_such_room" && failures >= 3);
+      const next = refusal ? this.onRefused(refusal, isFinal) : isFinal ? "end" : "retry";
+      if (next === "end" || this.#isEnded()) return this.#end(trouble);
 
       failures = refusal ? failures + 1 : 0;
       elsewhere = elsewhere ? undefined : trouble.elsewhere;

@@ -70,10 +70,10 @@ export class Listener extends Keeper {
     return this.#transports.next;
   }
 
-  protected override onRefused(refusal: RelayError): "end" | "retry" | "retry now" {
+  protected override onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" | "retry now" {
     const tried = this.#transports.next;
     this.#transports.onTrouble(refusal);
-    if (this.#transports.next === tried) return refusal.isFinal ? "end" : "retry";
+    if (this.#transports.next === tried) return isFinal ? "end" : "retry";
     return tried === "webrtc" ? "retry now" : "retry";
   }
 

@@ -83,11 +83,11 @@ export class Way extends Keeper {
     return (this.status?.otherMachines ?? []).filter((url) => !isBehindProxy(url, this.#url)).map(canonical);
   }
 
-  /** While another way is up, one node's doubt about the token ends nothing: that way may bring a receipt. */
-  protected override onRefused(refusal: RelayError): "end" | "retry" {
+  /** One node may be behind with keys or rooms. While another way is up, it is for that way's node to end the speaker. */
+  protected override onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" {
     this.setback = refusal;
-    const isVouchedFor = refusal.blamesToken && this.caster.ways().some((way) => way.isUp);
-    return refusal.isFinal && !isVouchedFor ? "end" : "retry";
+    const isVouchedFor = this.caster.ways().some((way) => way !== this && way.isUp);
+    return refusal.reason === "unsupported_browser" || (isFinal && !isVouchedFor) ? "end" : "retry";
   }
 
   protected override onLink(link: Link | undefined): void {

@@ -76,6 +76,20 @@ test("a caster with one URL moves the way that is not heard to a machine that it
   assert.deepEqual([waiting.closed, heard.closed], [true, false]);
 });
 
+test("one node's refusal does not end a caster who is connected through another", async (t) => {
+  const speaker = await cast(t);
+  const heard = await accept(1, "two", { onAir: true });
+  const refusal = { type: "end", reason: "room_ended", retryMs: 0, elsewhere: null };
+  Socket.opened[0]?.tell(refusal);
+  await settle();
+  assert.equal(speaker.state, "connected");
+
+  heard.tell(refusal);
+  await settle();
+
+  assert.equal(speaker.state, "ended");
+});
+
 test("a caster yields only to a source that is not its own", async (t) => {
   const speaker = await cast(t);
   await accept(0, "one", { yielding: true });
