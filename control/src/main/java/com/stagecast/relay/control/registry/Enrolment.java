@@ -5,9 +5,7 @@ import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -17,7 +15,6 @@ import com.stagecast.relay.protocol.wire.Timing;
  * that the catalog names, so any other can neither answer for them nor, as the leader, give a broker a slot.
  *
  * <p>A member that was taken out of the group stays out, since it must first see a mark of its own come through the log.
- * One that saw itself removed from the catalog alone is taken to be on its way out, unless it leads.
  */
 final class Enrolment {
     private static final long RETRY_NS = Timing.SECOND;
@@ -27,7 +24,6 @@ final class Enrolment {
     private final Catalog catalog;
     private final Calls calls;
     private final Operations registry;
-    private boolean removed;
     private boolean asking;
     private long askAtNs;
 
@@ -37,11 +33,10 @@ final class Enrolment {
         this.catalog = mesh.catalog();
         this.calls = calls;
         this.registry = registry;
-        mesh.feed().watch(this::onChange);
     }
 
-    long onTick(long now, boolean leading) {
-        if (asking || !isDue(leading)) {
+    long onTick(long now) {
+        if (asking || !isDue()) {
             return Long.MAX_VALUE;
         }
         if (now < askAtNs) {
@@ -49,7 +44,7 @@ final class Enrolment {
         }
         asking = true;
         calls.catchUp(caughtUp -> {
-            if (caughtUp instanceof Answer.Ok<Object> && isDue(leading)) {
+            if (caughtUp instanceof Answer.Ok<Object> && isDue()) {
                 registry.call("", new Write.PutNode(self), _ -> rest());
             } else {
                 rest();
@@ -58,20 +53,12 @@ final class Enrolment {
         return Long.MAX_VALUE;
     }
 
-    private boolean isDue(boolean leading) {
-        return catalog.node(self.name()) == null && (leading || !removed);
+    private boolean isDue() {
+        return catalog.node(self.name()) == null;
     }
 
     private void rest() {
         asking = false;
         askAtNs = env.nowNs() + RETRY_NS;
-    }
-
-    private void onChange(CatalogFeed.Change change) {
-        if (change.entry() == null) {
-            removed = false; // The whole catalog was replaced, perhaps by one of another history.
-        } else if (change.entry() instanceof Entry.Removal(Entry.Removal.Kind kind, String name)) {
-            removed |= kind == Entry.Removal.Kind.NODE && name.equals(self.name());
-        }
     }
 }

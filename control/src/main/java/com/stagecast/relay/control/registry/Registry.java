@@ -190,7 +190,7 @@ public final class Registry implements Machine, Operations {
         try {
             switch (RequestChecks.checked(requestId, request)) {
                 case Write.FoundCluster _
-                when state.isBlank() && lineage.isBehind() ->
+                when state.isBlank() && lineage.isBehind() && (log.isLeader() || log.lacksFounder()) ->
                     throw new RefusedException(
                             Problem.CONFLICT,
                             "this cluster is not new: its nodes have had a catalog. If the registry has lost it, use `stagecast records restore`");
@@ -218,7 +218,7 @@ public final class Registry implements Machine, Operations {
         }
         noticeLeader();
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
-        next = Math.min(next, enrolment.onTick(now, leading));
+        next = Math.min(next, enrolment.onTick(now));
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));

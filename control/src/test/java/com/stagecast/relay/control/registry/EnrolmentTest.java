@@ -28,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,14 +80,12 @@ class EnrolmentTest {
     }
 
     @Test
-    void aMemberThatIsRemovedFromTheCatalogAloneComesBackOnlyToLead() {
+    void aMemberThatIsStillInTheGroupIsNotRemovedFromTheCatalog() {
         start(file(1, 2, 3, 4), file(1, 2, 3, 4));
-        commit(new Command.Call(1, new UUID(1, 1), 1, new Write.RemoveNode("core-3")));
-        world.runFor(10 * SECOND);
-        assertThat(listed()).doesNotContain("core-3");
+        startBroker(file(1, 2, 3, 4));
+        world.runFor(5 * SECOND);
 
-        leader = "core-3";
-        world.runFor(2 * SECOND);
+        assertThat(call("core-1", new Write.RemoveNode("core-3")).toString()).contains("CONFLICT", "set-members");
         assertThat(listed()).contains("core-3");
     }
 
@@ -161,6 +158,19 @@ class EnrolmentTest {
 
         assertThat(broker.catalog().cell("next")).isNotNull();
         assertThat(group.get("core-1").trouble).isEmpty();
+    }
+
+    @Test
+    void aMemberThatHasYetToReplayItsLogLeavesARepeatedFoundingOpen() {
+        start(file(1), file(1));
+        startBroker(file(1));
+        world.runFor(5 * SECOND);
+        ((SimProcess) group.remove("core-1").env).kill();
+        leader = "";
+        start(file(1), List.of());
+        world.runFor(5 * SECOND);
+
+        assertThat(call("core-1", new Write.FoundCluster()).toString()).contains("UNAVAILABLE");
     }
 
     @Test
@@ -328,10 +338,6 @@ class EnrolmentTest {
         return ((SimProcess) context.env()).run(new Mesh(context, Role.BROKER));
     }
 
-    private void commit(Command command) {
-        commit(Command.toLogEntry(List.of(command)));
-    }
-
     private void commit(byte[] entry) {
         group.values().forEach(member -> member.env.post(() -> member.state.apply(entry)));
     }
@@ -398,6 +404,11 @@ class EnrolmentTest {
                 @Override
                 public boolean lacks(String node) {
                     return !group.containsKey(node);
+                }
+
+                @Override
+                public boolean lists(String node) {
+                    return group.containsKey(node);
                 }
 
                 @Override
