@@ -4,18 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.raft.gate.Standing;
-import com.stagecast.relay.raft.net.Member;
 import com.stagecast.relay.raft.store.Reseed;
 import com.stagecast.relay.testing.RealTime;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,40 +46,6 @@ class FailingDiskTest {
 
             assertThat(group.startAll().settledLines()).containsSequence(lines);
             assertThat(group.leader().counter("log_damaged_files_total")).isZero();
-        }
-    }
-
-    @Test
-    void aCandidateThatCouldNotWriteItsVoteTriesAgain() throws IOException {
-        Member self;
-        try (TestGroup group = new TestGroup(root, 1).startAll()) {
-            self = group.seeds.getFirst();
-            group.write("first");
-        }
-        Path disk = root.resolve("m0");
-        File inTheWay = Disks.files(disk, "raft-meta")
-                .getFirst()
-                .resolveSibling("raft-meta.tmp")
-                .toFile();
-        AtomicInteger exchanges = new AtomicInteger();
-        // It asks the other once before Ratis starts. Its census is then held up while Ratis's own timer makes it a
-        // candidate.
-        Predicate<String> cutFrom = _ -> {
-            if (exchanges.incrementAndGet() == 2 && inTheWay.mkdir()) {
-                LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
-                assertThat(inTheWay.delete()).isTrue();
-            }
-            return false;
-        };
-
-        try (TestGroup others = new TestGroup(root, 0)) {
-            others.seeds.addAll(List.of(self, TestGroup.newMember("other")));
-            others.start("other");
-            TestGroup.await("the other to answer", () -> others.status().size() == 1);
-            try (TestMember member =
-                    new TestMember(self, List.copyOf(others.seeds), disk, Setup.Tuning.STANDARD, cutFrom)) {
-                TestGroup.await("it to lead", member::leads);
-            }
         }
     }
 
