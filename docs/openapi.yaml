@@ -462,6 +462,7 @@ paths:
                 region: { type: string, default: "" }
                 machine: { type: string, description: Names what it would fail together with. }
                 address: { type: string, description: Its advertised IP address and first port., examples: ["10.0.0.7:7000"] }
+                other_addresses: { type: array, items: { type: string }, default: [], description: "The same port in the other IP family, for clients." }
                 seats: { type: integer, default: 0 }
       responses:
         "200": { $ref: "#/components/responses/Change" }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.http.AnyOrigin;
 import com.stagecast.relay.edge.http.RoomPage;
@@ -125,7 +126,7 @@ public final class Edge implements Signalling.Openers {
 
     @Override
     public void publish(String token, Description offer, Declaration declared, Client client) {
-        Address self = context.self().address();
+        Node self = context.self();
         Counters counters = context.env().counters();
         ingest.open(token, 0, declared, client, source -> Whip.accept(source, webRtc, self, offer, counters, client));
     }

@@ -79,6 +79,10 @@ public final class Relay {
         return doors.addresses();
     }
 
+    public Resolver resolver() {
+        return resolver;
+    }
+
     public Trust trust() {
         return trust;
     }

@@ -199,8 +199,9 @@ public record ClusterDir(Path path) {
         return servers.stream()
                 .sorted(Comparator.comparing(server -> rank.getOrDefault(server.name(), 0)))
                 .limit(MAX_DOORS)
-                .map(server -> InetSocketAddress.createUnresolved(
-                        server.host(), server.node().addressOf(Role.VOICE).port()))
+                .flatMap(server -> server.hosts().stream()
+                        .map(host -> InetSocketAddress.createUnresolved(
+                                host, server.node().addressOf(Role.VOICE).port())))
                 .toList();
     }
 }

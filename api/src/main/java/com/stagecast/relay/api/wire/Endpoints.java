@@ -66,7 +66,19 @@ public final class Endpoints {
             Endpoint.of("DELETE /v1/cells/{name}/drain", Write.CancelDrain.class, Write.Change.class)
                     .withFixed("target", "cell"),
             Endpoint.of("PUT /v1/nodes/{name}", Write.PutNode.class, Write.Change.class)
-                    .withDefaults(Map.of("cell", "", "lane", "a", "spare", false, "region", "", "seats", 0))
+                    .withDefaults(Map.of(
+                            "cell",
+                            "",
+                            "lane",
+                            "a",
+                            "spare",
+                            false,
+                            "region",
+                            "",
+                            "seats",
+                            0,
+                            "other_addresses",
+                            List.of()))
                     .withFixed("drain_by_ms", 0),
             Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/fence", Write.FenceBroker.class, Write.Change.class),

@@ -1,6 +1,8 @@
 package com.stagecast.relay.cli.cluster;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
@@ -12,6 +14,7 @@ import com.stagecast.relay.server.install.InstallFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +72,8 @@ public final class InitCommand implements Callable<Integer> {
         if (port < 1 || port > 0x10000 - MAX_PORTS) {
             throw new IllegalArgumentException("--port must be from 1 to " + (0x10000 - MAX_PORTS));
         }
-        List<InetAddress> ips = hosts.stream().map(InitCommand::resolve).toList();
+        List<InetAddress> ips =
+                hosts.stream().map(host -> resolve(host).getFirst()).toList();
         if (!development && ips.size() < (long) Redundancy.MIN_MACHINES * cells) {
             throw new IllegalArgumentException(
                     "each cell needs " + Redundancy.MIN_MACHINES + " hosts to outlive the loss of one, and this is "
@@ -85,18 +89,27 @@ public final class InitCommand implements Callable<Integer> {
         return 0;
     }
 
-    private NodeConfig configure(Node node, List<InetAddress> ips) {
-        InetAddress ip = NodeConfig.of(node).advertisedIp();
+    private NodeConfig configure(Node planned, List<InetAddress> ips) {
+        InetAddress ip = NodeConfig.of(planned).advertisedIp();
         String host = hosts.get(ips.indexOf(ip));
-        InetAddress bind = behindNat ? InetAddress.ofLiteral(node.address().isIpv4() ? "0.0.0.0" : "::") : ip;
+        boolean takesClients = planned.has(Role.VOICE) || planned.has(Role.BROKER);
+        Node node = planned.withOtherAddresses(resolve(host).stream()
+                .filter(other -> takesClients && !other.isLoopbackAddress() && !other.isLinkLocalAddress())
+                .map(other -> Address.of(
+                        new InetSocketAddress(other, planned.address().port())))
+                .filter(other -> other.isIpv4() != planned.address().isIpv4())
+                .limit(1)
+                .toList());
+        boolean onlyIpv4 = node.allAddresses().stream().allMatch(Address::isIpv4);
+        InetAddress bind = behindNat ? InetAddress.ofLiteral(onlyIpv4 ? "0.0.0.0" : "::") : NodeConfig.usualBind(node);
         boolean isName = !host.contains(":") && !host.equals(ip.getHostAddress());
         return new NodeConfig(
                 node, bind, isName ? List.of(host) : List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT);
     }
 
-    private static InetAddress resolve(String host) {
+    private static List<InetAddress> resolve(String host) {
         try {
-            return InetAddress.getByName(host);
+            return List.of(InetAddress.getAllByName(host));
         } catch (UnknownHostException e) {
             throw new IllegalArgumentException("'" + host + "' is neither an IP address nor a name that resolves", e);
         }

@@ -128,6 +128,9 @@ public final class RequestChecks {
         require(node.seats() > 0 || !node.has(Role.VOICE), "a voice server needs seats");
         int port = node.address().port();
         require(port > 0 && port <= 0xffff - 7, "a node's first port is from 1 to 65528, since it takes eight");
+        require(
+                node.hasSoundAddresses(),
+                "other_addresses takes one address, in the other IP family and with the same port");
         return node;
     }
 

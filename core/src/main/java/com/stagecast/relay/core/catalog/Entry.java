@@ -1,8 +1,10 @@
 package com.stagecast.relay.core.catalog;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
 
 /** One step in the {@link Catalog}'s history: a record that is put in place of its namesake, or one that is removed. */
 public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant, Denial, Entry.Removal {
@@ -19,6 +21,9 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
 
     static void write(Writer out, Entry entry) {
         switch (entry) {
+            case Node node
+            when !node.otherAddresses().isEmpty() ->
+                node.write(out.u8(35).list(node.otherAddresses(), Writer::address));
             case Node node -> node.write(out.u8(1));
             case Cell cell when cell.history().start() > 0 -> cell.writeWithHistory(out.u8(27));
             case Cell cell when cell.hasSeconds() -> cell.writeWithSeconds(out.u8(21));
@@ -56,6 +61,10 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 25 -> {
                 long seal = in.u64();
                 yield RemovedParticipant.read(in).with(seal);
+            }
+            case 35 -> {
+                List<Address> others = in.list(Reader::address);
+                yield Node.read(in).withOtherAddresses(others);
             }
             default -> throw new MalformedException("unknown kind of catalog entry");
         };

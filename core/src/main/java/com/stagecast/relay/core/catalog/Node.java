@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One process of the cluster.
@@ -17,6 +18,7 @@ import java.util.List;
  * @param address its advertised address, with the first of its ports
  * @param seats how many listeners it takes as a voice server
  * @param drainByMs the Unix time by which its listeners must have moved, or 0 if it is not draining
+ * @param otherAddresses the same ports in the other IP family, for clients alone. There is one at most
  */
 public record Node(
         String name,
@@ -28,8 +30,49 @@ public record Node(
         String machine,
         Address address,
         int seats,
-        long drainByMs)
+        long drainByMs,
+        List<Address> otherAddresses)
         implements Entry {
+    public Node(
+            String name,
+            List<Role> roles,
+            String cell,
+            Lane lane,
+            boolean spare,
+            String region,
+            String machine,
+            Address address,
+            int seats,
+            long drainByMs) {
+        this(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, List.of());
+    }
+
+    public Node withDrain(long byMs) {
+        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, byMs, otherAddresses);
+    }
+
+    public Node withOtherAddresses(List<Address> others) {
+        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, others);
+    }
+
+    public List<Address> allAddresses() {
+        return Stream.concat(Stream.of(address), otherAddresses.stream()).toList();
+    }
+
+    /** Whether it has one address in each family at most, all with the same ports. */
+    public boolean hasSoundAddresses() {
+        return otherAddresses.size() <= 1
+                && otherAddresses.stream()
+                        .allMatch(other -> other.isIpv4() != address.isIpv4()
+                                && other.port() == address.port()
+                                && !other.isWildcard());
+    }
+
+    /** Where to send a client: in the family by which it came, if this node has that. */
+    public Address addressFor(Address client, Role role) {
+        boolean takesOther = client.isIpv4() != address.isIpv4() && !otherAddresses.isEmpty();
+        return (takesOther ? otherAddresses.getFirst() : address).withPort(address.port() + role.ordinal());
+    }
 
     public boolean has(Role role) {
         return roles.contains(role);

@@ -73,7 +73,7 @@ public final class Signposts {
         return Stream.concat(seats.servers().stream(), otherCells)
                 .filter(address -> !address.equals(self.address()))
                 .flatMap(address -> voice.mesh().catalog().nodes(Role.VOICE).stream()
-                        .filter(node -> node.address().equals(address)))
+                        .filter(node -> node.allAddresses().contains(address)))
                 .findFirst()
                 .map(this::urlOf)
                 .orElse(null);
@@ -81,7 +81,8 @@ public final class Signposts {
 
     private @Nullable Route route(String token) {
         try {
-            return voice.door().route(new Locate(Locate.Purpose.JOIN, Locate.Step.AGAIN, TokenRoom.of(token), ""));
+            return voice.door()
+                    .route(new Locate(Locate.Purpose.JOIN, Locate.Step.AGAIN, TokenRoom.of(token), ""), self.address());
         } catch (IllegalArgumentException namesNoRoom) {
             return null;
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.ingest;
 
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.rtp.Reception;
 import com.stagecast.relay.edge.rtp.Reports;
@@ -9,7 +10,6 @@ import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.webrtc.Connection;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
-import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -41,7 +41,7 @@ public final class Whip implements Connection.Events {
 
     /** Answers the offer, and feeds the source from then on. */
     public static void accept(
-            Source source, WebRtcPort port, Address self, Description offer, Counters counters, Client client) {
+            Source source, WebRtcPort port, Node self, Description offer, Counters counters, Client client) {
         Connection connection = new Whip(source, port, offer, counters).connection;
         // A goodbye hangs ffmpeg for good. Without one, it exits when its checks have gone unanswered.
         boolean takesGoodbye = !offer.isPassive();

@@ -17,9 +17,11 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** The WebSockets of a voice node. */
 public final class Sockets {
@@ -59,7 +61,7 @@ public final class Sockets {
                 request -> new Tunnel(
                         this,
                         CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post),
-                        request.query("where") == null ? "" : "@" + self.address()));
+                        farEnd -> greeting(request, farEnd)));
     }
 
     private BrowserSocket speaking(Doorman doorman, Speaking speaker, Request request) {
@@ -79,19 +81,39 @@ public final class Sockets {
         return seconds.computeIfAbsent(thread, _ -> new Seconds(thread, env));
     }
 
+    /** Tells a client that asks which node carries its tunnel, and at which addresses it might reach the far end by UDP. */
+    private String greeting(Request request, List<Address> farEnd) {
+        String own = request.query("where") == null ? "" : "@" + self.address();
+        return request.query("far-end") == null
+                ? own
+                : farEnd.stream().map(each -> "@" + each).collect(Collectors.joining("", own, ""));
+    }
+
     /** A tunnel leads only to ports of the cluster that are open to any client anyway. */
     private Destination destination(String to, Address ownVoice) {
-        if (to.equals("door") || to.equals(self.address().toString())) {
-            return new Destination.Reachable(ownVoice);
+        if (to.equals("door") || isAmong(self.allAddresses(), to)) {
+            return new Destination.Reachable(ownVoice, self.allAddresses());
         }
-        for (Node node : voice.mesh().catalog().nodes()) {
-            if (node.has(Role.BROKER) && to.equals(node.addressOf(Role.BROKER).toString())) {
-                return new Destination.Reachable(node.addressOf(Role.BROKER));
-            } else if (node.has(Role.VOICE) && to.equals(node.address().toString())) {
+        for (Node node : voice.mesh().catalog().nodes(Role.BROKER)) {
+            List<Address> ports = node.allAddresses().stream()
+                    .map(each -> node.addressFor(each, Role.BROKER))
+                    .toList();
+            if (isAmong(ports, to)) {
+                return new Destination.Reachable(node.addressOf(Role.BROKER), ports);
+            }
+        }
+        for (Node node : voice.mesh().catalog().nodes(Role.VOICE)) {
+            if (isAmong(node.allAddresses(), to)) {
                 String url = signposts.urlOf(node);
-                return url == null ? new Destination.Reachable(node.address()) : new Destination.Elsewhere(url);
+                return url == null
+                        ? new Destination.Reachable(node.address(), node.allAddresses())
+                        : new Destination.Elsewhere(url);
             }
         }
         return new Destination.Unknown();
+    }
+
+    private static boolean isAmong(List<Address> addresses, String text) {
+        return addresses.stream().anyMatch(address -> address.toString().equals(text));
     }
 }

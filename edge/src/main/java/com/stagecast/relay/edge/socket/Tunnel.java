@@ -15,7 +15,9 @@ import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // a datagram may be lost, and nothing follows a close
 final class Tunnel extends SocketHandler {
     private final CompletionStage<Destination> destination;
-    private final String greeting;
+    private final Function<List<Address>, String> greeting;
     private final SessionWatch watch = new SessionWatch();
     private @Nullable Channel udp;
 
     /** What became of the address that the client asked for. */
     sealed interface Destination {
-        record Reachable(Address address) implements Destination {}
+        record Reachable(Address address, List<Address> advertised) implements Destination {}
 
         /** That node has a tunnel of its own, which fails only when the node does. */
         record Elsewhere(String url) implements Destination {}
@@ -39,7 +41,7 @@ final class Tunnel extends SocketHandler {
         record Unknown() implements Destination {}
     }
 
-    Tunnel(Sockets sockets, CompletionStage<Destination> destination, String greeting) {
+    Tunnel(Sockets sockets, CompletionStage<Destination> destination, Function<List<Address>, String> greeting) {
         super(sockets);
         this.greeting = greeting;
         this.destination = destination;
@@ -50,7 +52,8 @@ final class Tunnel extends SocketHandler {
         destination.thenAcceptAsync(
                 found -> {
                     switch (found) {
-                        case Destination.Reachable(Address address) -> connect(context.channel(), address);
+                        case Destination.Reachable(Address address, List<Address> advertised) ->
+                            connect(context.channel(), address, greeting.apply(advertised));
                         case Destination.Elsewhere(String url) ->
                             context.writeAndFlush(new TextWebSocketFrame(url)).addListener(ChannelFutureListener.CLOSE);
                         case Destination.Unknown() -> {
@@ -74,7 +77,7 @@ final class Tunnel extends SocketHandler {
     }
 
     /** The greeting tells the client that the tunnel is open. */
-    private void connect(Channel client, Address address) {
+    private void connect(Channel client, Address address, String firstMessage) {
         ChannelFuture opening = new Bootstrap()
                 .group(client.eventLoop())
                 .channel(HttpServer.datagramsBeside(client))
@@ -84,7 +87,7 @@ final class Tunnel extends SocketHandler {
         opening.addListener(opened -> {
             if (opened.isSuccess()) {
                 udp = opening.channel();
-                client.writeAndFlush(new TextWebSocketFrame(greeting));
+                client.writeAndFlush(new TextWebSocketFrame(firstMessage));
             } else {
                 counters.dropped("tunnel_no_socket").increment();
                 client.close();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.webrtc;
 
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.ice.Stun;
@@ -18,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** The one UDP port that all WebRTC clients of a node share. It sorts STUN, DTLS and RTP as RFC 7983 says. */
 public final class WebRtcPort implements Machine {
@@ -69,8 +71,12 @@ public final class WebRtcPort implements Machine {
     }
 
     /** The text that tells a client to reach its connection at these nodes. */
-    public String answer(Description offer, Connection connection, List<Address> nodes, OptionalInt ssrc) {
-        List<Address> candidates = nodes.stream().map(WebRtcPort::of).toList();
+    public String answer(Description offer, Connection connection, List<Node> nodes, OptionalInt ssrc) {
+        List<Address> candidates = Stream.concat(
+                        nodes.stream().map(Node::address),
+                        nodes.stream().flatMap(node -> node.otherAddresses().stream()))
+                .map(WebRtcPort::of)
+                .toList();
         return new Answer(connection.ice().credentials(), identity.fingerprint(), candidates, ssrc).to(offer);
     }
 

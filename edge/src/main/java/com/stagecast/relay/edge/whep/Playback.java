@@ -286,7 +286,7 @@ public final class Playback {
             OwnedCohort cohort = cohortFor(admission.room(), offer);
             player = new Player(Playback.this, cohort, admission, offer, client);
             add(player, cohort);
-            player.start(offer, self.address());
+            player.start(offer, self);
         }
 
         @Override

@@ -81,9 +81,9 @@ final class Player implements Session, Connection.Events {
         return connection.ice().credentials().id();
     }
 
-    void start(Description offer, Address self) {
+    void start(Description offer, Node self) {
         Node standby = cohort.standby;
-        List<Address> servers = standby == null ? List.of(self) : List.of(self, standby.address());
+        List<Node> servers = standby == null ? List.of(self) : List.of(self, standby);
         client.onOpened(this, playback.port.answer(offer, connection, servers, OptionalInt.of(Track.SSRC)));
         if (standby != null) { // only now has it a name
             expect(List.of());

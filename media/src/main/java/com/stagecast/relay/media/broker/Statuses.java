@@ -166,14 +166,16 @@ final class Statuses {
                 standing.grant(),
                 microphone.baseOf(connection),
                 microphone.highest(),
-                brokerOf(room, Lane.A),
-                brokerOf(room, Lane.B),
+                brokerOf(room, Lane.A, to),
+                brokerOf(room, Lane.B, to),
                 connection.pass(context),
                 mayRest(connection),
                 room.id(),
                 lease.isHeld(env.nowNs()) && microphone.isKeptOut(connection, env.nowNs()),
                 microphone.newestMediaUs(),
-                lease.isHeld(env.nowNs()));
+                lease.isHeld(env.nowNs()),
+                otherAddressOf(room, Lane.A, to),
+                otherAddressOf(room, Lane.B, to));
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);
     }
@@ -185,9 +187,18 @@ final class Statuses {
                 && connection.clock.isKnown();
     }
 
-    private @Nullable Address brokerOf(Room room, Lane lane) {
+    private @Nullable Address brokerOf(Room room, Lane lane, Address speaker) {
         Node broker = catalog.broker(room, lane);
-        return broker == null ? null : broker.addressOf(Role.BROKER);
+        return broker == null ? null : broker.addressFor(speaker, Role.BROKER);
+    }
+
+    private @Nullable Address otherAddressOf(Room room, Lane lane, Address speaker) {
+        Node broker = catalog.broker(room, lane);
+        if (broker == null || broker.otherAddresses().isEmpty()) {
+            return null;
+        }
+        Address other = broker.otherAddresses().getFirst();
+        return broker.addressFor(other.isIpv4() == speaker.isIpv4() ? broker.address() : other, Role.BROKER);
     }
 
     private boolean isRemoved(long room, Claims claims) {

@@ -19,15 +19,14 @@ import java.util.stream.Collectors;
 final class CellMap {
     private final List<Open> cells = new ArrayList<>();
 
-    private record Open(Cell cell, List<Address> doors) {}
+    private record Open(Cell cell, List<Node> doors) {}
 
     private record Ranked(Open open, double rank) {}
 
     CellMap(Catalog catalog) {
-        Map<String, List<Address>> doors = catalog.nodes(Role.VOICE).stream()
+        Map<String, List<Node>> doors = catalog.nodes(Role.VOICE).stream()
                 .filter(node -> node.drainByMs() == 0)
-                .collect(Collectors.groupingBy(
-                        Node::cell, Collectors.mapping(node -> node.addressOf(Role.VOICE), Collectors.toList())));
+                .collect(Collectors.groupingBy(Node::cell));
         for (Cell cell : catalog.cells()) {
             if (cell.drainByMs() == 0 && doors.containsKey(cell.name())) {
                 cells.add(new Open(cell, doors.get(cell.name())));
@@ -41,7 +40,8 @@ final class CellMap {
      *
      * @param scatter whether to draw the order afresh; if not, it is the room's own, which keeps the room together
      */
-    List<Route.Referral> refer(Room room, String preferredCell, boolean scatter, RandomGenerator random) {
+    List<Route.Referral> refer(
+            Room room, String preferredCell, boolean scatter, RandomGenerator random, Address client) {
         List<Ranked> ranked = new ArrayList<>(cells.size());
         for (Open open : cells) {
             Cell cell = open.cell();
@@ -55,18 +55,20 @@ final class CellMap {
         List<Route.Referral> referrals = new ArrayList<>(Route.MAX_CELLS);
         for (Ranked each : ranked.subList(0, Math.min(ranked.size(), Route.MAX_CELLS))) {
             referrals.add(new Route.Referral(
-                    each.open().cell().name(), some(each.open().doors(), random)));
+                    each.open().cell().name(), some(each.open().doors(), random, client)));
         }
         return referrals;
     }
 
     /** Evenly spaced, because servers with neighbouring names tend to share a machine, or to be replaced together. */
-    private static List<Address> some(List<Address> doors, RandomGenerator random) {
+    private static List<Address> some(List<Node> doors, RandomGenerator random, Address client) {
         int count = Math.min(doors.size(), Route.MAX_DOORS_PER_CELL);
         int first = random.nextInt(doors.size());
         List<Address> chosen = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
-            chosen.add(i / 2, doors.get((first + i * doors.size() / count) % doors.size()));
+            chosen.add(
+                    i / 2,
+                    doors.get((first + i * doors.size() / count) % doors.size()).addressFor(client, Role.VOICE));
         }
         return chosen;
     }

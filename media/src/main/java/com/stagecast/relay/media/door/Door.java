@@ -74,7 +74,7 @@ public final class Door {
         }
         Locate locate = Locate.read(in);
         // The answer states our version, and gives a reason that every version knows.
-        (locate == null ? new Route.Unknown(Reason.WRONG_SERVER) : route(locate)).write(out, nonce);
+        (locate == null ? new Route.Unknown(Reason.WRONG_SERVER) : route(locate, from)).write(out, nonce);
         env.send(from, out.array(), out.length());
         answered.increment();
     }
@@ -88,20 +88,21 @@ public final class Door {
         }
     }
 
-    /** The answer to a question, for an edge that asks on behalf of a client of its own. */
-    public Route route(Locate locate) {
+    /** The answer to a question, for an edge that asks on behalf of a client of its own. Addresses are in the client's family. */
+    public Route route(Locate locate, Address client) {
         Room room = catalog.room(locate.room());
         if (room == null) {
             return new Route.Unknown(catalog.whyNoRoom());
         }
         return locate.purpose() == Locate.Purpose.SPEAK
-                ? new Route.Brokers(broker(room, Lane.A), broker(room, Lane.B), doorsForASpeaker(room))
-                : seats(room, locate);
+                ? new Route.Brokers(
+                        broker(room, Lane.A, client), broker(room, Lane.B, client), doorsForASpeaker(room, client))
+                : seats(room, locate, client);
     }
 
-    private Route.Seats seats(Room room, Locate locate) {
+    private Route.Seats seats(Room room, Locate locate, Address client) {
         boolean referred = locate.step() == Locate.Step.REFERRED;
-        List<Route.Referral> referrals = referred ? List.of() : refer(room, locate);
+        List<Route.Referral> referrals = referred ? List.of() : refer(room, locate, client);
         Cell own = catalog.cell(cell);
         if (own == null || !room.allows(cell)) {
             return new Route.Seats(cell, Reason.WRONG_SERVER, List.of(), referrals);
@@ -130,28 +131,28 @@ public final class Door {
         if (welcoming.isEmpty()) {
             toldToWait.increment();
             // A client that knows nothing of waits dials these, and is told the same by them.
-            return new Route.Seats(cell, null, addresses(picked), referrals, Route.LONGEST_WAIT_MS);
+            return new Route.Seats(cell, null, addresses(picked, client), referrals, Route.LONGEST_WAIT_MS);
         }
-        return new Route.Seats(cell, null, addresses(welcoming), referrals);
+        return new Route.Seats(cell, null, addresses(welcoming, client), referrals);
     }
 
-    private static List<Address> addresses(List<Node> servers) {
+    private static List<Address> addresses(List<Node> servers, Address client) {
         List<Address> addresses = new ArrayList<>(servers.size());
-        servers.forEach(server -> addresses.add(server.addressOf(Role.VOICE)));
+        servers.forEach(server -> addresses.add(server.addressFor(client, Role.VOICE)));
         return addresses;
     }
 
     /** A room stays in its first cell until this door sees it outgrow one server, here or at the threshold. */
-    private List<Route.Referral> refer(Room room, Locate locate) {
+    private List<Route.Referral> refer(Room room, Locate locate, Address client) {
         int seen = Math.max(fromOutside.recent(room.id(), env.nowNs()), peers.listeners(room.id()));
         fromOutside.add(room.id());
         boolean scatter = seen >= Placement.LISTENERS_PER_SERVER || locate.step() == Locate.Step.AGAIN;
-        return map().refer(room, locate.preferredCell(), scatter, random);
+        return map().refer(room, locate.preferredCell(), scatter, random, client);
     }
 
     /** The same for all of a room's speakers, and as many of each cell as of any other. */
-    private List<Address> doorsForASpeaker(Room room) {
-        List<Route.Referral> cells = map().refer(room, "", false, new SplittableRandom(room.id()));
+    private List<Address> doorsForASpeaker(Room room, Address client) {
+        List<Route.Referral> cells = map().refer(room, "", false, new SplittableRandom(room.id()), client);
         return cells.stream()
                 .flatMap(each -> each.doors().stream().limit(Route.MAX_DOORS_FOR_A_SPEAKER / cells.size()))
                 .toList();
@@ -164,8 +165,8 @@ public final class Door {
         return map;
     }
 
-    private @Nullable Address broker(Room room, Lane lane) {
+    private @Nullable Address broker(Room room, Lane lane, Address client) {
         Node broker = catalog.broker(room, lane);
-        return broker == null ? null : broker.addressOf(Role.BROKER);
+        return broker == null ? null : broker.addressFor(client, Role.BROKER);
     }
 }

@@ -59,8 +59,9 @@ class CellMapTest {
     void givesEachSmallRoomOneHomeAndEachCellItsShareOfThem() {
         CellMap map = new CellMap(catalog);
         Map<String, Long> homes = tally(IntStream.range(0, 12_000).mapToObj(id -> {
-            List<String> order = cells(map.refer(room(id), "", false, random));
-            assertThat(cells(map.refer(room(id), "", false, random))).isEqualTo(order);
+            List<String> order = cells(map.refer(room(id), "", false, random, Address.ipv4(1, 1)));
+            assertThat(cells(map.refer(room(id), "", false, random, Address.ipv4(1, 1))))
+                    .isEqualTo(order);
             return order.getFirst();
         }));
 
@@ -72,13 +73,14 @@ class CellMapTest {
         catalog.append(new Cell("c1", Cell.DEFAULT_WEIGHT, 1, "", ""));
         IntStream.range(1, 40).forEach(server -> catalog.append(server(2, server, 1)));
 
-        assertThat(new CellMap(catalog).refer(room(1, "c1", "c2"), "c0", true, random))
+        assertThat(new CellMap(catalog).refer(room(1, "c1", "c2"), "c0", true, random, Address.ipv4(1, 1)))
                 .containsExactly(new Route.Referral("c2", List.of(Address.ipv4(2, 0))));
     }
 
     private Stream<List<String>> orders(int listeners, String preferredCell) {
         CellMap map = new CellMap(catalog);
-        return IntStream.range(0, listeners).mapToObj(_ -> cells(map.refer(room(1), preferredCell, true, random)));
+        return IntStream.range(0, listeners)
+                .mapToObj(_ -> cells(map.refer(room(1), preferredCell, true, random, Address.ipv4(1, 1))));
     }
 
     private static List<String> cells(List<Route.Referral> referrals) {

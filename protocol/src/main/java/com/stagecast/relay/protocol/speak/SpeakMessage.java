@@ -141,6 +141,7 @@ public enum SpeakMessage {
      * @param keptOut whether this source must wait for another, which this broker hears and can pass on
      * @param highestMediaUs where the frame with the {@code highest} sequence starts, by which a twin knows it
      * @param leased whether the broker may forward. One that may not can have been replaced, and not know it
+     * @param otherA lane A's broker in the other IP family, so that a speaker does not take that address for another broker
      */
     public record Status(
             long askedNs,
@@ -155,7 +156,9 @@ public enum SpeakMessage {
             long room,
             boolean keptOut,
             long highestMediaUs,
-            boolean leased) {
+            boolean leased,
+            @Nullable Address otherA,
+            @Nullable Address otherB) {
         public Writer write(Writer out) {
             STATUS.start(out)
                     .u64(askedNs)
@@ -163,13 +166,14 @@ public enum SpeakMessage {
                     .varint(grant)
                     .varint(base)
                     .varint(highest);
-            return optional(optional(out, brokerA), brokerB)
+            optional(optional(out, brokerA), brokerB)
                     .bytes(pass)
                     .bool(mayRest)
                     .varint(room)
                     .bool(keptOut)
                     .varint(highestMediaUs)
                     .bool(leased);
+            return optional(optional(out, otherA), otherB);
         }
 
         public static Status read(Reader in) {
@@ -186,7 +190,9 @@ public enum SpeakMessage {
                     in.varint(),
                     in.bool(),
                     in.varint(),
-                    in.bool());
+                    in.bool(),
+                    optional(in),
+                    optional(in));
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

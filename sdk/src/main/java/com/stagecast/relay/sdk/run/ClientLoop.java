@@ -18,6 +18,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -44,6 +45,8 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final DatagramChannel channel;
     private final Fallback fallback;
     private final Lookups lookups;
+    private final Errand nat64Search;
+    private final UdpPaths udp;
     private final M machine;
     private final Thread thread;
     private volatile boolean stopped;
@@ -65,6 +68,8 @@ public final class ClientLoop<M extends Machine> implements Env {
             throws IOException {
         fallback = new Fallback(relay, counters, this::wake);
         lookups = new Lookups(relay, this::wake);
+        nat64Search = new Errand("stagecast-nat64", () -> fallback.nat64.discover(relay.resolver()));
+        udp = new UdpPaths(fallback.reachability, fallback.nat64, new OwnSocket());
         machine = build.apply(this);
         selector = Selector.open();
         channel = DatagramChannel.open();
@@ -143,13 +148,8 @@ public final class ClientLoop<M extends Machine> implements Env {
     }
 
     private void sendByUdp(Address to, byte[] datagram, int length) {
-        if (Relay.isStandIn(to)) {
-            return;
-        }
-        try {
-            channel.send(ByteBuffer.wrap(datagram, 0, length), to.toSocketAddress());
-        } catch (IOException | IllegalArgumentException e) {
-            counters.dropped("no_route").increment(); // a phone between networks, or IPv6 on a host without it
+        if (!Relay.isStandIn(to)) {
+            udp.send(to, datagram, length, nowNs());
         }
     }
 
@@ -202,9 +202,9 @@ public final class ClientLoop<M extends Machine> implements Env {
             SocketAddress from;
             for (int i = 0; mayRead(i) && (from = channel.receive(buffer)) != null; i++) {
                 machine.onDatagram(
-                        Address.of((InetSocketAddress) from), reader.wrap(buffer.array(), buffer.position()));
+                        udp.onReceived(Address.of((InetSocketAddress) from)),
+                        reader.wrap(buffer.array(), buffer.position()));
                 ((Buffer) buffer).clear(); // the overload that Android 8 has
-                fallback.onUdpAnswered();
             }
             serveFallback();
             for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
@@ -238,13 +238,36 @@ public final class ClientLoop<M extends Machine> implements Env {
             machine.onDatagram(next.peer(), new Reader(next.datagram()));
         }
         fallback.closeSilent(nowNs());
-        Fallback.Arrival trial = fallback.udpTrial(nowNs());
-        if (trial != null) {
+        for (Fallback.Arrival trial : fallback.udpTrials(nowNs())) {
             sendByUdp(trial.peer(), trial.datagram(), trial.datagram().length);
         }
     }
 
     private void wake() {
         selector.wakeup();
+    }
+
+    private final class OwnSocket implements UdpPaths.Platform {
+        @Override
+        public boolean transmit(Address to, byte[] datagram, int length) {
+            try {
+                channel.send(ByteBuffer.wrap(datagram, 0, length), to.toSocketAddress());
+                return true;
+            } catch (IOException | IllegalArgumentException e) {
+                counters.dropped("no_route")
+                        .increment(); // a phone between networks, or a family that its network lacks
+                return false;
+            }
+        }
+
+        @Override
+        public List<Address> knownAddressesOf(Address server) {
+            return fallback.addressesOf(server);
+        }
+
+        @Override
+        public void seekNat64() {
+            nat64Search.run(nowNs());
+        }
     }
 }

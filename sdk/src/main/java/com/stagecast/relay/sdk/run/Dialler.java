@@ -2,13 +2,23 @@ package com.stagecast.relay.sdk.run;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.Socket;
 import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +29,8 @@ final class Dialler {
     private static final int SEND_BUFFER_BYTES = 16 * 1024;
     private static final int CONNECT_MS = 3000;
 
-    private @Nullable Socket socket;
+    private final Nat64 nat64;
+    private final List<Socket> sockets = new ArrayList<>();
     private boolean closed;
 
     /** The proxy answered, and would not connect us. */
@@ -29,6 +40,10 @@ final class Dialler {
         ProxyRefusedException(String message) {
             super(message);
         }
+    }
+
+    Dialler(Nat64 nat64) {
+        this.nat64 = nat64;
     }
 
     /** Ends the last connection. Without a proxy, {@code known} takes the place of the URL's host. */
@@ -52,21 +67,87 @@ final class Dialler {
     }
 
     private Socket dial(Proxy way, URI url, @Nullable InetSocketAddress known) throws IOException {
+        hangUp();
         String host = url.getHost();
         int port = url.getPort() >= 0 ? url.getPort() : "https".equals(url.getScheme()) ? 443 : 80;
-        Socket next = fresh(way.type() == Proxy.Type.SOCKS ? way : Proxy.NO_PROXY);
-        next.setSendBufferSize(SEND_BUFFER_BYTES);
-        next.setTcpNoDelay(true);
-        switch (way.type()) {
-            case DIRECT -> next.connect(known != null ? known : new InetSocketAddress(host, port), CONNECT_MS);
-            case SOCKS -> next.connect(InetSocketAddress.createUnresolved(host, port), CONNECT_MS);
+        return switch (way.type()) {
+            case DIRECT ->
+                known != null
+                        ? race(inOrder(known.getPort(), known.getAddress()))
+                        : race(inOrder(port, InetAddress.getAllByName(host)));
+            case SOCKS -> {
+                Socket socket = fresh(way);
+                socket.connect(InetSocketAddress.createUnresolved(host, port), CONNECT_MS);
+                yield socket;
+            }
             case HTTP -> {
                 InetSocketAddress proxy = (InetSocketAddress) way.address();
-                next.connect(new InetSocketAddress(proxy.getHostString(), proxy.getPort()), CONNECT_MS);
-                askProxy(next, host + ":" + port);
+                Socket socket = race(inOrder(proxy.getPort(), InetAddress.getAllByName(proxy.getHostString())));
+                askProxy(socket, host + ":" + port);
+                yield socket;
+            }
+        };
+    }
+
+    /** The two families take turns, starting with the one that the platform prefers. */
+    private List<Address> inOrder(int port, InetAddress... ips) {
+        Deque<Address> preferred = new ArrayDeque<>();
+        Deque<Address> others = new ArrayDeque<>();
+        boolean prefersIpv4 = ips[0].getAddress().length == 4;
+        for (InetAddress ip : ips) {
+            Address direct = Address.of(new InetSocketAddress(ip, port));
+            (direct.isIpv4() == prefersIpv4 ? preferred : others).add(direct);
+            Address translated = nat64.translate(direct);
+            if (translated != null) {
+                (prefersIpv4 ? others : preferred).add(translated);
             }
         }
-        return next;
+        List<Address> all = new ArrayList<>();
+        while (!preferred.isEmpty() && !others.isEmpty()) {
+            all.add(preferred.remove());
+            all.add(others.remove());
+        }
+        all.addAll(preferred);
+        all.addAll(others);
+        return all;
+    }
+
+    /** Starts the next attempt when the last has failed or has had its head start, and keeps the first that connects (RFC 8305). */
+    private Socket race(List<Address> addresses) throws IOException {
+        BlockingQueue<Socket> finished = new LinkedBlockingQueue<>();
+        try {
+            for (int begun = 0, failed = 0; failed < addresses.size(); ) {
+                if (begun < addresses.size()) {
+                    attempt(fresh(Proxy.NO_PROXY), addresses.get(begun++), finished);
+                }
+                Socket socket = finished.poll(UdpPaths.HEAD_START_NS, TimeUnit.NANOSECONDS);
+                if (socket != null && socket.isConnected()) {
+                    keepOnly(socket);
+                    return socket;
+                }
+                failed += socket == null ? 0 : 1;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the tunnel is closed");
+        }
+        throw new ConnectException("could not connect to any of " + addresses);
+    }
+
+    private static void attempt(Socket socket, Address address, BlockingQueue<Socket> finished) {
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        socket.connect(address.toSocketAddress(), CONNECT_MS);
+                    } catch (IOException refused) {
+                        drop(socket);
+                    } finally {
+                        finished.add(socket);
+                    }
+                },
+                "stagecast-dial");
+        thread.setDaemon(true);
+        thread.start();
     }
 
     private static void askProxy(Socket proxy, String authority) throws IOException {
@@ -79,21 +160,32 @@ final class Dialler {
     }
 
     private synchronized Socket fresh(Proxy way) throws IOException {
-        hangUp();
         if (closed) {
             throw new IOException("the tunnel is closed");
         }
-        socket = new Socket(way);
+        Socket socket = new Socket(way);
+        sockets.add(socket);
+        socket.setSendBufferSize(SEND_BUFFER_BYTES);
+        socket.setTcpNoDelay(true);
         return socket;
     }
 
-    private void hangUp() {
+    private synchronized void keepOnly(Socket winner) {
+        sockets.remove(winner);
+        hangUp();
+        sockets.add(winner);
+    }
+
+    private synchronized void hangUp() {
+        sockets.forEach(Dialler::drop);
+        sockets.clear();
+    }
+
+    private static void drop(Socket socket) {
         try {
-            if (socket != null) {
-                socket.close();
-            }
+            socket.close();
         } catch (IOException alreadyBroken) {
-            socket = null;
+            // Nothing more can be done with it.
         }
     }
 }

@@ -23,12 +23,10 @@ import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a client's datagrams over WebSockets while UDP gets no answer, and goes back to UDP when it does. The machine
+ * Carries a client's datagrams over WebSockets to servers that UDP does not reach, and goes back to UDP when it does. The machine
  * above sees only a change of address. Each server has a tunnel of its own, so a standby does not share its primary's.
  */
 final class Fallback {
-    /** Longer than the worst round trip and a few retries. */
-    private static final long UDP_UNANSWERED_NS = 1500 * Timing.MS;
 
     private static final long TRY_UDP_EVERY_NS = Timing.SECOND;
     private static final long REOPEN_AFTER_NS = 500 * Timing.MS;
@@ -36,6 +34,9 @@ final class Fallback {
     private static final long SPREAD_EVERY_NS = Timing.SECOND;
     private static final int MAX_TUNNELS = 12;
     private static final int QUEUED_DATAGRAMS = 256;
+
+    final Reachability reachability = new Reachability();
+    final Nat64 nat64 = new Nat64();
 
     private final Relay relay;
     private final Gateways gateways;
@@ -48,12 +49,13 @@ final class Fallback {
     /** Gateways that have led to a node with another address. Only trying shows to which they lead next. */
     private final Set<Address> fronts = new HashSet<>();
 
+    /** For each server, the last datagram that it answers without changing anything. Every voice server answers a door's. */
+    private final Recent<byte[]> probes = new Recent<>();
+
     private byte @Nullable [] question;
-    private long unansweredSinceNs = Long.MAX_VALUE;
-    private long tryUdpAtNs;
+    private long tryUdpAtNs = Long.MIN_VALUE;
     private @Nullable Route move;
     private long spreadAtNs = Long.MIN_VALUE;
-    private int trialTurn;
     private int tunnelTurn;
     private int moveTurn;
     private boolean distrustReported;
@@ -94,14 +96,16 @@ final class Fallback {
     /** Returns false if the datagram should go by UDP, as it does too until its tunnel is open: that may never be. */
     boolean send(Address to, byte[] bytes, int length, long nowNs) {
         if (bytes[0] == Datagram.TIME_QUERY) {
-            return isInUse(nowNs); // it is not worth a tunnel to every door
+            return false; // it is not worth a tunnel to every door
         }
-        unansweredSinceNs = Math.min(unansweredSinceNs, nowNs);
+        reachability.onAsked(to, nowNs);
         if (bytes[0] == Datagram.LOCATE) {
             question = Arrays.copyOf(bytes, length);
             gateways.onDoor(to);
+        } else if (bytes[0] == Datagram.PROBE) {
+            probes.put(to, Arrays.copyOf(bytes, length));
         }
-        if (!isInUse(nowNs)) {
+        if (relay.gateways().isEmpty() || !reachability.isCutOff(to, nowNs)) {
             return false;
         }
         Tunnel tunnel = tunnelTo(to, nowNs);
@@ -111,19 +115,26 @@ final class Fallback {
         return tunnel.isOpen();
     }
 
-    /** A question for a door that is to go by UDP now, to find out whether that works again. */
-    @Nullable
-    Arrival udpTrial(long nowNs) {
-        if (question == null || !isInUse(nowNs) || nowNs < tryUdpAtNs) {
-            return null;
+    /** What is to go by UDP now, to find out whether that works again. */
+    List<Arrival> udpTrials(long nowNs) {
+        if (routes.isEmpty() || nowNs < tryUdpAtNs) {
+            return List.of();
         }
         tryUdpAtNs = nowNs + TRY_UDP_EVERY_NS;
-        return new Arrival(inTurn(gateways.inUse(), trialTurn++), question);
+        List<Arrival> trials = new ArrayList<>();
+        for (Address to : routes.keySet()) {
+            byte[] harmless = probes.containsKey(to) ? probes.get(to) : question;
+            if (harmless != null && reachability.isCutOff(to, nowNs)) {
+                trials.add(new Arrival(to, harmless));
+            }
+        }
+        return trials;
     }
 
-    /** Tunnels stay open until they fall silent, since a server sends through one until it learns the new address. */
-    void onUdpAnswered() {
-        unansweredSinceNs = Long.MAX_VALUE;
+    /** A server's addresses in both families, if a tunnel to it has told them. */
+    List<Address> addressesOf(Address server) {
+        Route route = routes.get(server);
+        return route == null ? List.of() : route.tunnel.farEnd();
     }
 
     boolean hasArrivals() {
@@ -140,7 +151,10 @@ final class Fallback {
         return arrival;
     }
 
-    /** Also parts tunnels that one loss would end together. */
+    /**
+     * Tunnels stay open until they fall silent, since a server sends through one until it learns the new address.
+     * This also parts those that one loss would end together.
+     */
     void closeSilent(long nowNs) {
         spread(nowNs);
         for (Iterator<Route> each = routes.values().iterator(); each.hasNext(); ) {
@@ -173,9 +187,11 @@ final class Fallback {
         } else if (move != null && (move.tunnel.isClosed() || nowNs - move.openedNs > UNANSWERED_NS)) {
             move.tunnel.close();
             move = null;
-        } else if (move == null && nowNs >= spreadAtNs && isInUse(nowNs)) {
+        } else if (move == null && nowNs >= spreadAtNs) {
             spreadAtNs = nowNs + SPREAD_EVERY_NS;
-            startMove(nowNs);
+            if (routes.keySet().stream().anyMatch(to -> reachability.isCutOff(to, nowNs))) {
+                startMove(nowNs);
+            }
         }
     }
 
@@ -224,10 +240,6 @@ final class Fallback {
         routes.values().forEach(route -> route.tunnel.closeWhenSent());
     }
 
-    private boolean isInUse(long nowNs) {
-        return !relay.gateways().isEmpty() && nowNs - UDP_UNANSWERED_NS > unansweredSinceNs;
-    }
-
     private Tunnel tunnelTo(Address to, long nowNs) {
         Route route = routes.get(to);
         if (route == null || (route.tunnel.isClosed() && nowNs - route.openedNs > REOPEN_AFTER_NS)) {
@@ -239,17 +251,38 @@ final class Fallback {
             // Doors take turns, so that a dead one is passed over.
             route = open(to, urls.containsKey(to) ? to : inTurn(urls, tunnelTurn++), urls, nowNs);
             routes.put(to, route);
+        } else if (!route.tunnel.wasAnswered() && nowNs - route.openedNs > UdpPaths.HEAD_START_NS) {
+            return turnToAGatewayThatAnswers(route, nowNs).tunnel;
         }
         return route.tunnel;
+    }
+
+    /** The gateway may be dead, or in a family that this network drops without a word. */
+    private Route turnToAGatewayThatAnswers(Route stuck, long nowNs) {
+        Map<Address, String> urls = gateways.inUse();
+        List<Address> answering = new ArrayList<>();
+        for (Route other : routes.values()) {
+            if (other.tunnel.isOpenAtItsGateway() && urls.containsKey(other.gateway)) {
+                answering.add(other.gateway);
+            }
+        }
+        if (answering.isEmpty() || answering.contains(stuck.gateway)) {
+            return stuck;
+        }
+        stuck.tunnel.close();
+        Route next = open(stuck.to, answering.get(0), urls, nowNs);
+        routes.put(stuck.to, next);
+        return next;
     }
 
     private Route open(Address to, Address gateway, Map<Address, String> urls, long nowNs) {
         String target =
                 to.equals(gateway) ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
         Tunnel tunnel = new Tunnel(
+                nat64,
                 gateways.socketOf(gateway),
                 Objects.requireNonNull(urls.get(gateway)),
-                "/v1/tunnel/" + target + "?where",
+                "/v1/tunnel/" + target + "?far-end&where",
                 bytes -> onArrival(to, bytes));
         return new Route(to, gateway, tunnel, nowNs);
     }

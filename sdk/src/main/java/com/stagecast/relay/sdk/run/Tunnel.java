@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Consumer;
@@ -20,14 +22,16 @@ final class Tunnel {
     /** About 300 ms of a speaker's datagrams. More would arrive too late to be played. */
     private static final int QUEUED_DATAGRAMS = 16;
 
+    private static final int FAMILIES = 2;
     private static final byte[] END = {};
-    private static final Pattern OWN_ADDRESS = Pattern.compile("@([0-9.]+|\\[[0-9a-f:]+\\]):([0-9]{1,5})");
+    private static final Pattern ADDRESS = Pattern.compile("@([0-9.]+|\\[[0-9a-f:]+\\]):([0-9]{1,5})");
 
     private final BlockingQueue<byte[]> outgoing = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
     private final String path;
     private final Consumer<byte[]> receiver;
     private final Thread writer;
-    private final Dialler dialler = new Dialler();
+    private final Dialler dialler;
+    private volatile List<Address> farEnd = List.of();
     private volatile @Nullable IOException distrust;
     private volatile boolean open;
     private volatile @Nullable String movedTo;
@@ -35,7 +39,8 @@ final class Tunnel {
     private volatile boolean closed;
 
     /** A gateway's URL gives the name that its certificate must have, which other gateways may share. Without an address, that name is looked up. */
-    Tunnel(@Nullable InetSocketAddress gateway, String url, String path, Consumer<byte[]> receiver) {
+    Tunnel(Nat64 nat64, @Nullable InetSocketAddress gateway, String url, String path, Consumer<byte[]> receiver) {
+        dialler = new Dialler(nat64);
         this.path = path;
         this.receiver = receiver;
         writer = daemon(() -> write(gateway, url));
@@ -71,6 +76,11 @@ final class Tunnel {
     @Nullable
     Address door() {
         return door;
+    }
+
+    /** The addresses of the server that it leads to, if its gateway has said. */
+    List<Address> farEnd() {
+        return farEnd;
     }
 
     boolean isClosed() {
@@ -117,17 +127,21 @@ final class Tunnel {
         }
     }
 
-    /** A gateway's first message is empty or its own address if it carries the tunnel, and otherwise names the node that will. */
+    /** A gateway's first message is empty, or its own address and the far end's, if it carries the tunnel, and otherwise names the node that will. */
     private WebSocket open(@Nullable InetSocketAddress gateway, String url, boolean mayMove) throws IOException {
         URI uri = URI.create(url + path);
         WebSocket connection = new WebSocket(dialler.dial(uri, gateway), uri);
         String elsewhere = new String(connection.receive().bytes(), UTF_8);
-        Matcher own = OWN_ADDRESS.matcher(elsewhere);
-        if (own.matches()) {
-            door = Address.of(
-                    new InetSocketAddress(InetAddress.getByName(own.group(1)), Integer.parseInt(own.group(2))));
+        List<Address> named = new ArrayList<>();
+        for (Matcher each = ADDRESS.matcher(elsewhere); elsewhere.startsWith("@") && each.find(); ) {
+            named.add(Address.of(
+                    new InetSocketAddress(InetAddress.getByName(each.group(1)), Integer.parseInt(each.group(2)))));
         }
-        if (elsewhere.isEmpty() || own.matches()) {
+        if (!named.isEmpty()) {
+            door = named.get(0);
+            farEnd = named.subList(1, Math.min(named.size(), 1 + FAMILIES));
+        }
+        if (elsewhere.isEmpty() || !named.isEmpty()) {
             return connection;
         }
         if (!mayMove) {

@@ -52,6 +52,10 @@ final class BrokerLine {
         this.onNewSession = onNewSession;
     }
 
+    boolean leadsTo(@Nullable Address address) {
+        return address != null && address.equals(broker);
+    }
+
     /** Connects to this broker from now on, and says whether that is a change. */
     boolean pointAt(Address address) {
         boolean isNew = !address.equals(broker);

@@ -369,7 +369,9 @@ public final class SpeakerMachine implements Machine {
         }
         if (status.version() >= version) {
             if (status.leased() || status.version() > version) { // or it would undo what a door has said
-                pointAt(status.brokerA(), status.brokerB());
+                pointAt(
+                        lines.get(0).leadsTo(status.otherA()) ? null : status.brokerA(),
+                        lines.get(1).leadsTo(status.otherB()) ? null : status.brokerB());
             }
             version = status.version();
             grant = status.grant();

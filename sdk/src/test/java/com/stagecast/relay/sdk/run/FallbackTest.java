@@ -77,7 +77,7 @@ class FallbackTest {
             String key = request.replaceAll("(?s).*Key: (\\S+).*", "$1");
             String head = "HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: " + WebSocket.acceptanceOf(key) + "\r\n\r\n";
             client.getOutputStream().write(head.getBytes(ISO_8859_1));
-            String node = nodes.isEmpty() || !request.contains("?where ")
+            String node = nodes.isEmpty() || !request.contains("&where ")
                     ? ""
                     : "@" + nodes.get(turn.getAndIncrement() % nodes.size());
             client.getOutputStream().write(new byte[] {(byte) 0x81, (byte) node.length()});

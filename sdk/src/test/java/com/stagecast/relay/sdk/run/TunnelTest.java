@@ -31,6 +31,7 @@ class TunnelTest {
     private static Tunnel afterAnsweringTheHelloWith(byte[] answer) throws IOException, InterruptedException {
         try (ServerSocket gateway = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Tunnel tunnel = new Tunnel(
+                    new Nat64(),
                     (InetSocketAddress) gateway.getLocalSocketAddress(),
                     "https://localhost",
                     "/v1/tunnel/door",

@@ -48,12 +48,14 @@ public record NodeConfig(
 
     /** A node that binds the address that it advertises. */
     public static NodeConfig of(Node node) {
-        return new NodeConfig(
-                node,
-                node.address().toSocketAddress().getAddress(),
-                List.of(),
-                VoiceTuning.DEFAULT,
-                EdgeSettings.DEFAULT);
+        return new NodeConfig(node, usualBind(node), List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT);
+    }
+
+    /** Its own address, or with one in each family, all that its host has. */
+    public static InetAddress usualBind(Node node) {
+        return node.otherAddresses().isEmpty()
+                ? node.address().toSocketAddress().getAddress()
+                : InetAddress.ofLiteral("::");
     }
 
     public NodeConfig with(VoiceTuning newTuning) {
@@ -78,6 +80,19 @@ public record NodeConfig(
 
     public InetAddress advertisedIp() {
         return node.address().toSocketAddress().getAddress();
+    }
+
+    public List<InetAddress> advertisedIps() {
+        return node.allAddresses().stream()
+                .map(each -> each.toSocketAddress().getAddress())
+                .toList();
+    }
+
+    /** For a relay URL: its first DNS name, or else each of its addresses. */
+    public List<String> hosts() {
+        return hostNames.isEmpty()
+                ? advertisedIps().stream().map(InetAddress::getHostAddress).toList()
+                : List.of(host());
     }
 
     /** Its first DNS name, or else its address. */

@@ -20,6 +20,7 @@ final class NodeTable {
             "name",
             "roles",
             "address",
+            "other_addresses",
             "bind",
             "metrics_address",
             "host_names",
@@ -68,14 +69,24 @@ final class NodeTable {
                 in.text("machine", ip.getHostAddress()),
                 address,
                 roles.contains(Role.VOICE) ? in.whole("seats", ClusterFile.DEFAULT_SEATS, 1, 1_000_000) : 0,
-                0);
+                0,
+                in.texts("other_addresses").stream()
+                        .map(text -> address(in, "other_addresses", text, 0xffff))
+                        .toList());
+        if (!node.hasSoundAddresses()) {
+            throw in.bad("other_addresses", "takes one address, in the other IP family and with the same port");
+        }
         VoiceTuning tuning = new VoiceTuning(
                 wholeOrAuto(in, "frames_per_datagram", VoiceTuning.MOST_FRAMES),
                 wholeOrAuto(in, "send_threads", 64),
                 in.text("xdp_interface", ""));
+        InetAddress bind = in.has("bind") ? ip(in, "bind", in.text("bind")) : NodeConfig.usualBind(node);
+        if (!node.otherAddresses().isEmpty() && !bind.equals(NodeConfig.usualBind(node))) {
+            throw in.bad("bind", "must be \"::\", or left out, for a node with other_addresses");
+        }
         return new NodeConfig(
                 node,
-                in.has("bind") ? ip(in, "bind", in.text("bind")) : ip,
+                bind,
                 hostNames(in),
                 tuning,
                 EdgeSettings.read(in),
@@ -88,11 +99,13 @@ final class NodeTable {
         ObjectNode out = JsonNodeFactory.instance.objectNode().put("name", node.name());
         node.roles().stream().map(Spelling::of).forEach(out.putArray("roles")::add);
         out.put("address", node.address().toString());
+        node.otherAddresses()
+                .forEach(other -> out.withArrayProperty("other_addresses").add(other.toString()));
         putUnless(
                 out,
                 "bind",
                 config.bind().getHostAddress(),
-                config.advertisedIp().getHostAddress());
+                NodeConfig.usualBind(node).getHostAddress());
         putUnless(out, "metrics_address", Objects.toString(config.metrics(), ""), "");
         config.hostNames().forEach(name -> out.withArrayProperty("host_names").add(name));
         putUnless(out, "cell", isInCell(node.roles()) ? node.cell() : "", "");
@@ -154,13 +167,16 @@ final class NodeTable {
     }
 
     private static Address address(Table in, String key, int highestPort) {
-        Matcher parts = IP_AND_PORT.matcher(in.text(key));
+        return address(in, key, in.text(key), highestPort);
+    }
+
+    private static Address address(Table in, String key, String text, int highestPort) {
+        Matcher parts = IP_AND_PORT.matcher(text);
         int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
         if (port < 1 || port > highestPort) {
             throw in.bad(
                     key,
-                    "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highestPort + ", not \"" + in.text(key)
-                            + "\"");
+                    "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highestPort + ", not \"" + text + "\"");
         }
         InetAddress ip = ip(in, key, parts.group(1));
         if (ip.isAnyLocalAddress()) {

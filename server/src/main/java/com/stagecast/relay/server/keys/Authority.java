@@ -74,9 +74,9 @@ public final class Authority {
     }
 
     /** A fresh key and certificate for a server at this address and these DNS names. */
-    public Pem issue(String node, InetAddress ip, List<String> hostNames) throws IOException {
+    public Pem issue(String node, List<InetAddress> ips, List<String> hostNames) throws IOException {
         KeyPair pair = newPair();
-        GeneralName[] names = namesOf(ip, hostNames);
+        GeneralName[] names = namesOf(ips, hostNames);
         X509v3CertificateBuilder draft = draft(certificate.getSubject(), new X500Name("CN=" + node), pair, SERVER_LIFE)
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
@@ -88,14 +88,14 @@ public final class Authority {
         return issued;
     }
 
-    /** Whether this authority issued the first certificate of a chain, and that lacks the address or one of the names. */
-    public boolean hasOutgrown(String chain, InetAddress ip, List<String> hostNames) {
+    /** Whether this authority issued the first certificate of a chain, and that lacks one of the addresses or names. */
+    public boolean hasOutgrown(String chain, List<InetAddress> ips, List<String> hostNames) {
         try {
             if (!(parse(chain) instanceof X509CertificateHolder first) || !isIssuerOf(first)) {
                 return false;
             }
             GeneralNames has = GeneralNames.fromExtensions(first.getExtensions(), Extension.subjectAlternativeName);
-            return has == null || !List.of(has.getNames()).containsAll(List.of(namesOf(ip, hostNames)));
+            return has == null || !List.of(has.getNames()).containsAll(List.of(namesOf(ips, hostNames)));
         } catch (IOException | DecoderException notOurs) {
             return false;
         }
@@ -122,9 +122,9 @@ public final class Authority {
                 .getKeyIdentifier();
     }
 
-    private static GeneralName[] namesOf(InetAddress ip, List<String> hostNames) {
+    private static GeneralName[] namesOf(List<InetAddress> ips, List<String> hostNames) {
         return Stream.concat(
-                        Stream.of(new GeneralName(GeneralName.iPAddress, ip.getHostAddress())),
+                        ips.stream().map(ip -> new GeneralName(GeneralName.iPAddress, ip.getHostAddress())),
                         hostNames.stream().map(name -> new GeneralName(GeneralName.dNSName, name)))
                 .toArray(GeneralName[]::new);
     }

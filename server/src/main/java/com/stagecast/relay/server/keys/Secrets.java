@@ -91,9 +91,9 @@ public record Secrets(Path folder) {
                     || Files.exists(keys.renewingFile())
                     || authority.hasOutgrown(
                             Files.readString(keys.certificateFile(), ISO_8859_1),
-                            node.advertisedIp(),
+                            node.advertisedIps(),
                             node.hostNames())) {
-                keys.write(authority.issue(node.name(), node.advertisedIp(), node.hostNames()));
+                keys.write(authority.issue(node.name(), node.advertisedIps(), node.hostNames()));
             }
         }
     }

@@ -228,7 +228,7 @@ class KeyFilesTest {
         }
 
         String foreign = new Authority(Authority.generate())
-                .issue("one", InetAddress.ofLiteral("192.0.2.9"), List.of())
+                .issue("one", List.of(InetAddress.ofLiteral("192.0.2.9")), List.of())
                 .certificate();
         Files.writeString(certificate, foreign);
         dir.issueKeys(false);
@@ -256,7 +256,7 @@ class KeyFilesTest {
                 pem("PRIVATE KEY", pair.getPrivate().getEncoded())));
 
         String issued = authority
-                .issue("one", InetAddress.getLoopbackAddress(), List.of())
+                .issue("one", List.of(InetAddress.getLoopbackAddress()), List.of())
                 .certificate();
 
         var read = (X509CertificateHolder) new PEMParser(new StringReader(issued)).readObject();

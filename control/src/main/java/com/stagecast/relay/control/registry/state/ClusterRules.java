@@ -48,7 +48,7 @@ final class ClusterRules {
         } else if (Set.copyOf(old.roles()).equals(Set.copyOf(node.roles()))
                 && old.cell().equals(node.cell())
                 && old.lane() == node.lane()) {
-            feed.publish(withDrain(node, old.drainByMs()));
+            feed.publish(node.withDrain(old.drainByMs()));
         } else {
             throw conflict("a node's roles, cell and lane cannot change; remove it and add it again");
         }
@@ -112,7 +112,7 @@ final class ClusterRules {
     /** A deadline of 0 ends the drain. */
     void drain(Write.Target target, String name, long byMs) {
         if (target == Write.Target.NODE) {
-            feed.publish(withDrain(requireNode(name), byMs));
+            feed.publish(requireNode(name).withDrain(byMs));
         } else {
             Cell cell = requireCell(name);
             feed.publish(cell.with(cell.weight(), byMs));
@@ -219,20 +219,6 @@ final class ClusterRules {
 
     private static Cell withVoter(Cell cell, Lane lane, String voter) {
         return cell.with(lane, voter, cell.seconds(lane));
-    }
-
-    private static Node withDrain(Node node, long byMs) {
-        return new Node(
-                node.name(),
-                node.roles(),
-                node.cell(),
-                node.lane(),
-                node.spare(),
-                node.region(),
-                node.machine(),
-                node.address(),
-                node.seats(),
-                byMs);
     }
 
     private static RefusedException conflict(String message) {

@@ -314,7 +314,7 @@ final class RemoteSeat extends Seat {
                 ? null
                 : new Reply.Neighbour(
                         other.name(),
-                        other.addressOf(Role.VOICE),
+                        other.addressFor(session().peer(), Role.VOICE),
                         server.seats().standbys().voucher(other, session().peer()));
     }
 }

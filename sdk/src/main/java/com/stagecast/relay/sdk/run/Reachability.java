@@ -1,0 +1,81 @@
+package com.stagecast.relay.sdk.run;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * Judges, for each destination, whether UDP gets there. A dead server is silent too, and its listeners must not all answer
+ * that with a TLS handshake. So one destination's silence counts only if it has never answered, and only after a rejoin's time.
+ */
+final class Reachability {
+    /** A client that starts has asked four doors by then. */
+    private static final long FIRST_ANSWER_NS = 500 * Timing.MS;
+
+    /** Longer than the worst round trip and a few retries. */
+    private static final long ANY_ANSWER_NS = 1500 * Timing.MS;
+
+    private static final long OWN_ANSWER_NS = 3 * Timing.SECOND;
+
+    /** A destination that was left alone for this long is judged afresh. */
+    private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
+
+    private final Recent<Silence> destinations = new Recent<>();
+    private final Silence ofAll = new Silence();
+
+    private static final class Silence {
+        boolean hasAnswered;
+        boolean isAwaited;
+        boolean hasNoRoute;
+        long firstAskedNs;
+        long lastAskedNs;
+
+        void onAsked(long nowNs) {
+            firstAskedNs = isAwaited && nowNs - lastAskedNs < FORGET_AFTER_NS ? firstAskedNs : nowNs;
+            lastAskedNs = nowNs;
+            isAwaited = true;
+        }
+
+        void onAnswered() {
+            hasAnswered = true;
+            isAwaited = false;
+        }
+
+        long lengthNs(long nowNs) {
+            return isAwaited ? nowNs - firstAskedNs : 0;
+        }
+    }
+
+    /** The client has a datagram for it, whichever way that goes. */
+    void onAsked(Address to, long nowNs) {
+        ofAll.onAsked(nowNs);
+        of(to).onAsked(nowNs);
+        of(to).hasAnswered &= !isCutOffFromAll(nowNs); // It may be another network by now.
+    }
+
+    void onAnswered(Address from) {
+        ofAll.onAnswered();
+        of(from).onAnswered();
+    }
+
+    /** The platform has said whether it has a way to any of the destination's addresses. */
+    void onSent(Address to, boolean hasRoute) {
+        of(to).hasNoRoute = !hasRoute;
+    }
+
+    long unansweredNs(Address to, long nowNs) {
+        return of(to).lengthNs(nowNs);
+    }
+
+    boolean isCutOff(Address to, long nowNs) {
+        Silence own = of(to);
+        return isCutOffFromAll(nowNs) || own.hasNoRoute || (!own.hasAnswered && own.lengthNs(nowNs) > OWN_ANSWER_NS);
+    }
+
+    private boolean isCutOffFromAll(long nowNs) {
+        return ofAll.lengthNs(nowNs) > (ofAll.hasAnswered ? ANY_ANSWER_NS : FIRST_ANSWER_NS);
+    }
+
+    private Silence of(Address destination) {
+        return destinations.computeIfAbsent(destination, unknown -> new Silence());
+    }
+}

@@ -1,0 +1,56 @@
+package com.stagecast.relay.sdk.run;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.protocol.env.Address;
+import org.junit.jupiter.api.Test;
+
+class ReachabilityTest {
+    private static final Address LIVE = Address.ipv4(1, 1);
+    private static final Address SILENT = Address.ipv4(2, 1);
+
+    private final Reachability reachability = new Reachability();
+    private long nowNs = -1_000_000 * MS;
+
+    @Test
+    void aServerThatDiesIsNoReasonForATunnel() {
+        reachability.onAnswered(SILENT);
+
+        askBoth(10_000, true);
+
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+    }
+
+    @Test
+    void aServerThatHasNeverAnsweredIsCutOffAloneAfterThreeSeconds() {
+        askBoth(2900, true);
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+
+        askBoth(300, true);
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isTrue();
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isFalse();
+    }
+
+    @Test
+    void afterAnOutageEachServerMustAnswerForItself() {
+        reachability.onAnswered(SILENT);
+        askBoth(2000, false);
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isTrue();
+
+        askBoth(2000, true);
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isFalse();
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isTrue();
+    }
+
+    private void askBoth(int durationMs, boolean oneAnswers) {
+        for (int passedMs = 0; passedMs < durationMs; passedMs += 100) {
+            reachability.onAsked(LIVE, nowNs);
+            reachability.onAsked(SILENT, nowNs);
+            if (oneAnswers) {
+                reachability.onAnswered(LIVE);
+            }
+            nowNs += 100 * MS;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package com.stagecast.relay.system.network;
+
+import static com.stagecast.relay.system.network.TwoHosts.names;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.stagecast.relay.testing.RealTime;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The SDK on networks that lack an IP family, or pass only some of their traffic, against a real cluster. */
+@RealTime
+class AnyNetworkTest {
+    private static final String IPV4 = names("198.18.0.N");
+    private static final String IPV6 = names("2001:db8::N");
+    private static final String GET_IPV4 = "ip addr add 198.18.0.9/24 dev radio\n";
+    private static final String GET_IPV6 = "ip addr add 2001:db8::9/64 dev radio nodad\n";
+
+    @AutoClose
+    private TwoHosts hosts;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        Process tools = new ProcessBuilder("sh", "-c", "unshare -rn nft list tables && command -v tayga").start();
+        assumeTrue(tools.waitFor() == 0 || System.getenv("CI") != null, "needs namespaces, nftables and tayga");
+        hosts = new TwoHosts(folder);
+    }
+
+    @Test
+    void aPhoneBehindNat64UsesUdpToAnIpv4Cluster() throws Exception {
+        hosts.startCluster(IPV4);
+        hosts.startNat64();
+        hosts.onPhone(GET_IPV6 + "ip -6 route add default via 2001:db8::1");
+        hosts.drop("meta l4proto tcp");
+
+        hosts.startApp(IPV4 + names("2001:db8:64::c612:N") + "2001:db8:64::c000:aa ipv4only.arpa\n");
+
+        hosts.assertAppHearsWithAStandby();
+    }
+
+    @Test
+    void anIpv4PhoneUsesUdpToAClusterWhoseNodesTalkIpv6() throws Exception {
+        hosts.startCluster(IPV6 + IPV4);
+        hosts.onPhone(GET_IPV4);
+        hosts.drop("meta l4proto tcp");
+
+        hosts.startApp(IPV6 + IPV4);
+
+        hosts.assertAppHearsWithAStandby();
+    }
+
+    @Test
+    void aPhoneWhoseIpv4IsLostUnseenUsesUdpOverIpv6() throws Exception {
+        hosts.startCluster(IPV4 + IPV6);
+        hosts.onPhone(GET_IPV4 + GET_IPV6);
+        hosts.drop("meta l4proto tcp");
+        hosts.drop("meta nfproto ipv4");
+
+        hosts.startApp(IPV4 + IPV6);
+
+        hosts.assertAppHearsWithAStandby();
+    }
+
+    @Test
+    void tunnelsTakeTheSecondAddressOfANameWhoseFirstIsLostUnseen() throws Exception {
+        hosts.startCluster(IPV4 + IPV6);
+        hosts.onPhone(GET_IPV4 + GET_IPV6);
+        hosts.drop("meta l4proto udp");
+        hosts.drop("meta nfproto ipv4");
+
+        hosts.startApp(IPV4 + IPV6);
+
+        hosts.assertAppHearsWithAStandby();
+    }
+
+    @Test
+    void aSpeakerTunnelsToItsBrokersThoughTheDoorsAnswerByUdp() throws Exception {
+        hosts.startCluster(IPV4);
+        hosts.onPhone(GET_IPV4);
+        hosts.dropUdpToBrokers();
+
+        hosts.startApp(IPV4);
+
+        hosts.assertAppHearsWithAStandby();
+    }
+
+    @Test
+    void aPhoneThatChangesFromIpv4ToIpv6FindsItsWayBackToUdp() throws Exception {
+        hosts.startCluster(IPV4 + IPV6);
+        hosts.onPhone(GET_IPV4);
+        hosts.startApp(IPV4 + IPV6);
+        hosts.assertAppHearsWithAStandby();
+
+        hosts.onPhone(GET_IPV6 + "ip -4 addr flush dev radio");
+        hosts.assertAppHears(200);
+        hosts.drop("meta l4proto tcp");
+
+        hosts.assertAppHears(100);
+    }
+}

@@ -1,0 +1,173 @@
+package com.stagecast.relay.system.network;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Two network namespaces on one link, which reach nothing else. One has a cluster's three hosts, {@code a.test} to {@code c.test},
+ * with the addresses 198.18.0.1 to 3 and 2001:db8::1 to 3. The other is a phone.
+ */
+final class TwoHosts implements AutoCloseable {
+    private final Path folder;
+    private final List<Process> processes = new ArrayList<>();
+    private final Process cloud;
+    private final Process handset;
+    private Process cluster;
+    private Process app;
+    private String token;
+
+    TwoHosts(Path folder) throws Exception {
+        this.folder = folder;
+        cloud = start(List.of("unshare", "-rn", "sh", "-c", "echo; exec cat"));
+        cloud.inputReader().readLine();
+        handset = startIn(cloud, "unshare", "-n", "sh", "-c", "echo; exec cat");
+        handset.inputReader().readLine();
+        inCloud("""
+                ip link set lo up
+                echo 0 >/proc/sys/net/ipv6/conf/default/accept_dad
+                ip link add uplink type veth peer name radio netns %d
+                ip link set uplink up
+                for n in 1 2 3; do ip addr add 198.18.0.$n/24 dev uplink; ip addr add 2001:db8::$n/64 dev uplink nodad; done
+                """.formatted(handset.pid()));
+        onPhone("echo 0 >/proc/sys/net/ipv6/conf/radio/accept_dad; ip link set lo up; ip link set radio up");
+        inCloud("nft add table inet way; nft 'add chain inet way in { type filter hook prerouting priority 0; }'");
+    }
+
+    /** Lines of a hosts file that give each of the three an address, in which {@code N} stands for its number. */
+    static String names(String address) {
+        return address.replace("N", "1") + " a.test\n" + address.replace("N", "2") + " b.test\n"
+                + address.replace("N", "3") + " c.test\n";
+    }
+
+    /** Has {@code init} lay out a cluster on hosts whose names resolve in this way. */
+    void startCluster(String hostsFile) throws Exception {
+        Process init = java(
+                cloud, hostsFile, Main.class, "init", "--cells", "1", "--dir", dir(), "a.test", "b.test", "c.test");
+        assertThat(init.waitFor()).isZero();
+        // Nodes that serve both families bind all addresses, so hosts that share a namespace need ports of their own.
+        Path file = new ClusterDir(Path.of(dir())).clusterFile();
+        Files.writeString(file, Files.readString(file).replaceAll("([123])(]?):74", "$1$2:7$1"));
+        assertThat(java(cloud, hostsFile, Main.class, "keys", "issue", "--dir", dir())
+                        .waitFor())
+                .isZero();
+        cluster = java(cloud, hostsFile, ClusterSide.class, dir());
+        token = cluster.inputReader().readLine();
+        assertThat(token).startsWith("ey");
+    }
+
+    void startApp(String hostsFile) throws IOException {
+        app = java(handset, hostsFile, PhoneSide.class, dir(), token);
+    }
+
+    /** The network loses what the phone sends that matches, in the words of nftables. */
+    void drop(String match) throws Exception {
+        inCloud("nft add rule inet way in iifname uplink " + match + " drop");
+    }
+
+    void dropUdpToBrokers() throws Exception {
+        for (NodeConfig broker : new ClusterDir(Path.of(dir())).read().nodes(Role.BROKER)) {
+            drop("ip daddr " + broker.advertisedIp().getHostAddress() + " udp dport "
+                    + broker.node().addressOf(Role.BROKER).port());
+        }
+    }
+
+    /** Both its speaker and its listener must work for that. */
+    void assertAppHears(int frames) throws IOException {
+        String answer = ask(app, Integer.toString(frames));
+        System.out.println(answer);
+        assertThat(answer).startsWith("heard");
+    }
+
+    void assertAppHearsWithAStandby() throws IOException {
+        assertAppHears(1);
+        for (int second = 0; second < 15 && ask(cluster, "").equals("0"); second++) {
+            assertAppHears(50);
+        }
+        assertThat(ask(cluster, "")).as("the standbys").isNotEqualTo("0");
+    }
+
+    void inCloud(String script) throws Exception {
+        run(cloud, script);
+    }
+
+    void onPhone(String script) throws Exception {
+        run(handset, script);
+    }
+
+    /** Puts the IPv4 hosts behind the prefix 2001:db8:64::/96. */
+    void startNat64() throws Exception {
+        Path settings = Files.writeString(folder.resolve("tayga.conf"), """
+                tun-device nat64
+                ipv4-addr 198.18.64.1
+                prefix 2001:db8:64::/96
+                map 198.18.64.9 2001:db8::9
+                """);
+        inCloud("""
+                tayga -c %s --mktun
+                ip link set nat64 up; ip route add 198.18.64.0/24 dev nat64; ip route add 2001:db8:64::/96 dev nat64
+                echo 1 >/proc/sys/net/ipv4/ip_forward; echo 1 >/proc/sys/net/ipv6/conf/all/forwarding
+                """.formatted(settings));
+        startIn(cloud, "tayga", "-c", settings.toString(), "--nodetach");
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(Process::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    private String dir() {
+        return folder.resolve("cluster").toString();
+    }
+
+    private static String ask(Process process, String line) throws IOException {
+        process.outputWriter().append(line).append('\n').flush();
+        return process.inputReader().readLine();
+    }
+
+    private void run(Process host, String script) throws Exception {
+        Process shell = startIn(host, "sh", "-ec", "exec 2>&1\n" + script);
+        String output = new String(shell.getInputStream().readAllBytes(), UTF_8);
+        assertThat(shell.waitFor()).as(output).isZero();
+    }
+
+    private Process java(Process host, String hostsFile, Class<?> main, String... args) throws IOException {
+        Path hosts = Files.writeString(Files.createTempFile(folder, "hosts", ""), hostsFile);
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:TieredStopAtLevel=1",
+                "-Djdk.net.hosts.file=" + hosts,
+                "-Djava.net.preferIPv6Addresses=" + hostsFile.startsWith("2001"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName()));
+        command.addAll(List.of(args));
+        return startIn(host, command.toArray(String[]::new));
+    }
+
+    private Process startIn(Process host, String... command) throws IOException {
+        List<String> whole =
+                new ArrayList<>(List.of("nsenter", "-t", "" + host.pid(), "-U", "-n", "--preserve-credentials"));
+        whole.addAll(List.of(command));
+        return start(whole);
+    }
+
+    private Process start(List<String> command) throws IOException {
+        processes.add(new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start());
+        return processes.getLast();
+    }
+}
