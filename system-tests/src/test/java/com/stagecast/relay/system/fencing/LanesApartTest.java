@@ -15,6 +15,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -65,6 +66,7 @@ class LanesApartTest {
     }
 
     @Test
+    @Slow
     void passesOverASpareInTheOtherLanesRegion() {
         Stage stage = stage(4, BOTH_LANES_IN_EACH);
         assertThat(regionsOf(stage, Stage.ROOM)).containsExactly("eu", "us");

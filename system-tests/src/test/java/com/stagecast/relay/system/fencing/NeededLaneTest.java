@@ -10,7 +10,9 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +72,23 @@ class NeededLaneTest {
 
             assertThat(slots(stage)).isEqualTo(before);
         }
+    }
+
+    @Test
+    void takesNoSilentBrokerForIdleWhileNothingIsHeardOfAnyBridge() {
+        Stage stage = new Stage(Scale.of(1, 3, 100), 1, RoomInfo.Handoff.BARRIER); // its seconds report by themselves
+        List<Slot> before = slots(stage);
+        Set<String> unheard = new HashSet<>(List.of("broker-a1", "broker-a2", "broker-b1", "broker-b2"));
+        stage.harm((from, to, _) -> (unheard.contains(from) && to.startsWith("registry"))
+                        || (from.startsWith("cell-1-bridge") && (to.contains("directory") || to.equals("broker-b1")))
+                ? Harm.LOST
+                : 0);
+        stage.world.runFor(6 * SECOND);
+
+        unheard.remove("broker-b1");
+        stage.world.runFor(500 * MS);
+
+        assertThat(slots(stage)).isEqualTo(before);
     }
 
     @Test

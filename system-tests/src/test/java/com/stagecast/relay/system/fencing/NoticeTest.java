@@ -55,6 +55,19 @@ class NoticeTest {
     }
 
     @Test
+    void asksForNoPromiseWhileTheOtherBrokerDoesNotAnswer() {
+        Stage halved = new Stage(3, 1);
+        halved.kill("broker-b1");
+        halved.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
+        halved.world.runFor(100 * MS);
+
+        halved.killRegistry();
+        halved.world.runFor(2 * SECOND);
+
+        assertThat(halved.longestGapNs("cell-1")).isLessThan(100 * MS);
+    }
+
+    @Test
     void startsTheSuccessorOnTimeWithTheRegistryGone() {
         stage.begin(new Write.GrantFloor(ROOM, "bob"));
         stage.world.runFor(30 * MS);
