@@ -20,12 +20,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /** An operator's calls to a running group, made with the identity of one of its members. */
 public final class GroupAdmin implements AutoCloseable {
+    /** Ends the refusal of a member that has lost its lead since it was chosen. */
+    static final String DOES_NOT_LEAD = " does not lead";
+
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(5);
     private static final Duration ASK_AGAIN = Duration.ofMillis(200);
     private static final Duration START_LIMIT = Duration.ofSeconds(20);
@@ -35,6 +39,12 @@ public final class GroupAdmin implements AutoCloseable {
     private final List<Member> members;
     private final Caller caller;
     private final byte[] clusterKey;
+
+    private static final class NoLeaderException extends IOException {
+        NoLeaderException(String message) {
+            super(message);
+        }
+    }
 
     /** @param members the group according to the cluster file */
     public GroupAdmin(Identity identity, Group group, List<Member> members) {
@@ -173,11 +183,21 @@ public final class GroupAdmin implements AutoCloseable {
         return answers.stream().anyMatch(Standing::leads) && answers.stream().allMatch(Standing::caughtUp);
     }
 
-    /** All that the group had acknowledged when this was called. */
+    /** All that the group had acknowledged when this was called. It waits for an election that is under way. */
     public Archive backup() throws IOException {
         Archive.Origin origin = new Archive.Origin(0, clusterKey, System.currentTimeMillis());
-        Archive taken = Archive.read(callLeader(everyStanding(), Call.BACKUP, new byte[0]));
-        return new Archive(taken.group(), origin, taken.configuration(), taken.state(), taken.entries());
+        long startNs = System.nanoTime();
+        while (true) {
+            try {
+                Archive taken = Archive.read(callLeader(everyStanding(), Call.BACKUP, new byte[0]));
+                return new Archive(taken.group(), origin, taken.configuration(), taken.state(), taken.entries());
+            } catch (NoLeaderException e) {
+                if (System.nanoTime() - startNs > START_LIMIT.toNanos() || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                LockSupport.parkNanos(ASK_AGAIN.toNanos());
+            }
+        }
     }
 
     private List<Standing> ask(List<Member> whom, Call call) {
@@ -217,7 +237,7 @@ public final class GroupAdmin implements AutoCloseable {
         return answers.stream()
                 .filter(Standing::leads)
                 .max(Comparator.comparingLong(Standing::term))
-                .orElseThrow(() -> new IOException(group.name() + " has no leader"));
+                .orElseThrow(() -> new NoLeaderException(group.name() + " has no leader"));
     }
 
     private byte[] callLeader(List<Standing> answers, Call call, byte[] request) throws IOException {
@@ -230,8 +250,8 @@ public final class GroupAdmin implements AutoCloseable {
         try {
             return caller.call(target, call, request, COMMAND_LIMIT).join();
         } catch (CompletionException e) {
-            throw new IOException(
-                    leader.name() + " says: " + Status.fromThrowable(e).getDescription(), e);
+            String said = leader.name() + " says: " + Status.fromThrowable(e).getDescription();
+            throw said.endsWith(DOES_NOT_LEAD) ? new NoLeaderException(said) : new IOException(said, e);
         }
     }
 

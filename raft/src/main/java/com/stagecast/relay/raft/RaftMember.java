@@ -248,7 +248,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
             BooleanSupplier hasLost = state.testForLoss();
             proposals.submit(Entry.BARRIER, new byte[0], outcome -> {
                 if (!(outcome instanceof Outcome.Applied)) {
-                    barrier.completeExceptionally(new IOException(setup.name() + " does not lead"));
+                    barrier.completeExceptionally(new IOException(setup.name() + GroupAdmin.DOES_NOT_LEAD));
                 } else if (state.isBlank()) {
                     barrier.completeExceptionally(new IOException(group + " has no records to back up"));
                 } else if (hasLost.getAsBoolean()) {

@@ -186,20 +186,10 @@ class RestoreTest {
         assertThat(firstAnswerTo(token("fan", ROOM, Claims.Access.LISTENER))).isEqualTo(Cause.NONE);
     }
 
-    /** A member that has stood still gives up its lead for a moment, and a backup is refused meanwhile. */
     private Archive backUp(Node member) throws Exception {
         Keyring keys = new Keyring(dir.keys(member.name()).read(member));
         try (GroupAdmin admin = new GroupAdmin(keys.identity(), REGISTRY, REGISTRY.membersAmong(List.of(member)))) {
-            while (true) {
-                try {
-                    return admin.backup();
-                } catch (IOException refused) {
-                    if (!String.valueOf(refused.getMessage()).contains("lead")) {
-                        throw refused;
-                    }
-                    Thread.sleep(20);
-                }
-            }
+            return admin.backup();
         }
     }
 
