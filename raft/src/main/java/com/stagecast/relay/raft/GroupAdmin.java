@@ -192,7 +192,8 @@ public final class GroupAdmin implements AutoCloseable {
                 Archive taken = Archive.read(callLeader(everyStanding(), Call.BACKUP, new byte[0]));
                 return new Archive(taken.group(), origin, taken.configuration(), taken.state(), taken.entries());
             } catch (NoLeaderException e) {
-                if (System.nanoTime() - startNs > START_LIMIT.toNanos() || Thread.currentThread().isInterrupted()) {
+                if (System.nanoTime() - startNs > START_LIMIT.toNanos()
+                        || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
                 LockSupport.parkNanos(ASK_AGAIN.toNanos());

@@ -3,12 +3,12 @@ package com.stagecast.relay.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import com.stagecast.relay.raft.gate.Standing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,7 +20,8 @@ class BackupTest {
                 GroupAdmin admin = group.admin()) {
             group.write("first");
             group.names().forEach(name -> group.get(name).cutFrom = group.names()::contains);
-            TestGroup.await("the leader to resign", () -> admin.status().stream().noneMatch(Standing::leads));
+            TestGroup.await(
+                    "the leader to resign", () -> admin.status().stream().noneMatch(Standing::leads));
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
                     .execute(() -> group.names().forEach(name -> group.get(name).cutFrom = _ -> false));
 
