@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.fencing;
 
+import com.stagecast.relay.control.ops.Write;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,16 +33,19 @@ class HiddenPauseTest {
         assertFencedThroughAHandOff();
     }
 
-    /** The broker renews its lease after the pause, but has promised its deadline before. One cell hears only that broker. */
+    /** The broker renews its lease after the pause, but has promised its deadline before. The holder and one cell hear only that broker. */
     @ParameterizedTest
-    @ValueSource(ints = {20, 60, 100, 140})
-    void aHiddenPauseInAHandOffsCountdownLetsNoFencedFrameThrough(int afterMs) {
-        stage.cluster.fleet().kill(stage.cluster.node("cell-1-bridge-b1").node());
-        stage.world.after(afterMs * MS, () -> {
+    @ValueSource(ints = {0, 40, 80, 120, 160})
+    void aHiddenPauseInAHandOffsCountdownLetsNoFencedFrameThrough(int phaseMs) {
+        stage.kill("cell-1-bridge-b1");
+        stage.harm((from, to, _) -> from.equals("broker-b1") && to.equals("ann") ? Stage.Harm.LOST : 0);
+        stage.world.runFor(phaseMs * MS);
+        stage.world.after(60 * MS, () -> {
+            stage.killRegistry(); // or it would tell the broker when the hand-off is over
             broker.sleep(200 * MS);
             broker.stepWallClock(-200);
         });
-        stage.grant("bob");
+        stage.cluster.call("to-bob", new Write.GrantFloor(Stage.ROOM, "bob"), _ -> {});
         stage.world.runFor(2 * SECOND);
 
         assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
