@@ -41,6 +41,10 @@ final class Gate {
     /** No frame that is in hand waits until the silence has reached the promised 500 ms. */
     private static final long LONGEST_SILENCE_NS = 500 * Timing.MS - HAND_OVER_NS;
 
+    /** 100 ms, less a frame at each end of an outage. */
+    private static final long BEYOND_ROUND_TRIP_NS = 60 * Timing.MS;
+
+    private static final int FRAMES_TO_SHOW_JITTER = 25;
     private static final long USUAL_FRAME_MS = 20;
 
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
@@ -59,6 +63,7 @@ final class Gate {
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long lossyUntilNs;
     private long copiesUntilNs; // while repeats come, a hole is waited out
+    private long repairWaitNs; // for the datagram at hand
     private long leftNs; // of the last new frame
     private @Nullable Frame last;
     private long lastPlayedNs;
@@ -117,6 +122,7 @@ final class Gate {
         long fresh = 0;
         if (body.remaining() > 0) {
             datagrams++;
+            repairWaitNs = repairWaitNs(heard, stampUs, sentNs, nowNs);
             FramePacker packer = PACKER.get()
                     .start(stampUs, head.previous().grant(), head.previous().sequence());
             Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
@@ -251,6 +257,16 @@ final class Gate {
         return Math.min(Timing.MAX_AGE_NS - holeNs, LONGEST_SILENCE_NS - (nowNs - lastPlayedNs - pauseNs));
     }
 
+    /**
+     * How long the frames of a datagram may wait behind a hole, so that the gap outlasts the link's outage by no more than a
+     * round trip and 100 ms. Our measure of the round trip includes the jitter of both directions, which is taken off.
+     */
+    private long repairWaitNs(Reception heard, long stampUs, long sentNs, long nowNs) {
+        long queueNs = heard.queueNs(stampUs, nowNs);
+        long roundTripNs = played < FRAMES_TO_SHOW_JITTER ? 0 : nowNs - sentNs - queueNs - 2 * heard.jitterNs();
+        return Math.max(REORDER_NS, roundTripNs + BEYOND_ROUND_TRIP_NS - queueNs);
+    }
+
     /** Returns the frame's place, or {@link Mark#NONE} if it has come too late. */
     private Mark offer(
             Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
@@ -267,7 +283,7 @@ final class Gate {
         }
         boolean isNearlyTooOld = frame.isTooOld(nowNs + HAND_OVER_NS + NEARLY_NS);
         if (isNearlyTooOld && news && !head.busy() && from.clock.bestRttNs() > LOOSE_CLOCK_NS) {
-            from.pingSoon();
+            from.readClockAgain(nowNs);
         }
         if (isTooOld) {
             tooOld = news ? place : tooOld;
@@ -275,6 +291,10 @@ final class Gate {
             return Mark.NONE;
         }
         long itsLeftNs = waitsUntilNs(frame) - nowNs;
+        if (played == 0 && itsLeftNs < 0 && !from.isMeasured()) {
+            return place; // the next would be too old until a ping is answered, so this would be a click before a
+            // silence
+        }
         if (news && isFirst && !head.busy()) {
             leftNs = itsLeftNs;
             repeats.onFrame(itsLeftNs, frame.durationUs(), from.clock.bestRttNs());
@@ -290,6 +310,10 @@ final class Gate {
             waitNs = previous.isAfter(mark()) ? waitNs : 0;
         }
         waitNs = Math.max(waitNs, Math.min(itsLeftNs, otherByNs - nowNs));
+        // A near link gets no copies, so there a request that was lost has to be made again.
+        if (isLossy(nowNs) && from.clock.bestRttNs() > Repeats.NEAR_RTT_NS) {
+            waitNs = Math.min(waitNs, repairWaitNs);
+        }
         Sequencer.Verdict verdict =
                 sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame, nowNs)));
         repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;

@@ -27,6 +27,8 @@ final class Line implements Failover.Standby {
     /** While the server's audio arrives, a ping without an answer was lost, and a burst must not outlast the lease. */
     private static final long PING_THROUGH_LOSS_NS = 100 * Timing.MS;
 
+    private static final int QUICK_READINGS = 16;
+
     final long id;
     final Address address;
     final long dialedNs;
@@ -51,6 +53,7 @@ final class Line implements Failover.Standby {
     private long renewedNs;
     private long busyUntilNs;
     private int busyAnswers;
+    private int quickReadingsLeft = QUICK_READINGS;
     private long pingedNs;
     private long pingAtNs;
     private long askWhyAtNs = Long.MAX_VALUE;
@@ -348,6 +351,19 @@ final class Line implements Failover.Standby {
     /** Pings now, unless a ping is already being repeated. */
     void pingSoon() {
         pingAtNs = unansweredSinceNs == 0 ? 0 : pingAtNs;
+    }
+
+    /**
+     * Frames look too old by the jitter of our quickest ping. A new session has had few, so its first ones do not wait
+     * for each other's answers.
+     */
+    void readClockAgain(long nowNs) {
+        if (quickReadingsLeft > 0 && nowNs - pingedNs >= Covers.STEADILY_NS && !jam.isOn(nowNs)) {
+            quickReadingsLeft--;
+            pingAtNs = 0;
+        } else {
+            pingSoon();
+        }
     }
 
     /** Pings at once, and takes no earlier ping's answer for this one's. */

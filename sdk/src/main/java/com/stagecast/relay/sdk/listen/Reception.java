@@ -88,6 +88,17 @@ final class Reception {
         return queueNs > FLAW_NS;
     }
 
+    /** How much longer than the quickest the datagram with this stamp has taken. */
+    long queueNs(long datagramStampUs, long nowNs) {
+        long transitNs = nowNs - datagramStampUs * 1000;
+        return transitNs - Math.min(transitNs, quickestNs);
+    }
+
+    /** The most that this has been lately. */
+    long jitterNs() {
+        return longestQueueNs;
+    }
+
     boolean isLosing() {
         return lostShare > STRAINING_LOSS;
     }

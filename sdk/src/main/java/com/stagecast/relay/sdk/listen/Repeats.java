@@ -9,7 +9,7 @@ import com.stagecast.relay.protocol.wire.Timing;
  */
 final class Repeats {
     /** On a shorter link than this, frames that are too old to ask for mean a slow device, which repeats would swamp. */
-    private static final long NEAR_RTT_NS = 70 * Timing.MS;
+    static final long NEAR_RTT_NS = 70 * Timing.MS;
 
     /** The share of frames that may be lost with all their copies. */
     private static final double BEARABLE_LOSS = 0.002;

@@ -1,10 +1,10 @@
 package com.stagecast.relay.system.fencing;
 
-import com.stagecast.relay.control.ops.Write;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.sim.SimProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

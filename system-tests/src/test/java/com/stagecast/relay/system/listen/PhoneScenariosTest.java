@@ -19,6 +19,12 @@ class PhoneScenariosTest {
         assertPasses("far-phones", seed);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 37})
+    void gapsOnBadLinksEndSoonAfterTheirOutages(int seed) throws IOException {
+        assertPasses("bad-links", seed);
+    }
+
     private static void assertPasses(String name, int seed) throws IOException {
         Scenario scenario = Scenario.read(Path.of("../scenarios", name + ".toml"));
 
