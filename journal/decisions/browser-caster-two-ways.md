@@ -15,11 +15,11 @@ The longest wait for a frame at a listener in the other cell (`web/test/caster.t
 
 | Fault | Gaps |
 |---|---|
-| Node killed, with UDP | 349, 322 ms |
-| Node paused, with UDP | 320 ms |
-| Node killed, UDP blocked | 309, 340 ms |
-| Node paused, UDP blocked | 321, 320 ms |
-| UDP dropped | 247, 228 ms |
+| Node killed, with UDP | 349, 322, 332 ms |
+| Node paused, with UDP | 320, 333 ms |
+| Node killed, UDP blocked | 309, 340, 308 ms |
+| Node paused, UDP blocked | 321, 320, 321 ms |
+| UDP dropped | 247, 228, 232 ms |
 
 Nearly all of that is the brokers' own wait, of 300 ms for a silent node and 200 ms for an idle source.
 

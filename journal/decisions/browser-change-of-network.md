@@ -14,11 +14,11 @@ The client comes back by WebSocket, which needs about four round trips where Web
 `web/test/roaming.test.ts` takes the address from Chromium's network namespace and gives it another. A proxy delays TCP by a round trip of 50 ms, and each new connection by two more, for TCP's and TLS's handshakes.
 UDP is not delayed, nor is the caster's way to its second node.
 
-| Client | Silence |
-|---|---|
-| Listener on WebRTC | 848 ms of decoded audio, and 16 ms on the return to WebRTC |
-| Listener on WebSocket | 784 ms |
-| Caster | 475, 540 and 487 ms between frames |
+| Client | Silence in 0.3.0 | Now |
+|---|---|---|
+| Listener on WebRTC | 3,952 ms | 848 ms of decoded audio, and 16 ms on the return to WebRTC |
+| Listener on WebSocket | 4,928 ms | 784 ms |
+| Caster | not measured | 475, 540 and 487 ms between frames |
 
 **The risk.** All of a room's WebRTC listeners ask at once when the speaker stops. If the answers were late they would all reconnect, at the server's worst moment.
 So each status says how long a round of answers may take, at 50 µs for each of the room's sockets. That figure is an estimate, and was not measured with a crowd. With 5,000 browsers on a server it adds 250 ms, which takes the silence just over a second.
