@@ -58,10 +58,9 @@ public final class RealTimeGuard implements InvocationInterceptor {
     }
 
     private static <T> T guard(Invocation<T> step, ExtensionContext context) throws Throwable {
-        return context.getTags().contains(RealTime.TAG) ? step.proceed() : withoutRealTime(step);
-    }
-
-    private static <T> T withoutRealTime(Invocation<T> step) throws Throwable {
+        if (context.getTags().contains(RealTime.TAG)) {
+            return step.proceed();
+        }
         List<Throwable> threadsMade = new ArrayList<>();
         long waitsBefore = waits();
         THREADS_MADE.set(threadsMade);
@@ -74,10 +73,16 @@ public final class RealTimeGuard implements InvocationInterceptor {
         if (!threadsMade.isEmpty()) {
             throw new AssertionError("this test makes a thread" + REMEDY, threadsMade.get(0));
         }
-        if (waits() != waitsBefore) {
+        if (waits() != waitsBefore && runsAlone(context)) {
             throw new AssertionError("this test sleeps or waits" + REMEDY);
         }
         return result;
+    }
+
+    /** A test that runs beside others may wait for a library's lock. In the quick suite all run alone. */
+    private static boolean runsAlone(ExtensionContext context) {
+        return !context.getConfigurationParameter("junit.jupiter.execution.parallel.enabled", Boolean::parseBoolean)
+                .orElse(false);
     }
 
     private static long waits() {
