@@ -44,5 +44,7 @@ An application that would replace another must now show by a ping that it has no
 - A speaker's first answer takes one more round trip, from the broker to the registry. A broker waits for 1 s at most, and not at all once it knows that the registry is down.
   At an overloaded broker that delayed a caster's start beyond `BusyBrokerTest`'s 400 ms, so a holder's checkpoint is read at the grant.
 - A device that replaces another takes one more round trip to the broker. An SDK of 0.3.0 takes up to 200 ms more.
-- With the registry out of reach, a broker that has restarted knows only the holder's checkpoint. Two devices of a speaker without the floor can then be ordered wrongly, if the newer is away when the older returns.
+- With the registry out of reach, a broker that has restarted knows only the holder's checkpoint. At first that ended the newer device of a speaker without the floor, if it was away when the older one or the registry returned.
+  The lanes' parity settles it with no clock: a base of a broker's own lane that it did not give out is from before its run, and so older than a device that began there.
+  If that broker never heard the newer device, or restarts again before the registry is back, no node knows the order, and the older device still wins.
 - Sequences now start near 2^25 and not 2^50, so each frame's header is about four bytes shorter. Speed was not measured.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +55,9 @@ final class Microphone {
     /** Whether it is also an application that came without a base. */
     private boolean beganHere;
 
+    /** The application that came without a base in this tenure, until the registry's checkpoint is here. It may be away. */
+    private OptionalLong unfiled = OptionalLong.empty();
+
     /** Whether the live source needs a higher base, as soon as it may be given one. */
     private boolean outranked;
 
@@ -90,6 +94,7 @@ final class Microphone {
     void checkTenure(long nowNs) {
         if (numbering.checkTenure()) {
             knowsCount = false;
+            unfiled = OptionalLong.empty();
             if (!connections.isEmpty()) {
                 readCheckpoint(nowNs);
             }
@@ -119,12 +124,17 @@ final class Microphone {
     /**
      * Makes the connection's source the live one if it may be.
      *
-     * @param mayNumber whether it may be given a new base, and so pass for the newest
+     * @param isLeased whether this broker is sure that it holds the room's slot, and so may give out bases
      */
-    void claim(Connection connection, boolean mayNumber, long nowNs) {
+    void claim(Connection connection, boolean isLeased, long nowNs) {
+        // A source that was replaced must not be raised above its successor by a broker that merely does not hear that one.
+        boolean mayNumber = isLeased && !connection.mayBeReplaced;
         long shown = connection.shownBase;
         if (!isLive(connection)) {
-            boolean keepsBase = isAboveAllOthers(connection);
+            if (!connection.hello.yields() && isLeased) {
+                outrankIfOfAFormerRun(new Application(connection.hello.source(), shown));
+            }
+            boolean keepsBase = isAboveAllOthers(connection) && !(connection.mayBeReplaced && isNewestUnfiled());
             if (connection.defers
                     || mayBeStale(connection)
                     || isKeptOut(connection, nowNs)
@@ -135,6 +145,7 @@ final class Microphone {
             source = connection.hello.source();
             unconfirmed = true;
             beganHere = shown == 0 && !connection.hello.yields();
+            unfiled = beganHere && !numbering.isRead() ? OptionalLong.of(source) : unfiled;
             outranked = !keepsBase;
             knowsCount = !keepsBase;
         } else if (shown == 0 && !knowsCount) {
@@ -172,6 +183,7 @@ final class Microphone {
         outranked |= numbering.onFiled(filed);
         unconfirmed = false;
         beganHere = false;
+        unfiled = OptionalLong.empty();
         return isNews || outranked;
     }
 
@@ -187,8 +199,9 @@ final class Microphone {
      * reach only one broker would otherwise take the air from each other without end.
      */
     private boolean weighAgainst(Checkpoint told, long nowNs) {
+        boolean renumbered = outrankIfOfAFormerRun(told.application());
         if (!hasSource || numbering.known().includes(told)) {
-            return false;
+            return renumbered;
         }
         Application rival = told.application();
         if (source == application().source()
@@ -204,6 +217,29 @@ final class Microphone {
             outranked |= told.source() != source || numbering.mayLackThePast();
         }
         return true;
+    }
+
+    /**
+     * A base of this lane that this broker did not give out is from before its run or tenure. An application that began
+     * here is therefore the later one, and goes above it.
+     */
+    private boolean outrankIfOfAFormerRun(Application rival) {
+        Application newest = application();
+        if (!isNewestUnfiled()
+                || rival.source() == newest.source()
+                || rival.base() < newest.base()
+                || !numbering.isOfThisLane(rival.base())) {
+            return false;
+        }
+        numbering.add(new Checkpoint(rival.base(), rival.source(), rival.base(), Application.NONE));
+        long above = numbering.nextBase();
+        numbering.add(new Checkpoint(above, newest.source(), above, new Application(newest.source(), above)));
+        outranked = true;
+        return true;
+    }
+
+    private boolean isNewestUnfiled() {
+        return unfiled.isPresent() && unfiled.getAsLong() == application().source();
     }
 
     /** Whether the live source is an application that began here, and so is later than any that the registry knew. */

@@ -92,6 +92,10 @@ final class Numbering {
         return (steps + ((steps ^ filing.lane().ordinal()) & 1)) * Checkpoint.STEP;
     }
 
+    boolean isOfThisLane(long base) {
+        return base / Checkpoint.STEP % 2 == filing.lane().ordinal();
+    }
+
     void add(Checkpoint news) {
         if (!known.includes(news)) {
             known = known.and(news);

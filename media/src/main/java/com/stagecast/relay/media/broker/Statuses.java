@@ -83,7 +83,7 @@ final class Statuses {
         if (microphone.mustWait(connection, env.nowNs())) {
             return;
         }
-        microphone.claim(connection, mayNumber(connection), env.nowNs());
+        microphone.claim(connection, lease.isHeld(env.nowNs()) && microphone.numbering.isCarried(), env.nowNs());
         if (connection.hello.yields() || !microphone.isKeptOut(connection, env.nowNs())) {
             inform(connection, from);
         } else {
@@ -99,11 +99,6 @@ final class Statuses {
                 claim(each, each.session.peer());
             }
         }
-    }
-
-    /** A source that was replaced must not be raised above its successor by a broker that merely does not hear that one. */
-    private boolean mayNumber(Connection connection) {
-        return !connection.mayBeReplaced && lease.isHeld(env.nowNs()) && connection.microphone.numbering.isCarried();
     }
 
     private void onChange(CatalogFeed.Change change) {
