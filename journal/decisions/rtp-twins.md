@@ -19,11 +19,15 @@ The figures are seeds of `SourceFaultsTest.twinsRepeatNoPacket` in which a liste
 The wrong guess was that twins can always be made to count alike. Two that each reach only one broker have no common witness. For the same reason the filter cannot sit in a broker.
 
 In the seed that is left (169), the twins reach different brokers, and a broker, both bridges and a twin's node restart within 600 ms. The listener hears a few packets twice.
-The likely cause is that it took the two runs from different voice servers, neither of which saw both. That was not confirmed. A filter in each client would close it, and was not built.
+A trace showed that it was hearing its server and its standby at once. One of them had got its feed back two frames later than the other, so it took those two packets for new when they came again.
+The filter therefore moved into `Sequencer`, which the SDK's listener shares with the voice server. A browser has no such filter, since a WebSocket's frames do not carry their place on the timeline.
+
+The filter also dropped honest audio at first. It never forgot, so a clip of one second that an encoder sent again with the same timestamps lost 50 of 50 packets, however much later it came.
+It now forgets after a silence that is longer than twins can be apart.
 
 ## Cost
 
-A voice server takes one CRC-32C of each frame, once for each room and not for each listener, and keeps 256 bytes for each room. This was not timed.
+A voice server takes one CRC-32 of each frame, once for each room and not for each listener, and keeps 256 bytes for each room. Each SDK listener does the same. This was not timed.
 Two nodes that are not declared twins are a main and a backup: a takeover costs 200 to 300 ms, and repeats nothing.
 
 ## A fault found on the way

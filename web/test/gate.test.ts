@@ -66,3 +66,11 @@ test("a speaker's capture time is never restated as later than it was", () => {
   const errorMs = clock.toServerMs(localMs) - (wallMs + SERVER_AHEAD_MS);
   assert.ok(errorMs <= 0 && errorMs > -31, `${errorMs}`);
 });
+
+test("known issue: audio that a second server sends again under higher sequences passes once", () => {
+  roundTrip(10, 10);
+  assert.equal(admits(5, 9, 0), true);
+
+  const expected = () => assert.ok(!admits(5, 2 ** 25 + 9, 0), "it passed twice");
+  assert.throws(expected, /it passed twice/, "this is fixed: remove its mark, and its row in the known issues");
+});

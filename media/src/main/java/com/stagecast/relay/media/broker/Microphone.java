@@ -127,7 +127,8 @@ final class Microphone {
      * @param isLeased whether this broker is sure that it holds the room's slot, and so may give out bases
      */
     void claim(Connection connection, boolean isLeased, long nowNs) {
-        // A source that was replaced must not be raised above its successor by a broker that merely does not hear that one.
+        // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
+        // one.
         boolean mayNumber = isLeased && !connection.mayBeReplaced;
         long shown = connection.shownBase;
         if (!isLive(connection)) {

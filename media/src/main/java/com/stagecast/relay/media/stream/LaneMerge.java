@@ -21,7 +21,6 @@ public final class LaneMerge {
     private static final long NOT_FED = Long.MAX_VALUE;
 
     private final Sequencer sequencer = new Sequencer();
-    private final Replays replays = new Replays();
     private final Counter firstOnA;
     private final Counter firstOnB;
     private final Counter copies;
@@ -74,33 +73,19 @@ public final class LaneMerge {
                 };
         outcome.increment();
         afterOutage &= outcome == copies || outcome == fenced;
-        return passed == Sequencer.Verdict.TAKEN && isFirstPlay(frame);
+        return passed == Sequencer.Verdict.TAKEN;
     }
 
     public @Nullable Frame poll(long nowNs) {
-        while (sequencer.isReady(nowNs)) {
-            Mark last = sequencer.mark();
-            Frame frame = sequencer.poll(nowNs);
-            if (frame == null) {
-                break;
-            }
-            if (!last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {
-                holes.increment();
-            }
-            FrameBuffer due = new FrameBuffer().set(frame);
-            if (isFirstPlay(due)) {
-                return due.toFrame();
-            }
+        if (!sequencer.isReady(nowNs)) {
+            return null;
         }
-        return null;
-    }
-
-    private boolean isFirstPlay(FrameBuffer frame) {
-        boolean first = replays.admit(frame);
-        if (!first) {
-            copies.increment();
+        Mark last = sequencer.mark();
+        Frame frame = sequencer.poll(nowNs);
+        if (frame != null && !last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {
+            holes.increment();
         }
-        return first;
+        return frame;
     }
 
     public long dueNs() {

@@ -16,6 +16,8 @@ public final class Sequencer {
     public static final int MAX_WAITING = 256;
 
     private final List<Waiting> waiting = new ArrayList<>(1); // in order
+    private final Replays replays = new Replays();
+    private boolean afterReplay;
     private long markGrant;
     private long markSequence;
     private @Nullable Mark mark; // the same, made only when it is asked for
@@ -66,7 +68,7 @@ public final class Sequencer {
      */
     public @Nullable Verdict pass(FrameHead frame) {
         boolean followsHole = !frame.startsTake() && frame.isAfter(markGrant, markSequence + 1);
-        if (followsHole || !waiting.isEmpty()) {
+        if (followsHole || afterReplay || !waiting.isEmpty()) {
             return null;
         }
         if (!admit(frame)) {
@@ -76,7 +78,7 @@ public final class Sequencer {
             return Verdict.COPY;
         }
         moveMark(frame);
-        return Verdict.TAKEN;
+        return afterReplay ? Verdict.COPY : Verdict.TAKEN;
     }
 
     /** Nothing is on its way, so a first frame that follows a hole has overtaken the real first, and waits as any other. */
@@ -98,9 +100,12 @@ public final class Sequencer {
         while (isReady(nowNs)) {
             Waiting next = waiting.remove(0);
             if (!isFenced(next.frame)) {
-                moveMark(next.frame);
+                Frame frame = afterReplay ? next.frame.startingTake() : next.frame;
+                moveMark(frame);
                 mark = next.place;
-                return next.frame;
+                if (!afterReplay) {
+                    return frame;
+                }
             }
         }
         return null;
@@ -142,6 +147,7 @@ public final class Sequencer {
         markGrant = frame.grant();
         markSequence = frame.sequence();
         mark = null;
+        afterReplay = !replays.admit(frame);
     }
 
     /** Says whether a frame is unfenced, and if so lets it fence its broker's predecessors. */

@@ -1,6 +1,7 @@
 package com.stagecast.relay.protocol.wire;
 
 import com.stagecast.relay.protocol.time.PeerClock;
+import java.util.zip.Checksum;
 
 /**
  * One packet of speech on its way to the listeners.
@@ -78,6 +79,16 @@ public record Frame(
     public Frame via(Lane brokerLane, long epoch) {
         return new Frame(
                 grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, brokerLane, epoch, payload);
+    }
+
+    /** This frame, saying that nothing before it is missing. */
+    public Frame startingTake() {
+        return new Frame(grant, sequence, true, mediaUs, durationUs, captureNs, lifeUs, lane, brokerEpoch, payload);
+    }
+
+    @Override
+    public void addPayloadTo(Checksum sum) {
+        sum.update(payload, 0, payload.length);
     }
 
     public void write(Writer out) {

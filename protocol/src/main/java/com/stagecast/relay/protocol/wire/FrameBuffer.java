@@ -70,11 +70,6 @@ public final class FrameBuffer implements FrameHead {
         }
     }
 
-    /** Says that nothing before this frame is missing. */
-    public void startTake() {
-        startsTake = true;
-    }
-
     public void write(Writer out) {
         writeHead(this, out).varint(payloadBytes).raw(payload, 0, payloadBytes);
     }
@@ -87,7 +82,7 @@ public final class FrameBuffer implements FrameHead {
         return withPayload(Arrays.copyOf(payload, payloadBytes));
     }
 
-    /** Adds the payload to a checksum. */
+    @Override
     public void addPayloadTo(Checksum sum) {
         sum.update(payload, 0, payloadBytes);
     }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.protocol.wire;
 
+import java.util.zip.Checksum;
+
 /** All that a {@link Frame} says of itself, apart from its audio. */
 public sealed interface FrameHead permits Frame, FrameBuffer {
     long grant();
@@ -19,6 +21,8 @@ public sealed interface FrameHead permits Frame, FrameBuffer {
     Lane lane();
 
     long brokerEpoch();
+
+    void addPayloadTo(Checksum sum);
 
     /** Whether this frame comes after the given place in the room's order. */
     default boolean isAfter(long otherGrant, long otherSequence) {

@@ -96,6 +96,22 @@ class SequencerTest {
         assertThat(passed).isGreaterThan(1000);
     }
 
+    @Test
+    void audioThatComesAgainUnderHigherSequencesComesOutOnce() {
+        for (int packet = 2; packet < 4; packet++) {
+            offer(rtpPacket(100, packet, packet == 2), 0);
+        }
+        for (int packet = 1; packet < 5; packet++) {
+            offer(rtpPacket(200, packet, packet == 1), 0);
+        }
+
+        assertThat(released).containsExactly(102L, 103L, 201L, 204L);
+    }
+
+    private static Frame rtpPacket(long base, int packet, boolean startsTake) {
+        return new Frame(1, base + packet, startsTake, (1000 + packet) * 20_000L, 20_000, 0, Lane.A, 1, new byte[1]);
+    }
+
     private Sequencer.Verdict offer(Frame frame, long nowNs) {
         Sequencer.Verdict verdict = sequencer.offer(frame, Mark.before(frame), nowNs + HOLD_NS);
         for (Frame next = sequencer.poll(nowNs); next != null; next = sequencer.poll(nowNs)) {

@@ -68,6 +68,25 @@ class LaggingTwinTest {
         assertThat(studio.gapMsSince(studio.now() - 1000 * MS)).isLessThan(50);
     }
 
+    @Test
+    void aClipThatIsSentAgainLaterWithTheSameTimestampsIsNoTwinsReplay() throws IOException {
+        Studio studio = new Studio(1);
+        int sent = 0;
+        for (int play = 0; play < 2; play++) {
+            Studio.Encoder encoder = studio.new Encoder('A', 1, 1234, false);
+            studio.run(2000);
+            encoder.timeFrom(1_000_000);
+            encoder.on = true;
+            studio.run(1000);
+            encoder.on = false;
+            studio.run(100);
+            encoder.registration.close();
+            sent += encoder.sent;
+        }
+
+        assertThat(studio.framesOf('A')).isEqualTo(sent);
+    }
+
     private static Node addTwin(Studio studio, Studio.Encoder encoder, int lagMs) {
         Node node = studio.new Encoder('A', 2, 1234, false).node;
         Address port = node.address().withPort(node.address().port() + RtpPort.OFFSET);

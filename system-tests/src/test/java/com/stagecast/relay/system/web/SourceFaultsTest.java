@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random restarts and cuts, with the registry up, never air a replaced device or repeat a packet. */
 @Slow
@@ -76,6 +77,7 @@ class SourceFaultsTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @ValueSource(longs = 169) // the listener hears two servers, of which one has missed the first run of the packets
     void twinsRepeatNoPacket(long seed) throws IOException {
         begin(seed);
         studio.declaresTwins = true;

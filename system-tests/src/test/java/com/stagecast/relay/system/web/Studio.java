@@ -103,6 +103,10 @@ final class Studio {
             sequence = newSequence;
         }
 
+        void timeFrom(int newTimestamp) {
+            timestamp = newTimestamp;
+        }
+
         void restart() {
             sequence = cluster.world().random().nextInt();
             timestamp = cluster.world().random().nextInt();

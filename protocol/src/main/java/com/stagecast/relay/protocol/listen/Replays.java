@@ -1,29 +1,37 @@
-package com.stagecast.relay.media.stream;
+package com.stagecast.relay.protocol.listen;
 
-import com.stagecast.relay.protocol.wire.FrameBuffer;
-import java.util.zip.CRC32C;
+import com.stagecast.relay.protocol.wire.FrameHead;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.zip.CRC32;
 
 /**
  * Finds audio that comes again under higher sequences. That happens when a room passes from one node to another that gets
- * the same RTP packets later, and the two have counted them apart. Only here do both nodes' frames always meet.
+ * the same RTP packets later, and the two have counted them apart. A listener looks too, for it may hear two servers
+ * that each saw only one of the two runs.
  */
 final class Replays {
-    /** Over a second of 20 ms frames, which is as far as twins may be apart. */
+    /** Twins may be a second apart, and either may date a packet up to a frame's life early. */
+    private static final long TWINS_APART_NS = Timing.SECOND + Timing.MAX_AGE_NS;
+
+    /** Over a second of 20 ms frames. */
     private static final int REMEMBERED = 64;
 
     /** An application's timeline starts at 0, and it may well play one short clip twice. RTP's starts at random. */
     private static final long EARLIEST_US = 10_000_000;
 
     private final int[] fingerprints = new int[REMEMBERED];
-    private final CRC32C sum = new CRC32C();
-    private int next;
+    private final CRC32 sum = new CRC32();
+    private long played;
     private int suspectFrames;
     private long lastGrant;
     private long lastSequence;
-    private boolean inReplay;
+    private long lastCaptureNs;
 
-    /** Takes a room's frames in their order, and says whether to play each. The first after a replay starts a take. */
-    boolean admit(FrameBuffer frame) {
+    /** Takes a room's frames in their order, and says whether to play each. */
+    boolean admit(FrameHead frame) {
+        if (frame.captureNs() - lastCaptureNs > TWINS_APART_NS) {
+            played = 0; // no twin is this far behind, so whatever comes again was sent again
+        }
         sum.reset();
         frame.addPayloadTo(sum);
         int fingerprint = (int) (sum.getValue() + frame.mediaUs());
@@ -31,23 +39,18 @@ final class Replays {
         // A jump may go back to before what was played, so the frames that follow it are checked too.
         suspectFrames = jumps ? REMEMBERED : Math.max(0, suspectFrames - 1);
         if (suspectFrames > 0 && frame.mediaUs() >= EARLIEST_US && wasPlayed(fingerprint)) {
-            inReplay = true;
             return false;
         }
-        if (inReplay) {
-            inReplay = false;
-            frame.startTake();
-        }
-        fingerprints[next] = fingerprint;
-        next = (next + 1) % REMEMBERED;
+        fingerprints[(int) (played++ % REMEMBERED)] = fingerprint;
         lastGrant = frame.grant();
         lastSequence = frame.sequence();
+        lastCaptureNs = frame.captureNs();
         return true;
     }
 
     private boolean wasPlayed(int fingerprint) {
-        for (int each : fingerprints) {
-            if (each == fingerprint) {
+        for (int i = 0; i < Math.min(played, REMEMBERED); i++) {
+            if (fingerprints[i] == fingerprint) {
                 return true;
             }
         }
