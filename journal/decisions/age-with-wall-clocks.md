@@ -59,3 +59,9 @@ One option was to apply every better bound a second late, and to have the broker
 does both in one rule, keeps nothing at the broker, and lags by one renewal. A hand-off's deadline can be older than the lease, so frames that are cut short go by a bound that is a second older.
 
 At first the history of bounds ended with the session. Two live copies of a bridge, which keep taking each other's link, then gave 3 s of silence. It now ends only when the broker restarts.
+
+## On real processes
+
+- A broker was stopped for 4 s, and a preloaded library hid that from its clocks. The last release played 65 fenced frames, and this design none.
+- With regions 220 ms apart and phones at 190 ms, old and new listeners played 500 frames of 500, also through the near broker's death.
+- With the last release's speaker they played 346. Its copies by the far lane look 110 ms older, and win the merge about a third of the time. A merge that prefers the better-dated copy would mend that, and has not been built.
