@@ -20,7 +20,7 @@ Pacing joins cannot cure that, since it paces neither the compiler nor the colle
 | In such a process, the background threads at nice +15 (79427e6) | A wave: p99 22 ms, and every frame |
 | Fetching a cohort's objects into the cache first, as the native fan-out does (0d56c1e, reverted) | Java code fell from 11.3% to 10.6% of the core at 1,500 players: 0.1 µs of 8 |
 
-A single figure is one run. [performance.md](../../docs/performance.md#browsers) has the series.
+A single figure is one run. [performance.md](../measurements/runs-up-to-0.2.0.md#browsers) has the series.
 
 **The queue** was meant to let heartbeats out between cohorts, and did more than I expected. A cohort that has waited sends each player all its
 frames in a row, and the second packet finds the keys and the socket in the cache. So the server gets cheaper as it falls behind, with no change on the wire.

@@ -1,6 +1,6 @@
 # Packing and repair for WebRTC
 
-A WHEP delivery cost 8 to 9 µs against 2.3 for the bundled SDK, because each frame had a datagram of its own. The figures are in [docs/performance.md](../../docs/performance.md#browsers).
+A WHEP delivery cost 8 to 9 µs against 2.3 for the bundled SDK, because each frame had a datagram of its own. The figures are in [docs/performance.md](../measurements/runs-up-to-0.2.0.md#browsers).
 
 ## The floor
 

@@ -19,7 +19,7 @@ and 303 and 304 ms when only the listener's own socket went deaf. That last case
 A native ticket's sealed part travels in the clear, so a browser must show its secret too.
 
 Half of a drill's `yield` messages reached a client that was still dialling the standby just named, and it moved to its earlier one. That may be the very server whose silence caused the crowding.
-A client now passes such a message over. The second of these runs of `four-websocket.toml` led to this, though no trace ties the two together. [Three runs since](../../docs/performance.md#websockets), on another machine, passed.
+A client now passes such a message over. The second of these runs of `four-websocket.toml` led to this, though no trace ties the two together. [Three runs since](../measurements/runs-up-to-0.2.0.md#websockets), on another machine, passed.
 
 | Run | Gap at the pause, ms | At the kill | Worst of the run | Frames lost in faults | Verdict |
 |---|---|---|---|---|---|
@@ -73,7 +73,7 @@ After the third, Java took about 7 µs a write, with no method over 3%, and stat
 - A pass visits only the sockets that play, and not those that stand by.
 
 They were made together, so **what each gains by itself was not measured**. Java's and TLS's part of a write fell from about 7 µs to 3.3.
-The next runs are single too, with standbys, on a quiet machine. [performance.md](../../docs/performance.md#websockets) has the repeated ones.
+The next runs are single too, with standbys, on a quiet machine. [performance.md](../measurements/runs-up-to-0.2.0.md#websockets) has the repeated ones.
 
 | Cores | Listeners | Frames a record | µs a delivery | p50, p99 in ms | Held |
 |---|---|---|---|---|---|

@@ -42,7 +42,7 @@ Not explained:
 
 - **Four new runs lost frames, and no run of 0.1.0 did.** We kept only these figures, so we do not know in which fault.
 - The three runs with the most lag missed their goal for gaps, and lag is part of a gap. But the new clients lagged more in nine pairs of twelve, so it may be the SDK's own work.
-- The same listeners load a new server more: by 5 points in the median pair. A delivery [costs 6 to 9% more](../../docs/performance.md#against-010). Every pong now names [a spare](../decisions/spare.md), which we suspect and have not measured.
+- The same listeners load a new server more: by 5 points in the median pair. A delivery [costs 6 to 9% more](runs-up-to-0.2.0.md#against-010). Every pong now names [a spare](../decisions/spare.md), which we suspect and have not measured.
 
 `cpu-overload-small` ran three times at once, on ten cores each, and passed: 2,468, 2,575 and 2,603 seated, every frame delivered, and gaps of 34, 33 and 35 ms.
 
@@ -98,6 +98,6 @@ That is one run each at different loads, so it shows no more than a direction. I
 
 ## A delivery's cost
 
-[The manual](../../docs/performance.md#against-010) has the second series' pairs. In the first series, the new build cost 0.85, 0.90 and 1.02 times as much with UDP at one frame, 0.96 and 1.00 at three, and 0.84 and 1.02 with AF_XDP.
+[The manual](runs-up-to-0.2.0.md#against-010) has the second series' pairs. In the first series, the new build cost 0.85, 0.90 and 1.02 times as much with UDP at one frame, 0.96 and 1.00 at three, and 0.84 and 1.02 with AF_XDP.
 Five pairs were planned, and there was time for three. In the first, three runs that also had to make their start cache were ended at our limit of 50 s with no figure:
 both builds at three frames, and 0.1.0 with AF_XDP, whose partner cost 5.04 µs. A fourth run of 0.1.0, with no partner, cost 6.34, 2.10 and 5.06 µs.

@@ -1,6 +1,6 @@
 # Faults when the servers are nearly full
 
-The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. The work below met it at about 75% of a core, and in half of the runs above 80%; [the rest](../decisions/a-lost-neighbours-burst.md) came later. The figures are in [docs/performance.md](../../docs/performance.md#faults-near-capacity).
+The goal is a gap of 100 ms, or 200 ms with bundling, with every voice server at 80% of its capacity. The work below met it at about 75% of a core, and in half of the runs above 80%; [the rest](../decisions/a-lost-neighbours-burst.md) came later. The figures are in [docs/performance.md](runs-up-to-0.2.0.md#faults-near-capacity).
 
 The drill needs six servers: with five, the survivors of one death are at 100% by arithmetic. Three servers to a core were tried first, on six cores in all, and both runs were void, with the clients 2.6 and 4.6 s behind.
 We took 80% of capacity to be 80% of the core, as idle time shows it. That is a little harsher, since a core does not hold at 100%. From second to second a core's load varied by 10 points or more.
