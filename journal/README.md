@@ -15,6 +15,11 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The choice of cryptography](decisions/cryptography.md)
 - [Answering from the address that was called](decisions/reply-address.md)
 - [Splitting the voice server](decisions/voice-server-packages.md)
+- [A frame's age, with the servers' wall clocks](decisions/age-with-wall-clocks.md)
+- [A room's lanes are in two regions](decisions/lanes-in-two-regions.md)
+- [One checkpoint numbers a speaker's sources](decisions/source-numbering.md)
+- [RTP twins are declared, and replayed audio is dropped where the lanes meet](decisions/rtp-twins.md)
+- [The operator sets the catalog's budget](decisions/catalog-budget.md)
 
 ## The floor and the records
 
@@ -28,6 +33,13 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Refusing what will not fit](decisions/running-out-of-memory.md)
 - [Any member answers, from its own log](decisions/serving-the-api.md)
 - [The directory: claims under tenures, and batches at two levels](decisions/directory.md)
+- [A restore waits for every broker](decisions/a-restore-waits-for-brokers.md)
+- [A deposed broker carries its lane through the barrier](decisions/moving-a-slot.md)
+- [Silence when a server is lost in a hand-off](decisions/silence-in-a-hand-off.md)
+- [Idempotency keys are kept by age](decisions/keys-for-15-minutes.md)
+- [Snapshots are tagged rows](decisions/tagged-snapshots.md)
+- [The directory commits assignments, and keeps seats in memory](decisions/seats-in-memory.md)
+- [Drains and moves: what is unknown is refused, or waited for](decisions/unknown-means-wait.md)
 
 ## Finding and keeping a server
 
@@ -44,6 +56,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A new address, and a listener that wakes](decisions/a-new-address.md)
 - [A lost neighbour's burst](decisions/a-lost-neighbours-burst.md)
 - [Turning nine in ten away must cost almost nothing](decisions/a-flood-of-joins.md)
+- [Gaps on bad links](decisions/gaps-on-bad-links.md)
+- [Reaching a phone that has only one IP family](decisions/both-ip-families.md)
 
 ## Speed
 
@@ -66,6 +80,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Fencing a player that has no clock](decisions/fencing-a-stock-player.md)
 - [A standby, bundles and threads for WebSockets](decisions/websockets.md)
 - [A room page that tells the truth, and the way through proxies](decisions/room-page-and-proxies.md)
+- [A browser caster has two ways in](decisions/browser-caster-two-ways.md)
+- [A browser notices a change of network by asking](decisions/browser-change-of-network.md)
 
 ## Running it
 
@@ -74,6 +90,9 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Replacing the cluster key under connected clients](decisions/replacing-keys.md)
 - [Credentials that end when what they stand for does](decisions/credentials.md)
 - [Reading the code as a hostile client would](decisions/hardening.md)
+- [A speaker's status rests on what was said, not on what was missed](decisions/speaker-status.md)
+- [Refuse layouts that cannot keep the promises](decisions/refuse-small-layouts.md)
+- [Removed means distrusted](decisions/deny-list.md)
 
 ## Testing it
 
@@ -83,6 +102,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What a simulated listener costs](decisions/simulated-listeners.md)
 - [A drill on many hosts with no conductor](decisions/drills-on-hosts.md)
 - [An access network for a million simulated listeners](decisions/trunks.md)
+- [A quick test loop](decisions/quick-test-loop.md)
 
 ## Measurements
 
@@ -91,8 +111,10 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Faults when the servers are nearly full](measurements/faults-near-capacity.md)
 - [Where a failover's 200 ms go](measurements/margin-in-a-failover.md)
 - [The outside check's own faults](measurements/outside-check.md)
+- [The runs behind the promises, up to 0.3.0](measurements/promises-up-to-0.3.0.md)
 - [What rehearsing the operator's work found](measurements/rehearsing-operations.md)
 - [The runs of 0.1.0](measurements/runs-of-0.1.0.md)
+- [The runs of 0.1.0 and 0.2.0, in full](measurements/runs-up-to-0.2.0.md)
 - [Making a leak show in two hours](measurements/soak.md)
 - [Ten thousand rooms on real sockets](measurements/ten-thousand-rooms.md)
 - [The cost of a join](measurements/the-cost-of-a-join.md)

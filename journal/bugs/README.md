@@ -54,7 +54,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [In a cluster of one cell the vote never moved to the lane's other bridge](floor/lone-vote-never-moves.md)
 - [With two or three cells, one lying cell can get a fenced speaker played in another (open)](floor/lying-cell-among-three.md)
 - [In a cluster of one cell, losing one host froze the floor](floor/one-host-freezes-one-cell.md)
-- [A slot's planned move leaves its rooms on one lane for over 500 ms (open)](floor/planned-move-leaves-one-lane.md)
+- [A slot's planned move leaves its rooms on one lane for over 500 ms](floor/planned-move-leaves-one-lane.md)
 - [The registry deposed both of a room's healthy brokers](floor/registry-deposes-both-lanes.md)
 - [A broker or bridge that restarted with the registry down left its lane silent](floor/restart-without-the-registry.md)
 - [A second grant beside a broker's fault silenced the room](floor/second-grant-leaves-silence.md)
@@ -70,6 +70,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The listeners of a host that was cut from its cell were missing, and no cell was named silent](joins/cut-off-host-taken-for-dead.md)
 - [Listeners of a server that was cut from its directory lost their assignments](joins/cut-off-server-loses-assignments.md)
 - [A directory's replaced leader went on answering lists](joins/deposed-directory-answers.md)
+- [The doors let a flood of joins back in](joins/doors-let-a-flood-back.md)
 - [After a flood, the simulated registry took a cell's directory for replaced](joins/flood-replaces-a-directory.md)
 - [A place in another cluster's events was not told `missed`](joins/foreign-place-not-missed.md)
 - [A removed listener plays one new frame as a cut ends](joins/frame-overtakes-a-removal.md)
@@ -171,7 +172,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [`listen --out -` behind a slow reader dropped its last 20 s](operations/listen-drops-its-tail.md)
 - [`listen --out -` left its player behind after a stall](operations/listen-leaves-its-player-behind.md)
 - [One room's admin could use up the cluster's removals and open calls](operations/one-room-uses-up-the-cluster.md)
-- [A bridge that sends to its broker, and gets nothing from it, counts as fed (open)](operations/one-way-cut-bridge-counts.md)
+- [A bridge that sends to its broker, and gets nothing from it, counts as fed](operations/one-way-cut-bridge-counts.md)
 - [The registry's probe made a broker forget that it was behind](operations/probe-hides-newer-catalog.md)
 - [A restarted broker was ready before it carried its lane](operations/ready-before-carrying.md)
 - [A refused `remove-cell` had removed half of the cell](operations/remove-cell-half-applied.md)
@@ -189,6 +190,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 
 - ["Leave the floor" put somebody on air](pages/back-button-opens-microphone.md)
 - [One server out of its directory's reach blanked its whole cell in the console](pages/console-blind-to-a-cell.md)
+- [The console showed free seats while joins were refused](pages/console-counts-closed-seats.md)
 - [The console's dialogs could act on, or speak of, another room](pages/console-ends-the-wrong-room.md)
 - [Five wrong or missing statements in the console](pages/console-says-what-is-not-so.md)
 - [The room page said that no server could take a listener who was hearing](pages/page-denies-audio.md)
@@ -198,6 +200,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The room page said "You are not on air" while the room heard the microphone](pages/page-hides-open-microphone.md)
 - [The room page stayed on air when the floor left and came back unseen](pages/page-misses-a-lost-floor.md)
 - [The room page could wait for ever with an open microphone](pages/page-waits-with-open-microphone.md)
+- [A removed visitor could silence the room](pages/removed-visitor-takes-the-floor.md)
 
 ## Restores and recovery
 
@@ -260,7 +263,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [OBS could not end its WHIP session](speakers/obs-cannot-hang-up.md)
 - [A replaced speaker came back, took the air and ended its successor](speakers/old-speaker-ends-the-new.md)
 - [A speaker on WebSocket was told that it was on air while its uplink stalled](speakers/on-air-while-uplink-stalls.md)
-- [Two encoders with one SSRC took the air from each other (open)](speakers/one-ssrc-takes-turns.md)
+- [Two encoders with one SSRC took the air from each other](speakers/one-ssrc-takes-turns.md)
 - [An encoder was taken for the slower twin of another](speakers/one-ssrc-two-encoders.md)
 - [A paused RTP twin put the backup on air, and played its old audio](speakers/paused-twin-airs-the-backup.md)
 - [Repeats of one RTP registration ended another](speakers/repeats-evict-the-backup.md)
@@ -269,6 +272,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A repeated RTP registration left its first `Location` dead](speakers/rtp-repeat-kills-location.md)
 - [A holder who sent nothing was reported on air](speakers/silent-holder-on-air.md)
 - [`speak --live` sent a backlog as fresh](speakers/speak-live-falls-behind.md)
+- [`speak --live` lost the first 220 ms after a pause in capture](speakers/speak-live-loses-audio-after-a-pause.md)
 - [A speaker knew only the doors of its URL](speakers/speaker-learns-no-doors.md)
 - [A speaker stayed with deposed brokers](speakers/speaker-stays-with-deposed-brokers.md)
 - [Each takeover added the other source's sequence to the count](speakers/takeovers-overflow.md)
@@ -308,6 +312,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 
 ## Tests and drills
 
+- [Four test classes failed now and then](testing/brittle-tests.md)
 - [Browser tests could fail when a server was busy for a moment](testing/browser-tests-and-busy-servers.md)
 - [The demo ended void on two cores](testing/demo-void-on-two-cores.md)
 - [Tests that were eased after a failure](testing/eased-tests.md)

@@ -96,7 +96,7 @@ Each of these changes (f7c9961) had a second reader and has a test. We put them 
 The second is a loosening: gaps that begin up to one delivery delay after a cell's fault has ended move from the limit of 500 ms to that of 5 s. Those frames were lost with the cell, and a lost cell is promised 5 s.
 It would probably have excused the flood's gaps as well, which is why we tested that fix without it. For the first, our guess had been that a room's end was counted as speech. It was not.
 
-At 0389f97, 500 fresh usual schedules and 150 harsh ones (seeds from 40001) had no violation. Nor did the whole range again at ced1b51: see [the promises](../../docs/promises.md#the-runs-behind-the-figures).
+At 0389f97, 500 fresh usual schedules and 150 harsh ones (seeds from 40001) had no violation. Nor did the whole range again at ced1b51: see [the promises](../measurements/promises-up-to-0.3.0.md#the-runs-behind-the-figures).
 
 ## What it cannot find
 
