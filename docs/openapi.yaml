@@ -543,7 +543,7 @@ components:
         application/json:
           schema: { type: object, properties: { version: { type: integer, description: The catalog's version. } } }
     Error:
-      description: Nothing changed, unless it is retryable, when the outcome is open.
+      description: Nothing changed, unless it is retryable, when the outcome is open. With `answer_forgotten`, an earlier try under this key may have been applied.
       content:
         application/json:
           schema:
@@ -552,7 +552,7 @@ components:
               error:
                 type: string
                 enum: [invalid, unauthenticated, forbidden, not_found, already_exists, grant_changed, request_id_reused,
-                  conflict, limit_reached, overloaded, unavailable, barrier_pending]
+                  conflict, limit_reached, overloaded, unavailable, barrier_pending, answer_forgotten]
               message: { type: string }
               retryable: { type: boolean }
 

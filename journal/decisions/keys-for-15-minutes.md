@@ -16,6 +16,10 @@ A key is forgotten only after 15 minutes, and new writes are refused before that
 | When to refuse | When the memory is full; or at a steady pace as well | Both. With the limit alone, a flood of 30,000 a second fills it in six minutes, and then every small room is refused for nine |
 | Whom to spare | A share for each room; or a reserve for large rooms | The reserve, of 500,000 keys. Among a million rooms that write little, a share protects nobody |
 
+That 422 has an error of its own, `answer_forgotten`. It first shared `request_id_reused`, which means that nothing was done, so a backend could not tell an applied write from its own bug.
+A drain or a removal under such a key was also judged afresh, and could be refused though it had been applied. A bit for "applied" in each entry would be free,
+but the entry has no checksum of the request, so it could vouch for a different write under a reused key. A read has no such doubt.
+
 Each member decides by itself and logs no refusal, which would use up a key. Members may overshoot the limit by their open calls. That costs memory and never a key.
 
 The limit follows the heap that the catalog leaves, so no existing registry needs more memory. A room is large from 1,000 listeners, which are counted only when a write would otherwise be refused.

@@ -18,7 +18,9 @@ public enum Problem {
     /** No majority answered in time. */
     UNAVAILABLE,
     /** The floor change is committed, but the last holder cannot yet be shown to be silent. */
-    BARRIER_PENDING;
+    BARRIER_PENDING,
+    /** A write under this request id was applied or refused, but its answer is no longer kept. Only a read tells which. */
+    ANSWER_FORGOTTEN;
 
     /** Whether the outcome is open, so that the caller should send the same request id again. */
     public boolean isRetryable() {

@@ -170,7 +170,7 @@ final class Calls {
     /** A retry of a write that was answered is not judged, since it must get its first answer again. */
     private void inquire(Open open, Command.Call call, Judge.Inquiry inquiry) {
         open.judgedAtVersion = Turnstile.UNJUDGED;
-        if (state.hasAnswered(call.requestId())) {
+        if (state.wasUsed(call.requestId())) {
             open(open);
             return;
         }

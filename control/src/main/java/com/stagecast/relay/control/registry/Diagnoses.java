@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Read.Finding;
 import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.registry.state.RestoreBarrier;
 import com.stagecast.relay.control.uplink.CellRecords.Server;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -43,6 +44,7 @@ final class Diagnoses {
     private final Env env;
     private final Mesh mesh;
     private final Catalog catalog;
+    private final RestoreBarrier restoreBarrier;
     private final List<Case> open = new ArrayList<>();
 
     /** The cells as the console shows them, given what they say of their servers. */
@@ -67,7 +69,8 @@ final class Diagnoses {
         }
     }
 
-    Diagnoses(Env env, Mesh mesh) {
+    Diagnoses(Env env, Mesh mesh, RestoreBarrier restoreBarrier) {
+        this.restoreBarrier = restoreBarrier;
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
@@ -125,7 +128,10 @@ final class Diagnoses {
         return true;
     }
 
-    private static Finding floor(Floor floor) {
+    private Finding floor(Floor floor) {
+        if (restoreBarrier.isUp()) {
+            return new Finding("floor", false, "The registry " + restoreBarrier.trouble() + ".");
+        }
         if (floor.speaker().isEmpty()) {
             return new Finding("floor", false, "Nobody has the floor.");
         }

@@ -122,7 +122,7 @@ public final class Registry implements Machine, Operations {
         enrolment = new Enrolment(context, mesh, calls, this);
         denials = new Denials(state, context.keys().denyList());
         foundings = new Foundings(mesh, state);
-        diagnoses = new Diagnoses(env, mesh);
+        diagnoses = new Diagnoses(env, mesh, state.restoreBarrier());
         reads = new Reads(
                 env,
                 state,
@@ -327,8 +327,9 @@ public final class Registry implements Machine, Operations {
     private void admit(Command command, long judgedAtVersion) {
         if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
             // The log gives the first answer in place of this one, for as long as it has that.
-            String why = "this request id was used so long ago that its answer is forgotten. Nothing was done again";
-            proposer.propose(new Command.Refuse(call, Problem.REQUEST_ID_REUSED, why));
+            String why = "a write under this key was answered before, and may have been applied, but that answer is no longer kept."
+                    + " Nothing was done again. Read the present state before you send it under a new key";
+            proposer.propose(new Command.Refuse(call, Problem.ANSWER_FORGOTTEN, why));
         } else if (lacksWitness(command)) {
             env.counters().dropped("unwitnessed_write").increment();
         } else if (command instanceof Command.Call call && Turnstile.guards(call.write())) {

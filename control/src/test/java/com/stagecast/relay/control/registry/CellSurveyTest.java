@@ -306,6 +306,26 @@ class CellSurveyTest {
         Write<RoomInfo> write = new Write.AssignCells("final", List.of("east"));
         assertThat(call("once", write)).isInstanceOf(Answer.Ok.class);
         ok(new Write.AssignCells("final", List.of("west")));
+        forgetAllAnswers();
+
+        for (int retry = 0; retry < 2; retry++) {
+            assertThat(call("once", write)).asString().contains("ANSWER_FORGOTTEN", "may have been applied");
+        }
+        assertThat(ok(new Read.GetRoom("final")).cells()).containsExactly("west");
+    }
+
+    /** A fresh refusal would tell the caller that its drain never happened. */
+    @Test
+    void judgesNoDrainAgainWhoseAnswerIsForgotten() throws IOException {
+        Write<?> drain = new Write.Drain(Write.Target.CELL, "east", 60_000);
+        ok(new Write.Drain(Write.Target.CELL, "west", 60_000, true));
+        assertThat(call("once", drain)).asString().contains("CONFLICT");
+        forgetAllAnswers();
+
+        assertThat(call("once", drain)).asString().contains("ANSWER_FORGOTTEN");
+    }
+
+    private void forgetAllAnswers() throws IOException {
         for (int n = 0; n < 300_000; n++) {
             Command other = new Command.Call(n, new UUID(1, n), 0, new Write.RevokeFloor("final"));
             registryState.apply(Command.toLogEntry(List.of(other)));
@@ -313,9 +333,6 @@ class CellSurveyTest {
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
         registryState.snapshot().writeTo(snapshot);
         registryState.restore(new ByteArrayInputStream(snapshot.toByteArray()));
-
-        assertThat(call("once", write)).asString().contains("REQUEST_ID_REUSED");
-        assertThat(ok(new Read.GetRoom("final")).cells()).containsExactly("west");
     }
 
     @Slow

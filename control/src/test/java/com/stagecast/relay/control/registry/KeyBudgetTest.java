@@ -46,7 +46,7 @@ class KeyBudgetTest {
         member.stepWallClock(3_600_000);
         write(10_000, 450);
         for (int second = 0; second < 240; second++) {
-            assertThat(call("key-" + second * 10_000L, WRITE)).asString().contains("REQUEST_ID_REUSED");
+            assertThat(call("key-" + second * 10_000L, WRITE)).asString().contains("ANSWER_FORGOTTEN");
             write(10_000, 1);
         }
 
@@ -67,7 +67,7 @@ class KeyBudgetTest {
 
         assertThat(overloaded).isPositive();
         assertThat(member.counters().get("request_ids_young").value()).isLessThan(2_200_000);
-        assertThat(call("key-0", WRITE)).asString().contains("REQUEST_ID_REUSED");
+        assertThat(call("key-0", WRITE)).asString().contains("ANSWER_FORGOTTEN");
         assertThat(call("operator", new Write.PutCell("east", 100))).isInstanceOf(Answer.Ok.class);
     }
 
