@@ -9,11 +9,14 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -79,6 +82,8 @@ final class Warden {
                 .set(catalog.slots().stream()
                         .filter(slot -> !brokers.isAnswering(slot.broker()))
                         .count());
+        // One slot of a lane at a time, or all would go to the broker that is idlest now.
+        Set<Lane> filling = EnumSet.noneOf(Lane.class);
         for (Slot slot : catalog.slots()) {
             Node holder = catalog.node(slot.broker());
             if (holder != null && slot.isHeldBy(holder.name())) {
@@ -88,7 +93,7 @@ final class Warden {
                 if (leading && (hasFailed(slot) || reachesNoCell(slot))) {
                     deposeUnlessNeeded(slot);
                 }
-            } else if (leading && slot.broker().isEmpty()) {
+            } else if (leading && slot.broker().isEmpty() && filling.add(slot.lane())) {
                 fill(slot);
             }
         }

@@ -281,6 +281,22 @@ class RecoveryTest {
     }
 
     @Test
+    void spreadsTheSlotsOfALaneOverItsBrokersAfterARestore() throws IOException {
+        Node second = node(10, Role.BROKER, "", Lane.A);
+        apply(new Write.PutNode(second));
+        confirmAllAt(BROKER);
+        confirmAllAt(second);
+
+        restore(snapshot(), null, List.of());
+        world.runFor(3 * SECOND);
+
+        assertThat(state.catalog().slots())
+                .filteredOn(slot -> slot.lane() == Lane.A)
+                .extracting(Slot::broker)
+                .containsExactlyInAnyOrder(BROKER.name(), second.name());
+    }
+
+    @Test
     void awaitsABrokerUntilItsDiskHasTheVersion() throws IOException {
         AtomicLong disk = new AtomicLong();
         Mesh broker = run(context(BROKER).withDisk(disk::get));
