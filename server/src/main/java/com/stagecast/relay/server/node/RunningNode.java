@@ -34,7 +34,6 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.NodeConfig.Service;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -78,9 +77,6 @@ public final class RunningNode implements AutoCloseable {
         seeds = cluster.seeds();
         edgeUrls = new EdgeUrls(cluster);
         config = cluster.node(name);
-        if (!Files.exists(dir.data(name))) {
-            cluster.requireRedundancy(); // A node that has run before still opens its data.
-        }
         cluster.requireRoomForCatalog(config.node(), Runtime.getRuntime().maxMemory());
         catalogBudgetBytes = cluster.catalogBudgetBytes();
         cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));

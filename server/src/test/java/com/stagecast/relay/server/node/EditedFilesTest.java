@@ -99,16 +99,16 @@ class EditedFilesTest {
         }
     }
 
+    /** Earlier releases left no data for most roles, and a member may have lost its disk. */
     @Test
-    void aSmallLayoutThatIsNotForDevelopmentStartsOnlyNodesThatHaveRunBefore() throws IOException {
+    void everyNodeOfASmallLayoutThatHasItsKeysStartsWithOrWithoutData() throws IOException {
         start("one").close();
         edit(dir.clusterFile(), text -> text.replace(ClusterFile.DEVELOPMENT_MARK, ""));
 
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> start("two"))
-                .withMessageContaining(ClusterFile.DEVELOPMENT_MARK);
-        try (RunningNode one = start("one")) {
+        try (RunningNode one = start("one");
+                RunningNode two = start("two")) {
             assertThat(one.failure()).isNotDone();
+            assertThat(two.failure()).isNotDone();
         }
     }
 
