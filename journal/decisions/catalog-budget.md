@@ -10,4 +10,7 @@
 | A default of 64 MiB | A registry would need 640 MiB, and one on a host of 2 GiB would not start after an upgrade. At 32 it needs 512 |
 | The same default for development | Rigs run nodes of several roles in 256 MiB. With no budget set, the leader goes by its own heap there |
 
-**Cost.** A cluster with over about 60,000 rooms must set the budget. Nodes read it when they start, so a registry that is restarted first with a larger budget can outgrow nodes that have not been; the manual gives the order.
+**The file must state it.** At first a file without the key got 32 MiB, so a cluster that had held 200,000 rooms would have passed its upgrade and refused rooms in its next show. The catalog's size at the upgrade says nothing, since that is between shows,
+and going by the leader's heap lets smaller nodes run out of memory. So `init` writes the key, and `keys issue` asks for it.
+
+**Cost.** Every upgraded cluster must add one line. Nodes read it when they start, so a registry that is restarted first with a larger budget can outgrow nodes that have not been; the manual gives the order.

@@ -7,7 +7,6 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
-import com.stagecast.relay.server.config.Redundancy;
 import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.install.HostPlan;
 import com.stagecast.relay.server.install.InstallFiles;
@@ -74,10 +73,10 @@ public final class InitCommand implements Callable<Integer> {
         }
         List<InetAddress> ips =
                 hosts.stream().map(host -> resolve(host).getFirst()).toList();
-        if (!development && ips.size() < (long) Redundancy.MIN_MACHINES * cells) {
+        if (!development && ips.size() < HostPlan.leastHosts(cells)) {
             throw new IllegalArgumentException(
-                    "each cell needs " + Redundancy.MIN_MACHINES + " hosts to outlive the loss of one, and this is "
-                            + ips.size() + " for " + cells + ". Add hosts, or give --dev to run without the promises");
+                    "with --cells " + cells + " a cluster needs " + HostPlan.leastHosts(cells) + " hosts, and this is "
+                            + ips.size() + ". Add hosts, or give --dev to run without the promises");
         }
         ClusterFile file = new ClusterFile(
                 HostPlan.deal(ips, cells, seats, port).stream()

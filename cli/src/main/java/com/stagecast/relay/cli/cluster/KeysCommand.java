@@ -36,6 +36,7 @@ public final class KeysCommand {
         ClusterDir dir = cluster.dir();
         try (Closeable _ = alone(dir)) {
             dir.read().requireRedundancy();
+            dir.read().requireCatalogBudget();
             dir.issueKeys(renewTls);
             dir.tokenKeys().check();
             dir.checkTlsFiles();

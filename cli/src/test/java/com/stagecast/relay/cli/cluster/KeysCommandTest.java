@@ -107,6 +107,40 @@ class KeysCommandTest {
         assertThat(small.read().development()).isTrue();
     }
 
+    @Test
+    void initRefusesTwoCellsOnSixHostsSinceOneWouldHoldTheRegistrysMajority() throws Exception {
+        ProcessBuilder init = Jvm.LIGHT
+                .running(Main.class)
+                .builder("init", "--cells", "2", "--dir", folder.resolve("six").toString());
+        Stream.of(1, 2, 3, 4, 5, 6).forEach(host -> init.command().add("192.0.2." + host));
+
+        Process refused = init.start();
+        assertThat(refused.waitFor()).isNotZero();
+        assertThat(refused.getErrorStream()).asString(UTF_8).contains("needs 7 hosts");
+
+        init.command().add("192.0.2.7");
+        assertThat(init.start().waitFor()).isZero();
+    }
+
+    /** Earlier releases had no budget, so a default would shrink a large cluster unseen, until it refused rooms in a show. */
+    @Test
+    void issuesNoKeysForAFileThatStatesNoCatalogBudget() throws Exception {
+        List<InetAddress> hosts = Stream.of(1, 2, 3)
+                .map(i -> InetAddress.ofLiteral("192.0.2." + i))
+                .toList();
+        String toml = new ClusterFile(
+                        ClusterFile.of(HostPlan.deal(hosts, 1, 10, 7400)).nodes(), false)
+                .toToml();
+        Files.writeString(dir.clusterFile(), toml.replace("catalog_mib = 32", ""));
+
+        Process refused = keys("issue");
+        assertThat(refused.waitFor()).isNotZero();
+        assertThat(refused.getErrorStream()).asString(UTF_8).contains("catalog_mib = 32", "rooms");
+
+        Files.writeString(dir.clusterFile(), toml);
+        assertThat(keys("issue").waitFor()).isZero();
+    }
+
     private Process keys(String... arguments) throws IOException {
         return Jvm.LIGHT
                 .running(Main.class)

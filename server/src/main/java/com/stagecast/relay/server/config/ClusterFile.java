@@ -38,7 +38,7 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
     }
 
     public ClusterFile(List<NodeConfig> nodes, boolean development) {
-        this(nodes, development, OptionalInt.empty());
+        this(nodes, development, development ? OptionalInt.empty() : OptionalInt.of(DEFAULT_CATALOG_MIB));
     }
 
     /** A cluster for development, of nodes that each bind the address that they advertise. */
@@ -84,6 +84,15 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
         refusal().ifPresent(why -> {
             throw new IllegalArgumentException(why);
         });
+    }
+
+    /** Throws {@link IllegalArgumentException} for a file that leaves it open, since its cluster may need more than the default. */
+    public void requireCatalogBudget() {
+        if (!development && catalogMib.isEmpty()) {
+            throw new IllegalArgumentException("cluster.toml must say how large the catalog may grow. Begin it with \"catalog_mib = "
+                    + DEFAULT_CATALOG_MIB
+                    + "\" for up to 60,000 rooms at once, or with more in proportion. docs/sizing.md gives the heap that each node then needs");
+        }
     }
 
     /** A cluster for development has no budget unless it sets one, so that it runs in whatever heap it is given. */

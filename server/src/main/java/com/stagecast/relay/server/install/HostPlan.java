@@ -18,6 +18,11 @@ public final class HostPlan {
 
     private HostPlan() {}
 
+    /** The fewest hosts that keep the promises. Two cells need one that is in neither, so that the registry outlives each. */
+    public static long leastHosts(int cells) {
+        return (long) Redundancy.MIN_MACHINES * cells + (cells == 2 ? 1 : 0);
+    }
+
     /**
      * The first five hosts, or else three, run only the registry and the brokers if that leaves the cells enough.
      * What they cannot hold shares the next hosts, which are in different cells as far as possible.
@@ -31,11 +36,8 @@ public final class HostPlan {
             throw new IllegalArgumentException("two of the hosts have the same address");
         }
         int apart = hosts.size() >= 5 + 3 * cells ? 5 : hosts.size() >= 3 + 3 * cells ? 3 : 0;
-        if (apart == 0
-                && cells == 2
-                && hosts.size() > MIN_HOSTS_PER_CELL * cells
-                && hosts.size() != Redundancy.MIN_MACHINES * cells) {
-            apart = 1; // Or one of the two cells would hold the registry's majority. A cell's third host comes first.
+        if (apart == 0 && cells == 2 && hosts.size() > MIN_HOSTS_PER_CELL * cells) {
+            apart = 1; // Or one of the two cells would hold the registry's majority.
         }
         Layout layout = new Layout(firstPort, seats);
         List<InetAddress> cellHosts = hosts.subList(apart, hosts.size());

@@ -62,15 +62,12 @@ class HostPlanTest {
         }
     }
 
-    /** Two cells on four or six hosts are left out: no host is free, and one cell must hold half or more. */
+    /** Two cells on four hosts are left out: no host is free, and one cell must hold half or more. */
     @Test
     void theRegistryKeepsItsMajorityWithoutAnyOneCellsHosts() {
         for (int cells = 2; cells <= 6; cells++) {
             for (int hosts = Math.max(5, 2 * cells); hosts < 40; hosts++) {
                 List<Node> nodes = plan(hosts, cells).seeds();
-                if (cells == 2 && hosts == 6) {
-                    continue;
-                }
                 Map<String, String> cellOfHost =
                         members(nodes, Role.VOICE).stream().collect(toMap(Node::machine, Node::cell));
                 assertThat(members(nodes, Role.REGISTRY).stream()
@@ -83,12 +80,12 @@ class HostPlanTest {
     }
 
     @Test
-    void threeHostsForEachCellMakeALayoutThatKeepsThePromises() {
+    void threeHostsForEachCellOrSevenForTwoMakeALayoutThatKeepsThePromises() {
         for (int cells = 1; cells <= 6; cells++) {
             for (int hosts = 2 * cells; hosts < 40; hosts++) {
                 assertThat(Redundancy.shortfall(plan(hosts, cells).seeds()).isEmpty())
                         .as("%d cells on %d hosts", cells, hosts)
-                        .isEqualTo(hosts >= 3 * cells);
+                        .isEqualTo(hosts >= (cells == 2 ? 7 : 3 * cells));
             }
         }
     }
