@@ -56,11 +56,25 @@ public final class RecordsCommand {
                     .filter(answer -> !answer.trouble().isEmpty())
                     .forEach(answer -> err().println(answer.name() + " " + answer.trouble()));
             GroupAdmin.splitAmong(answers).ifPresent(err()::println);
+            adviseOnSilentMembers(target, answers);
             boolean allCaughtUp = answers.stream()
                             .filter(answer -> answer.led() && answer.trouble().isEmpty())
                             .count()
                     == target.nodes().size();
             return allCaughtUp && answers.stream().filter(Standing::leads).count() == 1 ? 0 : 1;
+        }
+    }
+
+    private void adviseOnSilentMembers(Target target, List<Standing> answers) throws IOException {
+        List<String> silent = target.nodes().stream()
+                .map(Node::name)
+                .filter(name -> answers.stream().noneMatch(answer -> answer.name().equals(name)))
+                .toList();
+        if (!silent.isEmpty()) {
+            String remedy = answers.size() > silent.size()
+                    ? "Replace one that is gone for good, with `stagecast records set-members`"
+                    : "If they are gone for good, use `stagecast records recover` on a survivor, or with none `stagecast records restore`";
+            err().println("Start or reconnect " + String.join(", ", silent) + ". " + remedy + ". docs/storage.md has the steps");
         }
     }
 
@@ -112,8 +126,12 @@ public final class RecordsCommand {
             @Parameters(
                             paramLabel = "PATH",
                             description = "A folder, which gets a dated file; or a new file, or a pipe.")
-                    Path path)
+                    String name)
             throws IOException {
+        Path path = Path.of(name);
+        if (name.endsWith("/") && !Files.isDirectory(path)) {
+            throw new IllegalArgumentException("there is no folder " + path + ". Create it first");
+        }
         Path file = Files.isDirectory(path)
                 ? path.resolve(target.group().name().replace('/', '-') + "-" + DATE.format(Instant.now()) + ".backup")
                 : path;
@@ -183,6 +201,9 @@ public final class RecordsCommand {
     }
 
     private static Archive read(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new IllegalArgumentException(file + " is a folder. Name the backup in it that you want");
+        }
         byte[] bytes = Files.readAllBytes(file);
         try {
             return Archive.read(bytes);

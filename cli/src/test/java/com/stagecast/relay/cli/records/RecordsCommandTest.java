@@ -98,6 +98,27 @@ class RecordsCommandTest {
     }
 
     @Test
+    void statusNamesTheRemediesWhenMembersDoNotAnswer() throws Exception {
+        assertThat(run("records", "status").output()).contains("Start or reconnect core", "records recover");
+    }
+
+    @Test
+    void aBackupIntoAMissingFolderDoesNotBecomeAFileOfThatName() throws Exception {
+        Ended backup = run("records", "backup", folder.resolve("backups") + "/");
+
+        assertThat(backup.output()).contains("there is no folder");
+        assertThat(backup.status()).isEqualTo(2);
+    }
+
+    @Test
+    void aRestoreFromAFolderAsksForOneOfItsFiles() throws Exception {
+        Ended restore = run("records", "restore", "--node", "core", folder.toString());
+
+        assertThat(restore.output()).contains(folder + " is a folder");
+        assertThat(restore.status()).isEqualTo(2);
+    }
+
+    @Test
     void statusFailsWhileTheRegistryCannotBeginItsCatalog() throws Exception {
         try (RunningNode core = RunningNode.start(dir, "core", Hooks.NONE)) {
             while (core.whyNotReady().stream().noneMatch(why -> why.startsWith("registry has no records"))) {
@@ -139,6 +160,7 @@ class RecordsCommandTest {
                 assertThat(status.output()).contains("grants no floor", "records: dead.", "cluster fence");
                 assertThat(status.status()).isOne();
 
+                assertThat(run("room", "why", "final", "fan").output()).contains("records: dead.");
                 assertThat(run("cluster", "fence", "dead").status()).isZero();
 
                 assertThat(run("floor", "grant", "final", "ann").status()).isZero();
