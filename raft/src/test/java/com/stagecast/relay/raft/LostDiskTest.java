@@ -230,13 +230,14 @@ class LostDiskTest {
             TestMember image = group.start("m0", oldFile);
             TestGroup.await("it to lead", image::leads);
             image.submit("forked").join();
+            long historyOfImage = image.historyStart();
             if (othersRestart) {
                 group.othersThan("m0").forEach(group::start);
             }
 
             group.reconnect("m0");
             TestGroup.await("the others to go on", () -> group.get("m1").historyStart() > 0);
-            assertThat(image.historyStart()).isLessThanOrEqualTo(group.get("m1").historyStart());
+            assertThat(historyOfImage).isLessThan(group.get("m1").historyStart());
             group.stop("m0");
             assertThat(group.startAll().settledLines())
                     .contains("first", "acknowledged")

@@ -139,9 +139,21 @@ class DirectoryHistoryTest {
 
     @Test
     void aMemberThatMakesUpAHistoryAndStopsDoesNotSilenceTheOthers() {
+        ok(new Write.PutNode(THIRD));
+        run(THIRD, 0);
         letAMemberMakeUpAHistoryAndStop();
 
         assertThat(health()).as("a cell whose directory works").isEqualTo(ClusterInfo.Health.UP);
+    }
+
+    @Test
+    void aDirectoryOfTwoIsHeardAgainOnceTheMemberThatMadeUpAHistoryIsRemoved() {
+        letAMemberMakeUpAHistoryAndStop();
+
+        ok(new Write.RemoveNode(NEW.name()));
+        world.runFor(3 * SECOND);
+
+        assertThat(health()).isEqualTo(ClusterInfo.Health.UP);
     }
 
     @Test
@@ -158,8 +170,6 @@ class DirectoryHistoryTest {
 
     private void letAMemberMakeUpAHistoryAndStop() {
         ok(new Write.PutNode(NEW));
-        ok(new Write.PutNode(THIRD));
-        run(THIRD, 0);
         run(OLD, 0);
         ((SimProcess) run(NEW, 0).env).kill();
         world.runFor(20 * SECOND);
