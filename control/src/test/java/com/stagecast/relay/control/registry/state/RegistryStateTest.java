@@ -470,6 +470,28 @@ class RegistryStateTest {
                 .isEqualTo(new Floor(5, "bob", true));
     }
 
+    /** A round trip cannot show that the reader and the writer have changed together. */
+    @Test
+    void readsAndWritesRecords3ByteForByte() throws IOException {
+        List<Command> commands = new ArrayList<>(Command.fromLogEntry(everyCommand()));
+        commands.addAll(List.of(
+                new Command.ChangeNodes(call(new Write.RemoveNode("north-a")), false),
+                call(new Write.RetireTokenKey("x".repeat(43))),
+                call(new Write.FoundCluster()),
+                new Command.Refuse(call(new Write.EndRoom("none")), Problem.ANSWER_FORGOTTEN, "forgotten"),
+                new Command.AwaitBrokers(List.of("fenced", "dead", "slow"), List.of("fenced")),
+                call(new Write.FenceBroker("dead")),
+                new Command.BrokerSynced("slow", 1),
+                new Command.PassRestore(1),
+                new Command.AgeKeys(1)));
+        state = empty();
+        state.apply(Command.toLogEntry(commands));
+
+        assertThat(Command.toLogEntry(commands)).isEqualTo(fixture("log-entry-3.bin"));
+        assertThat(bytesOf(state.snapshot())).isEqualTo(fixture("snapshot-3.bin"));
+        assertThat(bytesOf(restored(fixture("snapshot-3.bin")).snapshot())).isEqualTo(fixture("snapshot-3.bin"));
+    }
+
     @Test
     void namesAFormatThatItCannotRead() {
         assertThatThrownBy(() -> restored(new byte[] {2}))
