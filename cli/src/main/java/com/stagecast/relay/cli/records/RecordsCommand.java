@@ -68,13 +68,15 @@ public final class RecordsCommand {
     private void adviseOnSilentMembers(Target target, List<Standing> answers) throws IOException {
         List<String> silent = target.nodes().stream()
                 .map(Node::name)
-                .filter(name -> answers.stream().noneMatch(answer -> answer.name().equals(name)))
+                .filter(name ->
+                        answers.stream().noneMatch(answer -> answer.name().equals(name)))
                 .toList();
         if (!silent.isEmpty()) {
             String remedy = answers.size() > silent.size()
                     ? "Replace one that is gone for good, with `stagecast records set-members`"
                     : "If they are gone for good, use `stagecast records recover` on a survivor, or with none `stagecast records restore`";
-            err().println("Start or reconnect " + String.join(", ", silent) + ". " + remedy + ". docs/storage.md has the steps");
+            err().println("Start or reconnect " + String.join(", ", silent) + ". " + remedy
+                    + ". docs/storage.md has the steps");
         }
     }
 

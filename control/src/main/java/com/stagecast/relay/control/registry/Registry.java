@@ -327,8 +327,9 @@ public final class Registry implements Machine, Operations {
     private void admit(Command command, long judgedAtVersion) {
         if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
             // The log gives the first answer in place of this one, for as long as it has that.
-            String why = "a write under this key was answered before, and may have been applied, but that answer is no longer kept."
-                    + " Nothing was done again. Read the present state before you send it under a new key";
+            String why =
+                    "a write under this key was answered before, and may have been applied, but that answer is no longer kept."
+                            + " Nothing was done again. Read the present state before you send it under a new key";
             proposer.propose(new Command.Refuse(call, Problem.ANSWER_FORGOTTEN, why));
         } else if (lacksWitness(command)) {
             env.counters().dropped("unwitnessed_write").increment();

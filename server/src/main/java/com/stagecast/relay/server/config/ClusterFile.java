@@ -89,9 +89,10 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
     /** Throws {@link IllegalArgumentException} for a file that leaves it open, since its cluster may need more than the default. */
     public void requireCatalogBudget() {
         if (!development && catalogMib.isEmpty()) {
-            throw new IllegalArgumentException("cluster.toml must say how large the catalog may grow. Begin it with \"catalog_mib = "
-                    + DEFAULT_CATALOG_MIB
-                    + "\" for up to 60,000 rooms at once, or with more in proportion. docs/sizing.md gives the heap that each node then needs");
+            throw new IllegalArgumentException(
+                    "cluster.toml must say how large the catalog may grow. Begin it with \"catalog_mib = "
+                            + DEFAULT_CATALOG_MIB
+                            + "\" for up to 60,000 rooms at once, or with more in proportion. docs/sizing.md gives the heap that each node then needs");
         }
     }
 
