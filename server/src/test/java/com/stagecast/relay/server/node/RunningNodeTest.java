@@ -29,6 +29,9 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.raft.net.Group;
+import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.raft.store.Reseed;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -46,6 +49,7 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -336,6 +340,28 @@ class RunningNodeTest {
         }
 
         assertThat(call(old, new Write.PutCell("west", 100))).asString().contains("has been retired");
+    }
+
+    /** The other node still has the key on its deny-list, but the list travels only away from the registry. */
+    @Test
+    @KnownIssue("a retired key's token after a restore")
+    void aRegistryThatIsRestoredOnNewDisksWithAStaleKeySetRefusesARetiredKey() throws Exception {
+        String old = token("", Claims.Access.ADMIN);
+        dir.tokenKeys().rotate();
+        start("one", "two");
+        admin(new Write.RetireTokenKey(dir.tokenKeys().replacedThumbprints().getFirst()));
+        await(() -> Files.exists(dir.data("two").resolve("deny-list")));
+        stop();
+        Files.move(dir.data("one"), dir.path().resolve("lost"));
+        Group registry = new Group(Role.REGISTRY, "");
+        Reseed.restore(dir.records("one", Role.REGISTRY), registry, Archive.empty(registry.name()));
+
+        for (String name : List.of("one", "two")) {
+            running.add(RunningNode.start(dir, name, Hooks.NONE));
+        }
+        await(() -> running.stream().allMatch(node -> node.whyNotReady().isEmpty()));
+
+        assertThat(isAccepted(old)).as("a retired key's token after a restore").isFalse();
     }
 
     @Test
