@@ -35,7 +35,8 @@ final class Soundness {
         if (one.name().equals(other.name())) {
             throw new IllegalArgumentException("two nodes are named \"" + one.name() + "\"");
         }
-        boolean sameIp = one.address().withPort(0).equals(other.address().withPort(0));
+        boolean sameIp = one.allAddresses().stream()
+                .anyMatch(each -> other.allAddresses().contains(each.withPort(other.address().port())));
         if (sameIp && Math.abs(one.address().port() - other.address().port()) < NodeConfig.PORTS) {
             throw new IllegalArgumentException("the ports of nodes \"" + one.name() + "\" and \"" + other.name()
                     + "\" overlap: each owns " + NodeConfig.PORTS + ", counting from the one in its address");

@@ -60,6 +60,36 @@ class ClusterFileTest {
     }
 
     @Test
+    void aNodeWithAnAddressInEachFamilyBindsBothAndIsWrittenBack() {
+        ClusterFile file =
+                ClusterFile.parse(FILE.replace("bind = \"0.0.0.0\"", "other_addresses = ['[2001:db8::1]:7400']"));
+
+        assertThat(file.node("one").bind()).isEqualTo(InetAddress.ofLiteral("::"));
+        assertThat(ClusterFile.parse(file.toToml())).isEqualTo(file);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ['203.0.113.8:7400']                         | ::      | in the other IP family
+            ['[::ffff:203.0.113.8]:7400']                | ::      | other_addresses
+            ['[2001:db8::1]:7500']                       | ::      | with the same port
+            ['[2001:db8::1]:7400', '[2001:db8::2]:7400'] | ::      | takes one address
+            ['2001:db8::1']                              | ::      | other_addresses must be IP:PORT or [IPV6]:PORT
+            ['[::]:7400']                                | ::      | other_addresses
+            ['relay.example:7400']                       | ::      | DNS names go in host_names
+            '[2001:db8::1]:7400'                         | ::      | other_addresses must be a list
+            ['[2001:db8::1]:7400']                       | 0.0.0.0 | bind must be "::"
+            ['[2001:db8::7]:7400']                       | ::      | overlap
+            """)
+    void namesTheMistakeInOtherAddresses(String addresses, String bind, String message) {
+        String keys = "bind = '" + bind + "'\nother_addresses = " + addresses;
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterFile.parse(FILE.replace("bind = \"0.0.0.0\"", keys)))
+                .withMessageContaining(message);
+    }
+
+    @Test
     void readsAFileThatWindowsSaved() {
         assertThat(ClusterFile.parse("\uFEFF" + FILE.replace("\n", "\r\n"))).isEqualTo(ClusterFile.parse(FILE));
     }
