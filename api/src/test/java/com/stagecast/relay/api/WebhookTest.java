@@ -114,6 +114,13 @@ class WebhookTest {
         assertNoPostFor(2000);
     }
 
+    @Test
+    void aWaitOfAnyLengthIsUnderstood() throws IOException {
+        answer("429 Too Many Requests|Retry-After: " + "9".repeat(30));
+
+        assertNoPostFor(1500);
+    }
+
     private void assertNoPostFor(int durationMs) throws IOException {
         receiver.setSoTimeout(durationMs);
         assertThatThrownBy(receiver::accept).isInstanceOf(SocketTimeoutException.class);

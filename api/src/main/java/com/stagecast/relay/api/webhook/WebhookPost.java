@@ -74,8 +74,8 @@ record WebhookPost(String url, List<String> secrets, Read.EventPage page, long w
     /** The header has seconds or a date. */
     private Duration waitOf(@Nullable Header retryAfter) {
         String value = retryAfter == null ? "0" : retryAfter.getValue();
-        if (value.matches("\\d{1,9}")) {
-            return Duration.ofSeconds(Integer.parseInt(value));
+        if (value.matches("\\d+")) {
+            return Duration.ofSeconds((long) Double.parseDouble(value));
         }
         Instant date = DateUtils.parseStandardDate(value);
         return date == null ? Duration.ZERO : Duration.between(Instant.ofEpochMilli(wallMs), date);
