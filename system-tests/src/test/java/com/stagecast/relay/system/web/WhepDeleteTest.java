@@ -44,10 +44,7 @@ class WhepDeleteTest {
         show.edges.kill(show.owner);
         show.run(3000);
 
-        assertThat(deleteAt(show.standby))
-                .as("a dead server looks like a paused one")
-                .isEqualTo(Outcome.UNSURE);
-        assertSilent();
+        assertSilencedAt(show.standby, Outcome.UNSURE); // a dead server looks like a paused one
     }
 
     @Test
@@ -97,7 +94,10 @@ class WhepDeleteTest {
     void endsThePlayerJustAfterItsFirstServerHasStartedAgain() throws Exception {
         restart(show.owner);
 
-        assertDeletedAt(show.owner);
+        // It has yet to find the standby, so the silence counts from its answer.
+        assertThat(deleteAt(show.owner)).isEqualTo(Outcome.DONE);
+        assertSilent();
+        assertThat(show.edges.on(show.owner).resources().find(name)).isNull();
     }
 
     /** The request has waited out the pause, and is served before the standby's word is read. */
@@ -121,14 +121,23 @@ class WhepDeleteTest {
     }
 
     private void assertDeletedAt(Node asked) {
-        assertThat(deleteAt(asked)).isEqualTo(Outcome.DONE);
-        assertSilent();
+        assertSilencedAt(asked, Outcome.DONE);
         assertThat(show.edges.on(show.owner).resources().find(name)).isNull();
     }
 
+    /** The audio must stop soon after the request, however long the answer takes. */
+    private void assertSilencedAt(Node asked, Outcome expected) {
+        assertThat(deleteAt(asked, this::assertSilent)).isEqualTo(expected);
+    }
+
     private Outcome deleteAt(Node asked) {
+        return deleteAt(asked, () -> {});
+    }
+
+    private Outcome deleteAt(Node asked, Runnable meanwhile) {
         List<Answer> answers = new ArrayList<>();
         show.edges.on(asked).sessionRequests().delete(name, answers::add);
+        meanwhile.run();
         assertThat(show.cluster.world().runUntil(() -> !answers.isEmpty(), 3 * Timing.SECOND))
                 .isTrue();
         return answers.getFirst().outcome();
