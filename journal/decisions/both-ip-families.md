@@ -34,3 +34,25 @@ So a server that has answered before gets a tunnel only when all are silent, and
 | UDP to the doors but not to the brokers | 3.86 s |
 
 A change from IPv4 to IPv6 in mid-show, of speaker and listener at once, cost a gap of 439 ms.
+
+## Where a tunnel's time went
+
+With IPv4 dropped and no UDP, each new tunnel found that out afresh. A door that is reached by tunnel names IPv4 servers, so the next tunnel waited 250 ms or more at an IPv4 gateway,
+was passed on by name, and waited 250 ms again. Tunnels now begin in the family that has just worked. What is left is the 500 ms wait for UDP, one door round, and TLS in a cold JVM.
+
+| First audio by tunnel, on a busy machine | Range | Over 1.5 s |
+|---|---|---|
+| Both families work | 0.97 to 1.42 s | 0 of 6 |
+| IPv4 dropped, before | 1.42 to 3.13 s | 5 of 8 |
+| IPv4 dropped, after, with the machine less busy | 1.07 to 1.43 s | 0 of 8 |
+
+## Needless tunnels after the loss of a cell
+
+A cell was killed while the other had seats for only 10 of 14 listeners. In 25 s the four who waited made 164 TCP connections, 21 of them to live servers.
+
+| Change | Attempts | To live servers |
+|---|---|---|
+| A question counts for 500 ms of silence at most, since the client then only pauses. This was the first guess | 153 | 18 |
+| Also, a server that was silent already when another answered does not count towards "all are silent" | 0 | 0 |
+
+Between two searches a listener asks only its dead server, which looked like a network without UDP.

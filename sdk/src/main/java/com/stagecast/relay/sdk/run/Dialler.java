@@ -31,6 +31,7 @@ final class Dialler {
 
     private final Nat64 nat64;
     private final List<Socket> sockets = new ArrayList<>();
+    private @Nullable InetAddress lastReached;
     private boolean closed;
 
     /** The proxy answered, and would not connect us. */
@@ -89,11 +90,11 @@ final class Dialler {
         };
     }
 
-    /** The two families take turns, starting with the one that the platform prefers. */
+    /** The two families take turns, starting with that of the last connection, or else the one that the platform prefers. */
     private List<Address> inOrder(int port, InetAddress... ips) {
         Deque<Address> preferred = new ArrayDeque<>();
         Deque<Address> others = new ArrayDeque<>();
-        boolean prefersIpv4 = ips[0].getAddress().length == 4;
+        boolean prefersIpv4 = (lastReached == null ? ips[0] : lastReached).getAddress().length == 4;
         for (InetAddress ip : ips) {
             Address direct = Address.of(new InetSocketAddress(ip, port));
             (direct.isIpv4() == prefersIpv4 ? preferred : others).add(direct);
@@ -123,6 +124,7 @@ final class Dialler {
                 Socket socket = finished.poll(UdpPaths.HEAD_START_NS, TimeUnit.NANOSECONDS);
                 if (socket != null && socket.isConnected()) {
                     keepOnly(socket);
+                    lastReached = socket.getInetAddress();
                     return socket;
                 }
                 failed += socket == null ? 0 : 1;

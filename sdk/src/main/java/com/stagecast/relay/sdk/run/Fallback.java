@@ -56,7 +56,6 @@ final class Fallback {
     private long tryUdpAtNs = Long.MIN_VALUE;
     private @Nullable Route move;
     private long spreadAtNs = Long.MIN_VALUE;
-    private int tunnelTurn;
     private int moveTurn;
     private boolean distrustReported;
 
@@ -147,6 +146,7 @@ final class Fallback {
         Route route = arrival == null ? null : routes.get(arrival.peer());
         if (route != null) {
             route.heardNs = nowNs;
+            gateways.onHeard(route.to, route.gateway, nowNs);
         }
         return arrival;
     }
@@ -247,9 +247,7 @@ final class Fallback {
                 reportDistrust(route.tunnel);
                 gateways.onTunnel(to, route.gateway, route.tunnel);
             }
-            Map<Address, String> urls = gateways.inUse();
-            // Doors take turns, so that a dead one is passed over.
-            route = open(to, urls.containsKey(to) ? to : inTurn(urls, tunnelTurn++), urls, nowNs);
+            route = open(to, gateways.choose(to, nowNs), gateways.inUse(), nowNs);
             routes.put(to, route);
         } else if (!route.tunnel.wasAnswered() && nowNs - route.openedNs > UdpPaths.HEAD_START_NS) {
             return turnToAGatewayThatAnswers(route, nowNs).tunnel;
@@ -285,10 +283,6 @@ final class Fallback {
                 "/v1/tunnel/" + target + "?far-end&where",
                 bytes -> onArrival(to, bytes));
         return new Route(to, gateway, tunnel, nowNs);
-    }
-
-    private static Address inTurn(Map<Address, String> gateways, int turn) {
-        return new ArrayList<>(gateways.keySet()).get(turn % gateways.size());
     }
 
     /** The application would see only a relay that does not answer, and trying again will not help. */

@@ -1,12 +1,17 @@
 package com.stagecast.relay.sdk.run;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +21,19 @@ import org.jspecify.annotations.Nullable;
 final class Gateways {
     private static final int MOST_LEARNED = 16;
 
+    /** A family that has been silent for longer may have been lost with the network. */
+    private static final long PROVEN_FOR_NS = Timing.SECOND;
+
     private final Relay relay;
     private final Map<Address, String> learned = new LinkedHashMap<>(16, 0.75f, true);
     private final Set<Address> silent = new HashSet<>();
+
+    /** The servers that have not been heard since a gateway was chosen for them, each with that gateway. */
+    private final Recent<Address> onTrial = new Recent<>();
+
+    private long ipv4ProvenUntilNs = Long.MIN_VALUE;
+    private long ipv6ProvenUntilNs = Long.MIN_VALUE;
+    private int turn;
 
     Gateways(Relay relay) {
         this.relay = relay;
@@ -31,6 +46,39 @@ final class Gateways {
             learned.forEach(all::putIfAbsent);
         }
         return all;
+    }
+
+    /**
+     * The gateway for a new tunnel to a server: the server itself if it is one, and otherwise each in turn, so that a dead one
+     * is passed over. The first try is in an IP family that is known to work, since the other may be dropped without a word.
+     */
+    Address choose(Address server, long nowNs) {
+        Map<Address, String> urls = inUse();
+        List<Address> candidates = new ArrayList<>(urls.keySet());
+        if (!onTrial.containsKey(server)) {
+            prefer(candidates, each -> nowNs < (each.isIpv4() ? ipv4ProvenUntilNs : ipv6ProvenUntilNs));
+            prefer(candidates, each -> Objects.equals(urls.get(each), urls.get(server)));
+        }
+        Address chosen = candidates.contains(server) ? server : candidates.get(turn++ % candidates.size());
+        onTrial.put(server, chosen);
+        return chosen;
+    }
+
+    /** Keeps only those that are better, if there are any. */
+    private static void prefer(List<Address> candidates, Predicate<Address> isBetter) {
+        if (candidates.stream().anyMatch(isBetter)) {
+            candidates.removeIf(isBetter.negate());
+        }
+    }
+
+    /** A datagram has come from a server through a tunnel. */
+    void onHeard(Address server, Address gateway, long nowNs) {
+        onTrial.remove(server);
+        if (gateway.isIpv4()) {
+            ipv4ProvenUntilNs = nowNs + PROVEN_FOR_NS;
+        } else {
+            ipv6ProvenUntilNs = nowNs + PROVEN_FOR_NS;
+        }
     }
 
     /** Where to connect, or null if only the gateway's URL says. */

@@ -16,6 +16,9 @@ final class Reachability {
 
     private static final long OWN_ANSWER_NS = 3 * Timing.SECOND;
 
+    /** One question counts for this much silence at most. After that the client is only pausing between its tries. */
+    private static final long EACH_QUESTION_NS = 500 * Timing.MS;
+
     /** A destination that was left alone for this long is judged afresh. */
     private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
 
@@ -29,8 +32,13 @@ final class Reachability {
         long firstAskedNs;
         long lastAskedNs;
 
+        /** Its length when the destination was last asked. */
+        long countedNs;
+
         void onAsked(long nowNs) {
-            firstAskedNs = isAwaited && nowNs - lastAskedNs < FORGET_AFTER_NS ? firstAskedNs : nowNs;
+            boolean goesOn = isAwaited && nowNs - lastAskedNs < FORGET_AFTER_NS;
+            countedNs = goesOn ? lengthNs(nowNs) : 0;
+            firstAskedNs = goesOn ? firstAskedNs : nowNs;
             lastAskedNs = nowNs;
             isAwaited = true;
         }
@@ -41,15 +49,20 @@ final class Reachability {
         }
 
         long lengthNs(long nowNs) {
-            return isAwaited ? nowNs - firstAskedNs : 0;
+            return isAwaited ? countedNs + Math.min(nowNs - lastAskedNs, EACH_QUESTION_NS) : 0;
         }
     }
 
     /** The client has a datagram for it, whichever way that goes. */
     void onAsked(Address to, long nowNs) {
-        ofAll.onAsked(nowNs);
-        of(to).onAsked(nowNs);
-        of(to).hasAnswered &= !isCutOffFromAll(nowNs); // It may be another network by now.
+        Silence own = of(to);
+        own.onAsked(nowNs);
+        // One that was silent already when another answered says nothing about the network.
+        boolean isNews = own.firstAskedNs >= (ofAll.isAwaited ? ofAll.firstAskedNs : nowNs);
+        if (isNews || isCutOffFromAll(nowNs)) {
+            ofAll.onAsked(nowNs);
+        }
+        own.hasAnswered &= !isCutOffFromAll(nowNs); // It may be another network by now.
     }
 
     void onAnswered(Address from) {

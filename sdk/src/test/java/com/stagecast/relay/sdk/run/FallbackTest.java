@@ -147,7 +147,7 @@ class FallbackTest {
     }
 
     @Test
-    void norIsOneWhoseDoorIsKnownByAnotherAddress() throws Exception {
+    void noHostIsOnBothLanesPathsThoughItsDoorIsKnownByAnotherAddress() throws Exception {
         brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
         try (Door besideB = new Door(12, true);
                 Door besideA = new Door(11, true)) {
@@ -161,7 +161,7 @@ class FallbackTest {
     }
 
     @Test
-    void norIsOneBehindALoadBalancer() throws Exception {
+    void noHostIsOnBothLanesPathsBehindALoadBalancer() throws Exception {
         brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
         Address besideA = Address.ipv4(0x7f000001, 7);
         Address besideB = Address.ipv4(0x7f000002, 7);

@@ -43,6 +43,32 @@ class ReachabilityTest {
         assertThat(reachability.isCutOff(SILENT, nowNs)).isTrue();
     }
 
+    @Test
+    void aPauseAfterOneUnansweredQuestionIsNoReasonForATunnel() {
+        reachability.onAnswered(LIVE);
+        reachability.onAsked(SILENT, nowNs);
+        nowNs += 4000 * MS;
+
+        askBoth(100, false);
+
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isFalse();
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+    }
+
+    @Test
+    void askingOnlyADeadServerWhileWaitingForASeatIsNoReasonForATunnel() {
+        reachability.onAnswered(SILENT);
+        askBoth(100, true);
+
+        for (int ping = 0; ping < 20; ping++) {
+            nowNs += 100 * MS;
+            reachability.onAsked(SILENT, nowNs);
+        }
+
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isFalse();
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+    }
+
     private void askBoth(int durationMs, boolean oneAnswers) {
         for (int passedMs = 0; passedMs < durationMs; passedMs += 100) {
             reachability.onAsked(LIVE, nowNs);

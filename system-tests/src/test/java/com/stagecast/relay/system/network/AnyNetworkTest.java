@@ -87,6 +87,23 @@ class AnyNetworkTest {
     }
 
     @Test
+    void aPhoneThatChangesFromIpv4ToNat64AndThenLosesUdpGoesOnHearing() throws Exception {
+        hosts.startCluster(IPV4);
+        hosts.startNat64();
+        hosts.onPhone(GET_IPV4);
+        hosts.drop("meta l4proto tcp");
+        hosts.startApp(IPV4 + "2001:db8:64::c000:aa ipv4only.arpa\n");
+        hosts.assertAppHearsWithAStandby();
+
+        hosts.onPhone(GET_IPV6 + "ip -6 route add default via 2001:db8::1; ip -4 addr flush dev radio");
+        hosts.assertAppHears(100);
+        hosts.inCloud("nft flush chain inet way in");
+        hosts.drop("meta l4proto udp");
+
+        hosts.assertAppHears(100);
+    }
+
+    @Test
     void aPhoneThatChangesFromIpv4ToIpv6FindsItsWayBackToUdp() throws Exception {
         hosts.startCluster(IPV4 + IPV6);
         hosts.onPhone(GET_IPV4);
