@@ -211,7 +211,7 @@ public final class Registrations {
 
         @Override
         public Status status() {
-            return live == null ? Status.ofSpeaker(0, "", true, false, false, false) : live.status();
+            return live == null ? Status.ofSpeaker(0, "", true, false, false, false, false, 0) : live.status();
         }
 
         @Override

@@ -39,6 +39,8 @@ public interface Session {
      * @param onAir whether the brokers take this session's audio
      * @param yielding whether its participant has the floor, and is heard from another source
      * @param late whether its audio comes so late that listeners may not hear it
+     * @param ready whether its audio arrives in time and this server reaches a broker, so that it could go on air
+     * @param boundTo the only grant under which it may be heard, or 0 if that is any, or is not yet known
      */
     record Status(
             long room,
@@ -49,14 +51,14 @@ public interface Session {
             boolean mustMove,
             boolean onAir,
             boolean yielding,
-            boolean late) {
+            boolean late, boolean ready, long boundTo) {
         public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
-            return new Status(room, participant, false, ageNs, standby, move, false, false, false);
+            return new Status(room, participant, false, ageNs, standby, move, false, false, false, false, 0);
         }
 
         public static Status ofSpeaker(
-                long room, String participant, boolean move, boolean onAir, boolean yielding, boolean late) {
-            return new Status(room, participant, true, 0, false, move, onAir, yielding, late);
+                long room, String participant, boolean move, boolean onAir, boolean yielding, boolean late, boolean ready, long boundTo) {
+            return new Status(room, participant, true, 0, false, move, onAir, yielding, late, ready, boundTo);
         }
     }
 }

@@ -136,7 +136,7 @@ final class BrowserSocket extends SocketHandler implements Client {
         } else if (text.equals(ANSWER_NOW)) {
             if (!hurried) {
                 hurried = true;
-                sockets.env.post(this::onChanged);
+                sockets.env.post(this::onHurried);
             }
         } else if (text.startsWith(ORDER)) {
             sockets.env.post(() -> {
@@ -171,7 +171,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     public void channelInactive(ChannelHandlerContext context) {
         sockets.env.post(() -> {
             gone = true;
-            sockets.floorNews.remove(room, this);
+            sockets.statusQueue.remove(room, this);
             if (session != null) {
                 session.close();
             }
@@ -187,7 +187,7 @@ final class BrowserSocket extends SocketHandler implements Client {
             opened.close();
         } else {
             room = opened.status().room();
-            sockets.floorNews.add(room, this);
+            sockets.statusQueue.add(room, this);
         }
         onChanged();
     }
@@ -197,13 +197,20 @@ final class BrowserSocket extends SocketHandler implements Client {
         report(true);
     }
 
-    void onFloorChanged() {
-        if (!standsBy) {
-            report(false);
+    /** A speaker does not queue, since it may be unable to date its audio until it is answered. */
+    private void onHurried() {
+        if (session instanceof Source) {
+            report(true);
+        } else if (session != null) {
+            sockets.statusQueue.onAsked(this);
         }
     }
 
-    private void report(boolean isUrgent) {
+    boolean standsBy() {
+        return standsBy;
+    }
+
+    void report(boolean isUrgent) {
         Statuses.Question last = question;
         if (session == null || last == null || gone) {
             return;

@@ -30,7 +30,7 @@ public final class Sockets {
     final VoiceServer voice;
     final Signposts signposts;
     final Counters httpCounters;
-    final FloorNews floorNews;
+    final StatusQueue statusQueue;
     final OtherMachines otherMachines = new OtherMachines(this);
 
     private final Map<EventExecutor, Seconds> seconds = new ConcurrentHashMap<>();
@@ -46,7 +46,7 @@ public final class Sockets {
         this.voice = voice;
         this.signposts = signposts;
         this.httpCounters = httpCounters;
-        floorNews = new FloorNews(env, voice.mesh().feed());
+        statusQueue = new StatusQueue(env, voice.mesh().feed());
     }
 
     public void addTo(Routes routes, Doorman doorman, Speaking speaker, Resources resources, Address ownVoice) {

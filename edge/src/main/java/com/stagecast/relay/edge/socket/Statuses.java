@@ -47,7 +47,7 @@ final class Statuses {
             json.writeBooleanField("yielding", status.yielding());
             json.writeBooleanField("onAir", status.onAir());
             json.writeBooleanField("late", status.late());
-            json.writeNumberField("slackMs", sockets.floorNews.roundNs(status.room()) / Timing.MS);
+            json.writeNumberField("slackMs", sockets.statusQueue.longestWaitNs() / Timing.MS);
             if (room != null && room.floor().pending()) {
                 json.writeObjectFieldStart("handOff");
                 json.writeNumberField("grant", room.floor().grant());
@@ -55,6 +55,8 @@ final class Statuses {
                 json.writeEndObject();
             }
             if (status.speaks()) {
+                json.writeBooleanField("ready", status.ready());
+                json.writeNumberField("boundTo", status.boundTo());
                 json.writeStringField("machine", sockets.self.machine());
                 json.writeArrayFieldStart("otherMachines");
                 for (String url : sockets.otherMachines.urls()) {

@@ -100,6 +100,11 @@ public final class SpeakerMachine implements Machine {
         return place.isLive() && !ended && !isBoundElsewhere() ? grant : 0;
     }
 
+    /** The only grant that it may speak under, or 0 if that is any, or the next and not yet known. */
+    public long boundGrant() {
+        return boundGrant == SpeakerOptions.NEXT_GRANT ? 0 : boundGrant;
+    }
+
     /** Whether the participant has the floor, and another of its sources is the one that is heard. */
     public boolean isYielding() {
         return place.isKeptOut() && grant != 0 && !isBoundElsewhere();
