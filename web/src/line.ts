@@ -39,6 +39,10 @@ export interface Status {
   yielding: boolean;
   /** Whether this speaker's audio has lately arrived so late that listeners may miss it. */
   late: boolean;
+  /** For a speaker: whether its audio arrives in time and its server reaches a broker, so that it could go on air. */
+  ready?: boolean;
+  /** For a speaker: the only grant under which its server lets it be heard, or 0 if it is not bound to one yet. */
+  boundTo?: number;
   /** For a speaker: the machine that its server is on, and the URLs of a few servers on others. */
   machine?: string;
   otherMachines?: string[];
@@ -72,12 +76,13 @@ export class Line {
   readonly clock = new ServerClock();
   /** When audio last came, or a beacon in its place. */
   heardMs = 0;
+  hasEnded = false;
   readonly #socket: WebSocket;
   readonly #events: LineEvents;
   #patienceMs: number;
   #messages = 0;
   #hurriedMs = -Infinity;
-  /** How much longer an answer may take if the whole room asks at once. */
+  /** How much longer an answer may take if all the server's browsers ask at once. */
   #slackMs = 0;
   #watchdog: ReturnType<typeof setTimeout> | undefined;
 
@@ -183,6 +188,7 @@ export class Line {
   }
 
   #end(error: RelayError): void {
+    this.hasEnded = true;
     this.close();
     this.#events.onEnded(error);
   }

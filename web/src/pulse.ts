@@ -10,15 +10,20 @@ const QUIET_TICKS = 5;
 /**
  * Notices a path that has died without a word, as when Wi-Fi gives way to mobile. `pulse` changes whenever audio or a
  * beacon comes. When it stops the link's servers are asked, which tells a lost path from a speaker's silence.
+ *
+ * If the audio outlives all the lines, a standby has taken over. Nobody is left to ask, so the watch ends: the link is
+ * soon replaced anyway, and a pause in speech must not make all the lost server's listeners do that at once.
  */
 export function watchPulse(link: Link, pulse: () => number | undefined, lines: () => (Line | undefined)[]): void {
   let last: number | undefined;
   let quietTicks = 0;
+  let beatsWithoutLine = 0;
   const timer = setInterval(async () => {
     const beat = pulse();
     quietTicks = beat === last ? quietTicks + 1 : 0;
     last = beat;
-    if (quietTicks !== QUIET_TICKS || !beat) return;
+    if (quietTicks === 0 && lines().every((line) => line?.hasEnded)) beatsWithoutLine++;
+    if (quietTicks !== QUIET_TICKS || !beat || beatsWithoutLine > QUIET_TICKS) return;
     const answers = await Promise.all(lines().map((line) => line?.answers()));
     if (!answers.includes(true) && pulse() === beat) link.lose(new RelayError("no_answer"));
   }, TICK_MS);

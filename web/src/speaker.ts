@@ -76,7 +76,7 @@ export class Speaker {
   get status(): Status | undefined {
     const status = this.#leading()?.status;
     if (!status || (status.yielding && this.#ways().some((way) => way.sendsUnseen))) return undefined;
-    return { ...status, standby: this.#machines() > 1 };
+    return { ...status, standby: machines(this.#ways().filter((way) => way.status?.ready)) > 1 };
   }
 
   /** Confines the microphone to the grant of this number from now on, as the option `grant` does. */
@@ -92,10 +92,6 @@ export class Speaker {
 
   #ways(): Way[] {
     return [this.#main, this.#backup, ...(this.#standIn ? [this.#standIn] : [])];
-  }
-
-  #machines(): number {
-    return new Set(this.#ways().flatMap(({ status }) => (status ? [status.machine] : []))).size;
   }
 
   /** The way that is heard, or would be. A node that has yet to learn of the floor's last change is not asked. */
@@ -130,7 +126,9 @@ export class Speaker {
   }
 
   #onStatus(way: Way, told: Status): void {
-    if (this.#grant === "next" && told.speaker === told.participant) this.#grant = told.grant;
+    // Each node settles for itself which grant is the next, so the first to say holds for all.
+    if (this.#grant === "next" && told.boundTo) this.#grant = told.boundTo;
+    if (told.boundTo && told.boundTo !== this.#grant) way.rebind();
     this.#tendStandIn();
     this.#keepApart();
     const [leading, status] = [this.#leading(), this.status];
@@ -157,7 +155,7 @@ export class Speaker {
   #keepApart(): void {
     const told = this.#ways().filter((way) => way.status);
     const mover = told.findLast(({ status }) => !status?.onAir);
-    if (this.#machines() > 1) for (const way of told) way.onApart();
+    if (machines(told) > 1) for (const way of told) way.onApart();
     else if (told.length > 1 && mover?.status?.otherMachines?.length) mover.moveAway();
   }
 
@@ -174,6 +172,10 @@ export class Speaker {
     this.#state = state;
     notify(() => this.#options.onState?.(state, cause));
   }
+}
+
+function machines(ways: Way[]): number {
+  return new Set(ways.map(({ status }) => status?.machine)).size;
 }
 
 function checked(grant: number): number {

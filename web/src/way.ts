@@ -1,5 +1,6 @@
 import type { Admission } from "./admission.js";
 import { type Events, Keeper } from "./keeper.js";
+import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { watchPulse } from "./pulse.js";
 import type { RelayError } from "./relay-error.js";
@@ -27,6 +28,11 @@ export class Way extends Keeper {
   /** Why it is down, unless it has only just begun. */
   setback: RelayError | undefined;
   #url = "";
+  /** The other machines that its node named last. */
+  #neighbours: string[] = [];
+  /** Attempts that have failed since it was last up. */
+  #failures = 0;
+  #longShots = 0;
   readonly #tried = new Set<string>();
   #move = { dueMs: 0, waitMs: FIRST_MOVE_WAIT_MS };
 
@@ -52,6 +58,12 @@ export class Way extends Keeper {
     super.redial();
   }
 
+  /** Replaces a link that is bound to the wrong grant, and does not let it be heard meanwhile. */
+  rebind(): void {
+    this.link?.move();
+    if (this.status?.onAir) this.link?.close();
+  }
+
   /** Looks for another machine, less and less often, since there may be none within reach. */
   moveAway(): void {
     const { dueMs, waitMs } = this.#move;
@@ -71,21 +83,35 @@ export class Way extends Keeper {
   /** Goes round all that are known, and comes last to those of the other ways. */
   protected override nextUrl(): string {
     const others = this.caster.ways().filter((way) => way !== this && !way.setback);
-    const known = [...this.caster.urls, ...others.flatMap((way) => way.#neighbours())];
-    if (known.every((url) => this.#tried.has(url))) this.#tried.clear();
+    const known = [...this.caster.urls, ...others.flatMap((way) => (way.status ? way.#neighbours : []))];
+    const isRoundOver = known.every((url) => this.#tried.has(url));
+    if (isRoundOver) this.#tried.clear();
+    const longShot = isRoundOver && this.#failures > 0 ? this.#longShot(known) : undefined;
     const untried = known.filter((url) => !this.#tried.has(url));
-    this.#url = untried.find((url) => others.every((way) => way.#url !== url)) ?? untried[0] ?? "";
+    this.#url = longShot ?? untried.find((url) => others.every((way) => way.#url !== url)) ?? untried[0] ?? "";
     this.#tried.add(this.#url);
     return this.#url;
   }
 
-  #neighbours(): string[] {
-    return (this.status?.otherMachines ?? []).filter((url) => !isBehindProxy(url, this.#url)).map(canonical);
+  /**
+   * A machine that a lost node had named, which saves a speaker whose whole cell is gone. It may be out of reach and
+   * take seconds to fail, so only the main way tries one, between rounds.
+   */
+  #longShot(known: string[]): string | undefined {
+    const named = [...new Set(this.caster.ways().flatMap((way) => way.#neighbours))].filter(
+      (url) => !known.includes(url),
+    );
+    return this.role === "main" ? named[this.#longShots++ % named.length] : undefined;
+  }
+
+  protected override onStatus(_link: Link, { otherMachines = [] }: Status): void {
+    this.#neighbours = otherMachines.filter((url) => !isBehindProxy(url, this.#url)).map(canonical);
   }
 
   /** One node may be behind with keys or rooms. While another way is up, it is for that way's node to end the speaker. */
   protected override onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" {
     this.setback = refusal;
+    this.#failures++;
     const isVouchedFor = this.caster.ways().some((way) => way !== this && way.isUp);
     return refusal.reason === "unsupported_browser" || (isFinal && !isVouchedFor) ? "end" : "retry";
   }
@@ -93,6 +119,7 @@ export class Way extends Keeper {
   protected override onLink(link: Link | undefined): void {
     if (!link) return;
     this.setback = undefined;
+    this.#failures = 0;
     this.caster.urls.add(this.#url);
   }
 

@@ -75,6 +75,8 @@ test("a caster whose UDP is dropped is heard on by WebSocket, and by WebRTC agai
   await protectedOn(page, "webrtc");
   await costsLittle(t, ear, async () => {
     gate.blocks = () => true;
+    const isAlone = () => probe.speaker?.status?.standby === false && !probe.speaker.udpBlocked;
+    await eventually("no standby, before WebRTC is given up", () => page.evaluate(isAlone));
     await eventually("the verdict", () => page.evaluate(() => probe.speaker?.udpBlocked));
     await protectedOn(page, "websocket");
     gate.blocks = () => false;
@@ -102,4 +104,14 @@ test("a page that is out of touch is not heard when its floor is taken and grant
 
   assert.equal(await zoe.hasOpenMicrophone(), true);
   assert.equal(await ear.count(), heard);
+});
+
+test("a caster with one URL is heard again through another cell when its own is killed", async (t) => {
+  const { page, ear } = await show(t);
+  await protectedOn(page, "webrtc");
+
+  t.after(() => cluster.run("up"));
+  await Promise.all([1, 2, 3].map((i) => cluster.signal(`cell-1-${i}`, "SIGKILL")));
+
+  await ear.hearsMore(100);
 });

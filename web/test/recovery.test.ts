@@ -111,6 +111,8 @@ test("a speaker whose node reaches no broker tries another node", async (t) => {
   await page.evaluate((given) => probe.speak(given), options);
   const onAir = () => eventually("the air", () => page.evaluate(() => probe.speaker?.status?.onAir), 40_000);
   await onAir();
+  const isSettled = () => probe.speaker?.status?.standby && probe.speaker.status.server === "cell-1-2";
+  await eventually("a speaker with no other cause to move", () => page.evaluate(isSettled));
 
   const signal = (name: NodeJS.Signals) => Promise.all([1, 2, 3].map((i) => cluster.signal(`core-${i}`, name)));
   t.after(() => signal("SIGCONT"));

@@ -177,6 +177,8 @@ for (const transport of ["webrtc", "websocket"] as const) {
     const servers = () => page.evaluate(() => `${probe.listener?.status?.server} ${probe.speaker?.status?.server}`);
     const wanted = new RegExp(`^${next.slice(0, -1)}[12] cell-1-[12]$`); // each may be at its URL's neighbour
     await eventually("other servers", async () => wanted.test(await servers()));
+    // The way that is left was let in by the token, so only a second one shows that the receipt works.
+    await eventually("a new second way", () => page.evaluate(() => probe.speaker?.status?.standby));
     await studio.hears(page, "ben");
 
     await cluster.run("room", "end", room);

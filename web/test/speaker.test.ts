@@ -38,6 +38,10 @@ function hosts(): string[] {
   return Socket.opened.map(({ url }) => new URL(url).host);
 }
 
+function grants(): (string | null)[] {
+  return Socket.opened.map(({ url }) => new URL(url).searchParams.get("grant"));
+}
+
 test("a caster opens a main and a backup source of one application, on two nodes, with one token", async (t) => {
   const token = t.mock.fn(() => "t");
   await cast(t, { token });
@@ -107,6 +111,54 @@ test("a caster is not on air by the word of a node that has missed a hand-off", 
   await accept(1, "two", { grant: 9, onAir: false });
 
   assert.equal(speaker.status?.onAir, false);
+});
+
+test("a caster with one URL that loses both its nodes at once dials another that they had named", async (t) => {
+  await cast(t, { url: "http://one" });
+  const otherMachines = ["http://two", "http://far"];
+  const heard = await accept(0, "one", { otherMachines, onAir: true });
+  await accept(1, "one", { otherMachines });
+  await pass(t, 100);
+  const waiting = await accept(2, "two", { otherMachines: ["http://one", "http://far"] });
+
+  for (const socket of [heard, waiting]) socket.onclose?.();
+  for (let round = 0; round < 3; round++) {
+    await pass(t, PROMISED_GAP_MS);
+    for (const socket of Socket.opened) socket.onclose?.();
+  }
+
+  assert.ok(hosts().includes("far"), `it dialled ${hosts()}`);
+});
+
+test("a caster has no standby in a way whose audio could not go on air", async (t) => {
+  const speaker = await cast(t);
+  await accept(0, "one", { ready: false });
+  await accept(1, "two", { onAir: true });
+
+  assert.equal(speaker.status?.standby, false);
+});
+
+test("a way that opens late, and takes a later grant for the next one, is closed and bound to the first", async (t) => {
+  const speaker = await cast(t, { grant: "next" });
+  await accept(0, "one", { grant: 5, boundTo: 5, onAir: true });
+  await accept(0, "one", { grant: 9, boundTo: 5, onAir: false });
+
+  const late = await accept(1, "two", { grant: 9, boundTo: 9, onAir: true });
+
+  assert.deepEqual([late.closed, speaker.status?.onAir], [true, false]);
+  await pass(t, PROMISED_GAP_MS);
+  assert.deepEqual(grants(), ["next", "next", "5"]);
+});
+
+test("a way that took the last turn's grant for the next one is bound to the caster's own", async (t) => {
+  const speaker = await cast(t, { grant: "next" });
+  speaker.bindTo(9);
+  await accept(0, "one", { grant: 9, boundTo: 5 });
+  const heard = await accept(1, "two", { grant: 9, boundTo: 9, onAir: true });
+
+  await pass(t, 100);
+
+  assert.deepEqual([grants(), heard.closed], [["next", "next", "9"], false]);
 });
 
 test("a browser that cannot encode for a WebSocket sends twice by WebRTC", async (t) => {

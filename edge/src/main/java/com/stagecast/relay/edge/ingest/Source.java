@@ -172,7 +172,14 @@ public final class Source implements Session, SpeakerEvents {
         boolean yielding = speaker.isYielding() || (speaker.grant() != 0 && stream.isWaiting());
         boolean reachesRoom = hasLane && onAir && !isUnheard();
         return Status.ofSpeaker(
-                owner.room(), owner.participant(), !hasLane, reachesRoom, hasLane && yielding, speaker.isLate(), hasLane && !isUnheard(), speaker.boundGrant());
+                owner.room(),
+                owner.participant(),
+                !hasLane,
+                reachesRoom,
+                hasLane && yielding,
+                speaker.isLate(),
+                hasLane && !isUnheard(),
+                speaker.boundGrant());
     }
 
     private boolean isUnheard() {

@@ -51,13 +51,22 @@ public interface Session {
             boolean mustMove,
             boolean onAir,
             boolean yielding,
-            boolean late, boolean ready, long boundTo) {
+            boolean late,
+            boolean ready,
+            long boundTo) {
         public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
             return new Status(room, participant, false, ageNs, standby, move, false, false, false, false, 0);
         }
 
         public static Status ofSpeaker(
-                long room, String participant, boolean move, boolean onAir, boolean yielding, boolean late, boolean ready, long boundTo) {
+                long room,
+                String participant,
+                boolean move,
+                boolean onAir,
+                boolean yielding,
+                boolean late,
+                boolean ready,
+                long boundTo) {
             return new Status(room, participant, true, 0, false, move, onAir, yielding, late, ready, boundTo);
         }
     }
