@@ -38,7 +38,28 @@ of the audio to 1%. These are the failures in seeds 1 to 140. The first two rows
 | Rationed to one hand-off in 5 s, after five ([patch](silence-in-a-hand-off.patch)) | 0 | 4 | 9 (1.6%) |
 | For listeners over 140 ms away | 3 | 3 | 3 (1.1%) |
 
-We kept the second. The 500 ms is a promise and the share is a cost, and rationing saved little of it.
+We kept the second at first, but it broke one limit to keep another.
+
+## The listener warns its standby
+
+A false request for cover costs a round trip of doubled audio, so a listener waits before it sends one. A warning costs at most the two frames, and only in a hand-off, so it can go as soon as the server is late.
+Beyond 160 ms even that is too late for the holder's last playable frame, so that one is still sent unasked. Each row adds to the one above, and counts the failures in seeds 1 to 140.
+
+| Version | Gaps over 500 ms | Standbys' share |
+|---|---|---|
+| Two frames unasked | 7 | 11 |
+| Warnings | 13 | 2 |
+| Servers end their bundles at the two frames, and listeners of busy servers and new standbys warn too | 5 | 2 |
+| A warning lasts 200 ms, not 300 | 8 | 3 |
+| The last warning allows nothing for jitter | 11 | 1 |
+| The SDK holds no frame past its deadline, or until a hand-off's silence reaches 500 ms | 6 | 1 |
+
+Any change moves the simulation's random losses, so small differences may be chance. Seeds 1,001 to 1,140 were not used for tuning. There the gaps went from 7 to 3, and the shares from 9 to 2.
+
+Traces showed two causes that we had not guessed. A server that bundles six frames added up to 100 ms at each end of the silence. And the SDK kept frames behind a hole as if each had 400 ms to live,
+so the holder's last ones expired while they waited, and the successor's first ones waited however long the silence already was.
+
+One case is lost. If the holder stops at the call, no frame shows the listener a hand-off, so it warns only once its server is late, and no longer gets the successor's first frame unasked.
 
 ## What is left
 

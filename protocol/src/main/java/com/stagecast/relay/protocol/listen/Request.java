@@ -13,10 +13,13 @@ public sealed interface Request {
     /** How long a standby plays after a {@link Cover}. */
     int COVER_MS = 1000;
 
+    /** How long a standby heeds a {@link Warn}. By then a {@link Cover} has followed, if one is needed. */
+    int WARN_MS = 200;
+
     /** The most frames by which a repeat can follow its original. */
     int LONGEST_LAG = 6;
 
-    /** Beside a ping's repeats: the listener is so far away that its standby is to send it two frames of each hand-off. */
+    /** Beside a ping's repeats: the listener is so far away that its standby is to send it one frame of each hand-off. */
     int FAR = 1 << LONGEST_LAG;
 
     /** The most that a listener reports in a {@link Ping} for loss without a queue. */
@@ -125,6 +128,17 @@ public sealed interface Request {
         }
     }
 
+    /**
+     * Tells a standby that a far listener may soon need cover. Around a hand-off it sends one or two single frames after the mark, and
+     * otherwise nothing.
+     */
+    record Warn(Mark after) implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return after.write(out.u8(9));
+        }
+    }
+
     Writer write(Writer out);
 
     static Request read(Reader in) {
@@ -145,6 +159,7 @@ public sealed interface Request {
             case 6 -> new Leave();
             case 7 -> new Renew();
             case 8 -> new Show(in.bytes());
+            case 9 -> new Warn(Mark.read(in));
             default -> throw new MalformedException("unknown request of a listener");
         };
     }

@@ -42,6 +42,7 @@ class ListenWireTest {
                         new Request.Resend(Mark.NONE, MARK),
                         new Request.Cover(MARK, 0),
                         new Request.Rest(),
+                        new Request.Warn(new Mark(1, 2)),
                         new Request.Proof(-1, MARK),
                         new Request.Renew(),
                         new Request.Show(new byte[5]),

@@ -59,6 +59,7 @@ final class Gate {
     private Mark tooOld = Mark.NONE; // the last frame that came too late, and so is not waited for
     private Mark newest = Mark.NONE; // of the frames that came in time
     private long newestNs;
+    private Mark cutShort = Mark.NONE; // the newest that had a deadline
     private long announcedUntilNs;
     private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
     private long lossyUntilNs;
@@ -80,6 +81,11 @@ final class Gate {
 
     Mark mark() {
         return sequencer.mark();
+    }
+
+    /** When a hand-off's silence began, or {@code Long.MAX_VALUE} if there is none. */
+    long handoffSilentSinceNs() {
+        return last != null && cutShort.isAfter(Mark.of(last)) ? lastPlayedNs : Long.MAX_VALUE;
     }
 
     boolean isLossy(long nowNs) {
@@ -246,8 +252,17 @@ final class Gate {
                 gaps.speaker());
     }
 
-    /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
+    /** A frame that can be played waits neither past its deadline, nor until a hand-off's silence is too long. */
     private long patienceNs(Frame frame, long nowNs) {
+        long playableNs =
+                isInTime(frame, nowNs) ? frame.captureNs() + frame.lifeUs() * 1000L - SPARE_NS - nowNs : Long.MAX_VALUE;
+        long silenceLeftNs = LONGEST_SILENCE_NS - (nowNs - lastPlayedNs);
+        boolean endsHandoff = last != null && frame.grant() != last.grant() && silenceLeftNs > -HAND_OVER_NS;
+        return Math.min(playableNs, endsHandoff ? silenceLeftNs : patienceForHoleNs(frame, nowNs));
+    }
+
+    /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
+    private long patienceForHoleNs(Frame frame, long nowNs) {
         long missing = frame.grant() == mark().grant() ? frame.sequence() - mark().sequence() : 0;
         if (last == null || missing <= 0 || missing > Sequencer.MAX_WAITING) {
             return Timing.MAX_AGE_NS; // it is the first, or the sequence has jumped at the start of a take
@@ -276,6 +291,7 @@ final class Gate {
         if (!isTooOld && place.isAfter(newest)) {
             newest = place;
             newestNs = nowNs;
+            cutShort = frame.lifeUs() < Frame.FULL_LIFE_US ? place : cutShort;
         }
         if (news) {
             from.heard.seen = place;

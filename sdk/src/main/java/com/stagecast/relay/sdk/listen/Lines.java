@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * standby that it is about to have.
  */
 final class Lines {
-    /** From this round trip on, the silences of a hand-off and of asking for cover can add up to over 500 ms. */
-    private static final long FAR_RTT_NS = 100 * Timing.MS;
+    /** From this round trip on, a {@linkplain Warnings warning} can come too late for the last of a holder's frames that can be played. */
+    private static final long FAR_RTT_NS = 160 * Timing.MS;
 
     static final int PLACES = 4;
 
@@ -222,7 +222,7 @@ final class Lines {
         refusals = line.keys() == null ? refusals : 0;
         if (line.isPingDue(nowNs)) {
             String behind = server == null ? "" : server.server();
-            int far = line.isMeasured() && line.clock.bestRttNs() > FAR_RTT_NS ? Request.FAR : 0;
+            int far = line.clock.bestRttNs() > FAR_RTT_NS ? Request.FAR : 0;
             line.ping(new Request.Ping(nowNs, false, repeats | far, behind, "", 0), Line.Urgency.USUAL, nowNs);
         }
         return line.onTick();

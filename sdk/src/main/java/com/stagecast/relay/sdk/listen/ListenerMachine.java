@@ -47,6 +47,7 @@ public final class ListenerMachine implements Machine {
     private final Gate gate;
     private final Lines lines;
     private final Search search;
+    private final Warnings warnings = new Warnings();
     private final Failover failover;
     private ListenerState state = ListenerState.JOINING;
     private Cause cause = Cause.NONE;
@@ -487,6 +488,9 @@ public final class ListenerMachine implements Machine {
         boolean busy = server != null && server.heard.isBusy(nowNs);
         boolean unsteady = gate.isLossy(nowNs) || (server != null && server.heard.isUnsteady());
         failover.covers.describeLink(unsteady, busy);
+        if (server != null && failover.state() == Failover.State.TRUSTING) {
+            dueNs = Math.min(dueNs, warnings.step(server, standby, gate, nowNs));
+        }
         Failover.Grade grade = server == null ? Failover.Grade.FAILING : server.heard.grade(cover, nowNs);
         Failover.Grade coverGrade = cover.grade(server == null ? cover : server.heard, nowNs);
         return Math.min(dueNs, failover.step(grade, coverGrade, moving || server == null, standby, gate.mark(), nowNs));

@@ -17,6 +17,9 @@ final class Reception {
     /** The cell notices a death without us, so a nearly full server can be given this much, rather than all ask for help. */
     private static final long HICCUP_NS = 60 * Timing.MS;
 
+    /** By how much a server's timer may miss a promise. */
+    private static final long TIMER_NS = 5 * Timing.MS;
+
     /** A new address may cost two round trips and 200 ms. */
     private static final long KNOCK_NS = 160 * Timing.MS;
 
@@ -145,6 +148,11 @@ final class Reception {
         return nowNs >= promisedByNs
                 ? Long.MAX_VALUE
                 : nowNs < overdueNs ? Math.min(overdueNs, promisedByNs) : promisedByNs;
+    }
+
+    /** When its next datagram is later than any has lately been. */
+    long lateNs() {
+        return audioNs - queueNs + promiseNs + longestQueueNs + (tight ? HICCUP_NS : TIMER_NS);
     }
 
     long promisedByNs() {

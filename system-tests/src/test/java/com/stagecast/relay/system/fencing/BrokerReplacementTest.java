@@ -248,7 +248,8 @@ class BrokerReplacementTest {
         stage.deafen("ann"); // so that she goes on sending to it
 
         stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 1000));
-        assertThat(stage.world.runUntil(() -> !stage.slot(Lane.A).deposed().isEmpty(), 100 * MS)).isTrue();
+        assertThat(stage.world.runUntil(() -> !stage.slot(Lane.A).deposed().isEmpty(), 100 * MS))
+                .isTrue();
         stage.world.runFor(Timing.MAX_AGE_NS + 5 * MS); // by when the frames from before that have expired
 
         assertThat(stage.admittedInASecond("broker-a1")).isZero();
@@ -259,14 +260,16 @@ class BrokerReplacementTest {
         long epoch = stage.slot(Lane.A).epoch();
         stage.deafen("ann"); // so that she goes on sending to it
         stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 1000));
-        assertThat(stage.world.runUntil(() -> !stage.slot(Lane.A).deposed().isEmpty(), 100 * MS)).isTrue();
+        assertThat(stage.world.runUntil(() -> !stage.slot(Lane.A).deposed().isEmpty(), 100 * MS))
+                .isTrue();
         long deposedNs = stage.world.nowNs();
 
         stage.kill("broker-b1"); // so that its copies are the ones played
         stage.world.runFor(SECOND);
 
         assertThat(stage.played)
-                .filteredOn(each -> each.frame().lane() == Lane.A && each.frame().brokerEpoch() == epoch)
+                .filteredOn(
+                        each -> each.frame().lane() == Lane.A && each.frame().brokerEpoch() == epoch)
                 .extracting(each -> each.atNs() - deposedNs)
                 .anyMatch(afterNs -> afterNs > 200 * MS)
                 .allMatch(afterNs -> afterNs < Timing.MAX_AGE_NS);

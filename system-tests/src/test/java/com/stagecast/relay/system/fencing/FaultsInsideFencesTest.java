@@ -12,8 +12,8 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.Slow;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -76,7 +76,8 @@ class FaultsInsideFencesTest {
         assertThat(stage.fencedFrames()).isEmpty();
         for (Answered call : answered) {
             assertThat(stage.played)
-                    .filteredOn(each -> each.atNs() > call.atNs() && each.frame().grant() < call.grant())
+                    .filteredOn(
+                            each -> each.atNs() > call.atNs() && each.frame().grant() < call.grant())
                     .as("played after " + call)
                     .isEmpty();
         }
@@ -88,7 +89,8 @@ class FaultsInsideFencesTest {
         long forNs = 400 * MS + random.nextLong(2 * SECOND);
         long[] untilNs = {0};
         harms.add((from, to, _) -> {
-            if (untilNs[0] == 0 && anyMemberHas(catalog -> catalog.room(ROOM).notice().isScheduled())) {
+            if (untilNs[0] == 0
+                    && anyMemberHas(catalog -> catalog.room(ROOM).notice().isScheduled())) {
                 untilNs[0] = stage.world.nowNs() + forNs;
             }
             boolean leavesRegistry = from.startsWith("registry") && !to.startsWith("registry");
@@ -102,7 +104,9 @@ class FaultsInsideFencesTest {
     private void call() {
         switch (random.nextInt(7)) {
             case 0 -> change(new Write.RevokeFloor(ROOM));
-            case 1 -> stage.cluster.call("inside-" + calls++, new Write.RemoveParticipant(ROOM, any(List.of("ann", "bob"))), _ -> {});
+            case 1 ->
+                stage.cluster.call(
+                        "inside-" + calls++, new Write.RemoveParticipant(ROOM, any(List.of("ann", "bob"))), _ -> {});
             case 2 -> drain(any(BROKERS));
             default -> change(new Write.GrantFloor(ROOM, any(List.of("ann", "bob", "cat"))));
         }
@@ -122,8 +126,9 @@ class FaultsInsideFencesTest {
             case 5 -> harm((from, to, _) -> from.equals(broker) && to.startsWith(others) ? lateNs : 0, forNs);
             default -> // It keeps its twin, its speakers and its leases, and gets no more of the catalog.
                 harm(
-                        (from, to, bytes) ->
-                                to.equals(broker) && bytes > 60 && from.matches("(registry|cell|broker).*") ? Harm.LOST : 0,
+                        (from, to, bytes) -> to.equals(broker) && bytes > 60 && from.matches("(registry|cell|broker).*")
+                                ? Harm.LOST
+                                : 0,
                         forNs);
         }
     }
@@ -150,14 +155,16 @@ class FaultsInsideFencesTest {
 
     private void change(Write<RoomInfo> write) {
         stage.cluster.call("inside-" + calls++, write, answer -> {
-            if (answer instanceof Answer.Ok<RoomInfo>(RoomInfo room) && !room.floor().pending()) {
+            if (answer instanceof Answer.Ok<RoomInfo>(RoomInfo room)
+                    && !room.floor().pending()) {
                 answered.add(new Answered(stage.world.nowNs(), room.floor().grant()));
             }
         });
     }
 
     private void runUntil(Predicate<Catalog> reached) {
-        assertThat(stage.world.runUntil(() -> anyMemberHas(reached), 5 * SECOND)).isTrue();
+        assertThat(stage.world.runUntil(() -> anyMemberHas(reached), 5 * SECOND))
+                .isTrue();
     }
 
     private boolean anyMemberHas(Predicate<Catalog> state) {

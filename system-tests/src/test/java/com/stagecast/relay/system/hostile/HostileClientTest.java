@@ -114,6 +114,7 @@ class HostileClientTest {
                         new Request.Resend(Mark.NONE, Mark.LAST),
                         new Request.Cover(Mark.NONE, 0),
                         new Request.Rest(),
+                        new Request.Warn(Mark.NONE),
                         new Request.Proof(1, Mark.FIRST))
                 .map(request -> request.write(new Writer()).toBytes())
                 .toList();

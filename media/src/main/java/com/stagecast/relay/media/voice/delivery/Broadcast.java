@@ -46,6 +46,7 @@ public final class Broadcast implements Wave.Schedule {
     private int frameBytes;
     private long frameDueNs;
     private long heldNs;
+    private long lastStone = -1;
     private boolean feedAlive;
 
     public Broadcast(FanOut fanOut, Wards wards, Random random) {
@@ -134,13 +135,40 @@ public final class Broadcast implements Wave.Schedule {
                 fanOut.enqueue(early, nowNs);
             }
         }
-        if (stones.isOne(frame, nowNs) && !pace.isBusy()) {
-            for (Wave wave : waves) {
-                if (wave.isFar && !wave.plays) {
-                    wave.stone = backlog.end() - 1;
-                    fanOut.enqueue(wave, nowNs);
-                }
+        if (stones.isOne(frame, nowNs)) {
+            onStone(hasTime && !pace.sheds(), nowNs);
+        }
+    }
+
+    /** A bundle that waited to be filled would lengthen the hand-off's silence at either end. */
+    private void onStone(boolean endsBundles, long nowNs) {
+        lastStone = backlog.end() - 1;
+        for (Wave wave : waves) {
+            if (wave.plays && endsBundles && wave.next <= lastStone) {
+                fanOut.enqueue(wave, nowNs);
+            } else if (!wave.plays && wave.isFar && stones.isEnding() && !pace.isBusy()) {
+                wave.stone = lastStone;
+                fanOut.enqueue(wave, nowNs);
             }
+        }
+        stones.warned(nowNs).forEach(member -> sendStone(member, nowNs));
+    }
+
+    /** A listener that this server stands by for is to get the {@link SteppingStones} of a hand-off that falls about now. */
+    public void warn(Wave.Member member, Mark after, long nowNs) {
+        if (!pace.isBusy()) {
+            backlog.expire(nowNs);
+            stones.warn(member, nowNs);
+            if (backlog.after(after) <= lastStone) {
+                sendStone(member, nowNs);
+            }
+        }
+    }
+
+    private void sendStone(Wave.Member member, long nowNs) {
+        Wave wave = member.wave;
+        if (wave != null && !wave.plays && !(wave.isFar && stones.isEnding())) {
+            sendTo(member, backlog.end() - 1, backlog.end(), false, nowNs);
         }
     }
 

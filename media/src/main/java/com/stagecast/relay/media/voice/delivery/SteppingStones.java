@@ -1,18 +1,25 @@
 package com.stagecast.relay.media.voice.delivery;
 
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.Set;
 
 /**
- * Picks the two frames of a hand-off that standbys send their far listeners unasked: about the last of the holder's that such a
+ * Picks the two frames of a hand-off that standbys send to far listeners, and knows who has asked for them: about the last of the holder's that such a
  * listener can play, and the first of the successor's. If its server fails just before or after the hand-off's silence, the wait for
  * cover is then a gap of its own, and does not add to that one. See journal/decisions/silence-in-a-hand-off.md.
  */
 final class SteppingStones {
-    /** The life that a frame needs for a round trip of 200 ms and the SDK's margin, and two frames more. */
-    private static final long LAST_PLAYABLE_NS = 260 * Timing.MS;
+    /** The life that a frame needs for a round trip of 200 ms and the SDK's margin, and a frame and a half more. */
+    private static final long LAST_PLAYABLE_NS = 250 * Timing.MS;
 
+    /** They are sent to one by one, ahead of the room's waves. A crowd's server has stalled, which the cell sees by itself. */
+    private static final int MAX_WARNED = 1024;
+
+    private final Object2LongLinkedOpenHashMap<Wave.Member> warnedUntilNs = new Object2LongLinkedOpenHashMap<>(0);
     private long grant;
     private boolean ending;
 
@@ -23,5 +30,23 @@ final class SteppingStones {
         grant = frame.grant();
         ending = ends;
         return isOne;
+    }
+
+    /** Whether the last frame was of the holder's last words. */
+    boolean isEnding() {
+        return ending;
+    }
+
+    void warn(Wave.Member member, long nowNs) {
+        if (warned(nowNs).size() < MAX_WARNED) {
+            warnedUntilNs.putAndMoveToLast(member, nowNs + Request.WARN_MS * Timing.MS);
+        }
+    }
+
+    Set<Wave.Member> warned(long nowNs) {
+        while (!warnedUntilNs.isEmpty() && warnedUntilNs.getLong(warnedUntilNs.firstKey()) <= nowNs) {
+            warnedUntilNs.removeFirstLong();
+        }
+        return warnedUntilNs.keySet();
     }
 }

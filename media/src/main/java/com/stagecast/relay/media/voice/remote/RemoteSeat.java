@@ -121,6 +121,7 @@ final class RemoteSeat extends Seat {
                 case Request.Ping ping -> onPing(ping, nowNs);
                 case Request.Resend resend -> playback.onResend(resend, nowNs);
                 case Request.Cover cover -> playback.onCover(cover, nowNs);
+                case Request.Warn warn -> audience.broadcast.warn(playback, warn.after(), nowNs);
                 case Request.Rest _ -> playback.endCover(nowNs);
                 case Request.Renew _ -> renew();
                 case Request.Show show ->
