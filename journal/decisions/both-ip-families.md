@@ -45,6 +45,8 @@ was passed on by name, and waited 250 ms again. Tunnels now begin in the family 
 | Both families work | 0.97 to 1.42 s | 0 of 6 |
 | IPv4 dropped, before | 1.42 to 3.13 s | 5 of 8 |
 | IPv4 dropped, after, with the machine less busy | 1.07 to 1.43 s | 0 of 8 |
+| IPv4 dropped, before, in runs that alternate with the next row | 1.32 to 1.69 s | 2 of 10 |
+| IPv4 dropped, after | 0.99 to 1.26 s | 0 of 10 |
 
 ## Needless tunnels after the loss of a cell
 
