@@ -125,7 +125,7 @@ public final class Link {
     void onClocks(long askedNs, long run, long peerUs, long peerWallMs, boolean bothTrusted) {
         long nowNs = env.nowNs();
         clock.onAnswer(askedNs, peerUs, nowNs);
-        wall.onAnswer(peerUs, peerWallMs, nowNs, env.wallMs());
+        wall.onAnswer(peerUs, peerWallMs, 0, nowNs, env.wallMs());
         creditNs = bothTrusted ? wall.creditNs() : 0;
         history.onAnswer(run, peerUs, clock.earliestLocalNs(peerUs, nowNs) + creditNs);
     }

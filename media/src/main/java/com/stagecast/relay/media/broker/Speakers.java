@@ -123,9 +123,10 @@ final class Speakers implements Guests {
         long askedNs = in.u64();
         long readingUs = in.varint();
         long serversMs = in.remaining() > 0 ? in.varint() : 0;
+        long toDoorNs = serversMs == 0 ? 0 : in.count() * 1000L;
         connection.onClock(from, askedNs, readingUs, nowNs);
         if (serversMs != 0 && wallClocks.isOwnTrusted()) {
-            connection.wall.onAnswer(readingUs, serversMs, nowNs, env.wallMs());
+            connection.wall.onAnswer(readingUs, serversMs, toDoorNs, nowNs, env.wallMs());
         } else {
             connection.wall.forget();
         }

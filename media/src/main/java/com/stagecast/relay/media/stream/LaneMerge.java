@@ -10,7 +10,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one stream of a room's two lanes. The first copy wins, and a hole waits a while for the other lane. */
+/** Makes one stream of a room's two lanes. The first copy wins unless a {@link BetterCopy} is due, and a hole waits a while for the other lane. */
 public final class LaneMerge {
     /** Lanes may be 100 ms apart, and a hole shows as little as 2.5 ms after it was due. */
     public static final long HOLD_NS = 120 * Timing.MS;
@@ -21,6 +21,7 @@ public final class LaneMerge {
     private static final long NOT_FED = Long.MAX_VALUE;
 
     private final Sequencer sequencer = new Sequencer();
+    private final BetterCopy better = new BetterCopy();
     private final Counter firstOnA;
     private final Counter firstOnB;
     private final Counter copies;
@@ -63,20 +64,37 @@ public final class LaneMerge {
             epochs[lane] = frame.brokerEpoch();
         }
         lastFrameNs[lane] = nowNs;
+        if (better.holds(frame, nowNs)) {
+            return false;
+        }
         Sequencer.Verdict passed = sequencer.pass(frame);
-        long untilNs = afterOutage ? nowNs : Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
-        Counter outcome =
-                switch (passed != null ? passed : sequencer.offer(frame.toFrame(), Mark.before(frame), untilNs)) {
-                    case TAKEN -> frame.lane() == Lane.A ? firstOnA : firstOnB;
-                    case COPY -> copies;
-                    case FENCED -> fenced;
-                };
-        outcome.increment();
-        afterOutage &= outcome == copies || outcome == fenced;
+        count(frame.lane(), passed != null ? passed : enqueue(frame.toFrame(), nowNs));
         return passed == Sequencer.Verdict.TAKEN;
     }
 
+    private void releaseHeld(long nowNs) {
+        for (Frame frame = better.poll(nowNs); frame != null; frame = better.poll(nowNs)) {
+            count(frame.lane(), enqueue(frame, nowNs));
+        }
+    }
+
+    private Sequencer.Verdict enqueue(Frame frame, long nowNs) {
+        long untilNs = afterOutage ? nowNs : Math.min(nowNs + HOLD_NS, frame.captureNs() + OLDEST_HELD_NS);
+        return sequencer.offer(frame, Mark.before(frame), untilNs);
+    }
+
+    private void count(Lane lane, Sequencer.Verdict verdict) {
+        Counter outcome = switch (verdict) {
+            case TAKEN -> lane == Lane.A ? firstOnA : firstOnB;
+            case COPY -> copies;
+            case FENCED -> fenced;
+        };
+        outcome.increment();
+        afterOutage &= outcome == copies || outcome == fenced;
+    }
+
     public @Nullable Frame poll(long nowNs) {
+        releaseHeld(nowNs);
         if (!sequencer.isReady(nowNs)) {
             return null;
         }
@@ -89,6 +107,6 @@ public final class LaneMerge {
     }
 
     public long dueNs() {
-        return sequencer.dueNs();
+        return Math.min(better.dueNs(), sequencer.dueNs());
     }
 }

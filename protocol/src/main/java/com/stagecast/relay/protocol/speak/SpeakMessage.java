@@ -14,7 +14,8 @@ public enum SpeakMessage {
     STATUS,
     /**
      * Speaker to broker, for each status: its {@code askedNs}, and the speaker's monotonic clock in microseconds. It may
-     * go on with the least that a server's wall clock read then, in milliseconds, or 0.
+     * go on with the least that a server's wall clock read then, in milliseconds, and its round trip to that server in
+     * microseconds.
      */
     CLOCK,
     /** Speaker to broker: frames, oldest first, up to the end of the message. */

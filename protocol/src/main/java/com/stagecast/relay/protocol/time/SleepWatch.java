@@ -20,9 +20,18 @@ public final class SleepWatch {
 
     /** Whether the device may have slept since the last call. A wall clock that is set forward looks the same. */
     public boolean mayHaveSlept() {
+        return stepMs() > TOLERANCE_MS;
+    }
+
+    /** Whether the wall clock has been set, in either direction, since the last call. */
+    public boolean hasStepped() {
+        return Math.abs(stepMs()) > TOLERANCE_MS;
+    }
+
+    private long stepMs() {
         long before = leadMs;
         leadMs = lead();
-        return leadMs - before > TOLERANCE_MS;
+        return leadMs - before;
     }
 
     /** A thread that loses its core between the two clocks reads too small a lead, and would take the next for a sleep. */

@@ -19,6 +19,7 @@ public final class WallCredit {
     private long mostOffsetAtNs;
     private long doubtNs;
     private long questionNs;
+    private long secondHandNs;
     private boolean compared;
 
     public WallCredit(PeerClock clock) {
@@ -29,9 +30,12 @@ public final class WallCredit {
      * Takes an answer that the {@link PeerClock} has just taken.
      *
      * @param peerWallMs a server's wall clock at {@code peerUs}, or a little before
+     * @param secondHandNs the round trip in which the neighbour got that time from a server, or 0 if it is one. That
+     *     much of our round trip earns no credit: it is a client's own link, which is often lopsided
      * @param wallMs our own at {@code nowNs}, or a little after
      */
-    public void onAnswer(long peerUs, long peerWallMs, long nowNs, long wallMs) {
+    public void onAnswer(long peerUs, long peerWallMs, long secondHandNs, long nowNs, long wallMs) {
+        this.secondHandNs = secondHandNs;
         compared = clock.isKnown() && peerUs <= PeerClock.MAX_READING_US;
         if (!compared) {
             return;
@@ -53,7 +57,8 @@ public final class WallCredit {
 
     /** How much later than its bound a moment on the neighbour's clock may be taken to be. */
     public long creditNs() {
-        return !compared || isSurelySkewed() ? 0 : Math.max(0, Math.min(questionNs - ROUNDING_NS, doubtNs / 2));
+        long mostNs = (doubtNs - secondHandNs) / 2;
+        return !compared || isSurelySkewed() ? 0 : Math.max(0, Math.min(questionNs - ROUNDING_NS, mostNs));
     }
 
     /** Whether the round trips prove that the wall clocks are further apart than is assumed. */

@@ -28,7 +28,7 @@ class WallCreditTest {
             long read = asked + random.nextLong(300 * MS);
             now = read + random.nextLong(300 * MS);
             peer.onAnswer(asked, peerUs.applyAsLong(read), now);
-            credit.onAnswer(peerUs.applyAsLong(read), (read + skewNs) / MS, now, now / MS);
+            credit.onAnswer(peerUs.applyAsLong(read), (read + skewNs) / MS, 0, now, now / MS);
 
             long captured = now + random.nextLong(1000 * MS);
             now = captured + random.nextLong(400 * MS);
@@ -52,7 +52,7 @@ class WallCreditTest {
         long readMs = 10_000 + thereMs;
         long nowMs = readMs + backMs;
         clock.onAnswer(10_000 * MS, readMs * 1000, nowMs * MS);
-        wall.onAnswer(readMs * 1000, readMs + skewMs, nowMs * MS, nowMs);
+        wall.onAnswer(readMs * 1000, readMs + skewMs, 0, nowMs * MS, nowMs);
 
         assertThat(wall.creditNs() / MS).isEqualTo(creditMs);
     }

@@ -58,6 +58,13 @@ final class ServerTime {
         return best.wallMs() + (sinceNs - sinceNs / Timing.DRIFT_DIVISOR) / Timing.MS;
     }
 
+    /** Ends a {@code CLOCK} with the time, and the round trip in which it was learnt, if a door has said. */
+    Writer tell(Writer clock, long nowNs) {
+        return best == null
+                ? clock
+                : clock.varint(atLeastMs(nowNs)).varint(Math.min(best.errorNs(nowNs), Timing.SECOND) / 1000);
+    }
+
     /** The device may have slept, and may have moved. */
     void forget() {
         best = null;

@@ -357,11 +357,8 @@ public final class SpeakerMachine implements Machine {
         vouchedFromNs = wokeNs;
         recent.forgetCapturedBefore(vouchedFromNs);
         long readNs = env.nowNs();
-        line.send(SpeakMessage.CLOCK
-                .start(out)
-                .u64(status.askedNs())
-                .varint(readNs / 1000)
-                .varint(serverTime.atLeastMs(readNs)));
+        SpeakMessage.CLOCK.start(out).u64(status.askedNs()).varint(readNs / 1000);
+        line.send(serverTime.tell(out, readNs));
 
         line.onStatus(status);
         refusal = null;
