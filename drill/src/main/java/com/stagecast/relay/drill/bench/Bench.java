@@ -16,27 +16,27 @@ public final class Bench {
 
     /** Runs the trial in a process of its own, on the load's cores and in its own network, and returns its status. */
     public static int run(Trial trial) throws IOException {
-        return run(trial, false);
+        return run(trial, 0);
     }
 
-    /** The same, but it measures how soon a new server serves. */
-    public static int runStarts(Trial trial) throws IOException {
-        return run(trial, true);
+    /** The same, but it measures how soon a new server serves a crowd. */
+    public static int runStarts(Trial trial, int crowd) throws IOException {
+        return run(trial, crowd);
     }
 
-    private static int run(Trial trial, boolean starts) throws IOException {
+    private static int run(Trial trial, int startCrowd) throws IOException {
         Jvm jvm = LOAD.running(Bench.class).under(trial.loadCpus().pin()).owned();
         if (trial.veth()) {
             jvm = jvm.under(Network.enterFresh());
         }
-        return jvm.run(new ObjectMapper().writeValueAsString(trial), Boolean.toString(starts));
+        return jvm.run(new ObjectMapper().writeValueAsString(trial), Integer.toString(startCrowd));
     }
 
     public static void main(String[] args) {
         NodeMain.exitWithOwner();
         BoringSsl.install();
         try {
-            runHere(new ObjectMapper().readValue(args[0], Trial.class), Boolean.parseBoolean(args[1]));
+            runHere(new ObjectMapper().readValue(args[0], Trial.class), Integer.parseInt(args[1]));
         } catch (IOException | UncheckedIOException e) {
             System.err.println("stagecast bench: " + e.getMessage());
             System.exit(1);
@@ -44,20 +44,20 @@ public final class Bench {
         System.exit(0);
     }
 
-    private static void runHere(Trial trial, boolean starts) throws IOException {
+    private static void runHere(Trial trial, int startCrowd) throws IOException {
         try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback()) {
             System.out.print(
-                    trial.peer().isEmpty() ? runOurs(trial, network, starts) : new PeerBench(trial, network).play());
+                    trial.peer().isEmpty() ? runOurs(trial, network, startCrowd) : new PeerBench(trial, network).play());
         }
     }
 
-    private static String runOurs(Trial trial, Network network, boolean starts) throws IOException {
+    private static String runOurs(Trial trial, Network network, int startCrowd) throws IOException {
         try (Testbed testbed = new Testbed(trial, network)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(testbed)));
             System.err.println("Starting the cluster...");
             testbed.start();
-            if (starts) {
-                return new StartBench(testbed).play();
+            if (startCrowd > 0) {
+                return new StartBench(testbed, startCrowd).play();
             }
             return trial.joinRates().isEmpty()
                     ? new FanOutBench(trial, testbed).play()

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 
 /** Replaces a running cell's voice server, and times its first listener and then a crowd that comes all at once. */
 final class StartBench {
-    private static final int CROWD = 5000;
     private static final int RUNS = 3;
     private static final int THREADS = 2;
     private static final long PATIENCE_NS = 60 * Timing.SECOND;
@@ -25,9 +24,9 @@ final class StartBench {
     private final List<String> tokens;
     private int scouts;
 
-    StartBench(Testbed testbed) {
+    StartBench(Testbed testbed, int crowd) {
         this.testbed = testbed;
-        tokens = IntStream.range(0, CROWD)
+        tokens = IntStream.range(0, crowd)
                 .mapToObj(number -> testbed.token("fan-" + number, 0, Claims.Access.LISTENER))
                 .toList();
     }
@@ -60,7 +59,7 @@ final class StartBench {
             }
             long firstNs = System.nanoTime() - startNs;
             long firstCpuNs = testbed.cpuNs(Testbed.SERVER);
-            int hearing = crowd.stampede(CROWD);
+            int hearing = crowd.stampede(tokens.size());
             return String.format(
                     Locale.ROOT,
                     "first_audio_ms=%d cpu_ms=%d hearing=%d all_hear_ms=%d all_cpu_ms=%d%n",

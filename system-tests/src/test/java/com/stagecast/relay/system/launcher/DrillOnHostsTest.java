@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.launcher;
 
+import com.stagecast.relay.system.launcher.Launcher.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,9 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,27 +37,14 @@ class DrillOnHostsTest {
     @TempDir
     Path folder;
 
-    private final List<Command> commands = new ArrayList<>();
-
-    private record Command(Process process, Path log) {
-        String output() throws Exception {
-            int status = process.waitFor();
-            String output = Files.readString(log);
-            assertThat(status).as(output).isZero();
-            return output;
-        }
-    }
-
-    @AfterEach
-    void stop() {
-        commands.forEach(command -> command.process.destroyForcibly().onExit().join());
-    }
+    @AutoClose
+    private final Launcher launcher = new Launcher();
 
     @Test
     void twoHostsPlayAPlanAndTheirMergedRecordsPass() throws Exception {
         Files.writeString(folder.resolve("scenario.toml"), SCENARIO);
         Files.writeString(folder.resolve("hosts.toml"), HOSTS + "first_port = " + FreePorts.forNodes(12));
-        assertThat(stagecast(folder, "drill plan scenario.toml hosts.toml plan").output())
+        assertThat(launcher.start(folder, "drill plan scenario.toml hosts.toml plan").output())
                 .contains("host1: ", "host2: ", "10 listeners");
 
         long start = Instant.now().getEpochSecond() + START_IN_S;
@@ -65,7 +52,7 @@ class DrillOnHostsTest {
             assertThat(host.output()).contains("has started its nodes");
         }
 
-        String verdict = stagecast(folder, "drill merge plan host1/out host2/out --report report.json")
+        String verdict = launcher.start(folder, "drill merge plan host1/out host2/out --report report.json")
                 .output();
         JsonNode report =
                 new ObjectMapper().readTree(folder.resolve("report.json").toFile());
@@ -79,19 +66,6 @@ class DrillOnHostsTest {
         Files.createDirectories(home.resolve("plan/hosts"));
         Files.copy(folder.resolve("plan/plan.json"), home.resolve("plan/plan.json"));
         Files.move(folder.resolve("plan/hosts/" + name), home.resolve("plan/hosts/" + name));
-        return stagecast(home, "drill host plan %s --start %d --out out --work work".formatted(name, start));
-    }
-
-    private Command stagecast(Path in, String arguments) throws IOException {
-        Path log = folder.resolve(commands.size() + ".log");
-        ProcessBuilder builder = new ProcessBuilder(
-                        Path.of("../stagecast").toRealPath().toString())
-                .directory(in.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile());
-        builder.command().addAll(List.of(arguments.split(" ")));
-        builder.environment().put("STAGECAST_CACHE", "none");
-        commands.add(new Command(builder.start(), log));
-        return commands.getLast();
+        return launcher.start(home, "drill host plan %s --start %d --out out --work work".formatted(name, start));
     }
 }

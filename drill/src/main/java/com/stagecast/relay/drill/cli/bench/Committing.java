@@ -22,7 +22,6 @@ import java.util.function.BiConsumer;
 
 /** A voice server as its directory sees it: the real roster, with joins that come from no client. */
 final class Committing implements Machine {
-    private static final long ROOM = 1;
     private static final int MAX_JOINING = 512;
 
     private final Env env;
@@ -30,6 +29,7 @@ final class Committing implements Machine {
     private final Roster roster;
     private final BiConsumer<String, Receipt> onCommitted;
     private final Queue<String> waiting = new ArrayDeque<>();
+    private long room;
     private Map<String, Receipt> receipts = Map.of();
 
     Committing(NodeContext context, BiConsumer<String, Receipt> onCommitted) {
@@ -40,7 +40,8 @@ final class Committing implements Machine {
     }
 
     /** @param shown the receipts of those who go on from one */
-    void join(Collection<String> participants, Map<String, Receipt> shown) {
+    void join(long roomId, Collection<String> participants, Map<String, Receipt> shown) {
+        room = roomId;
         receipts = shown;
         waiting.addAll(participants);
     }
@@ -78,7 +79,7 @@ final class Committing implements Machine {
             Receipt shown = receipts.get(participant);
             claim.set(
                     shown == null
-                            ? roster.join(ROOM, participant, null, env.nowNs(), holder)
+                            ? roster.join(room, participant, null, env.nowNs(), holder)
                             : roster.rejoin(participant, shown, shown.generation() + 1, env.nowNs(), holder));
         }
         return Math.min(mesh.onTick(), roster.onTick());

@@ -1,5 +1,12 @@
 package com.stagecast.relay.drill.cli.bench;
 
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.server.keys.FreshClaims;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -70,6 +77,7 @@ public final class DirectoryBench implements Callable<Integer> {
     private final List<Server> servers = new ArrayList<>();
     private final List<String> participants = new ArrayList<>();
     private final Map<String, Receipt> receipts = new ConcurrentHashMap<>();
+    private long room;
 
     private record Server(MachineLoop loop, Committing machine) {}
 
@@ -93,7 +101,7 @@ public final class DirectoryBench implements Callable<Integer> {
         return 0;
     }
 
-    /** The cluster file must name a registry, brokers and bridges, though none is started. */
+    /** The cluster file must name a registry, brokers and bridges, though none runs during the rounds. */
     private ClusterFile layOut() throws IOException {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(FreePorts.forNodes(2 + MEMBERS + serverCount), listeners);
@@ -119,7 +127,25 @@ public final class DirectoryBench implements Callable<Integer> {
             NodeContext context = new NodeContext(loop, node, new Keyring(keys), file.seeds(), tokens);
             servers.add(new Server(loop, loop.start(_ -> new Committing(context, this::onCommitted))));
         }
-        await("the directory did not start", () -> total("directory_available") == serverCount);
+        // Only a registry founds a directory. It is stopped again, so that it takes no time from the rounds.
+        try (LocalCluster founders = new LocalCluster(dir)) {
+            for (NodeConfig founder : file.nodes(Role.REGISTRY)) {
+                founders.start(founder.name(), Jvm.LIGHT.owned());
+            }
+            founders.found();
+            room = createRoom(dir);
+            await("the directory did not start", () -> total("directory_available") == serverCount);
+        }
+    }
+
+    private static long createRoom(ClusterDir dir) throws IOException {
+        String token = dir.minter().mint(FreshClaims.of("bench", "", Claims.Access.ADMIN, Duration.ofDays(1)));
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
+            return switch (api.call(new Write.CreateRoom("bench"))) {
+                case Answer.Ok<RoomInfo> created -> created.value().id();
+                case Answer.Failed<RoomInfo> failed -> throw new Failure("the room was not created: " + failed.message());
+            };
+        }
     }
 
     /** Each listener joins afresh at a server drawn at random, so nearly every rejoin also unseats it elsewhere. */
@@ -134,7 +160,7 @@ public final class DirectoryBench implements Callable<Integer> {
         for (int i = 0; i < serverCount; i++) {
             Server server = servers.get(i);
             List<String> share = participants.subList(i * listeners / serverCount, (i + 1) * listeners / serverCount);
-            server.loop().post(() -> server.machine().join(share, shown));
+            server.loop().post(() -> server.machine().join(room, share, shown));
         }
         awaitCommits(listeners / 2);
         longestStallNs.set(0);

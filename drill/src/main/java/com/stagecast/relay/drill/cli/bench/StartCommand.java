@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli.bench;
 
+import picocli.CommandLine.Option;
 import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.Trial;
 import java.io.IOException;
@@ -10,13 +11,21 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "start",
-        description = "Replace a voice server three times, and time its first and its 5,000th listener.")
+        description = "Replace a voice server three times, and time its first and its last listener.")
 final class StartCommand implements Callable<Integer> {
+    private static final int MAX_LISTENERS = 5000;
+
+    @Option(names = "--listeners", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    private int listeners = MAX_LISTENERS;
+
     @Mixin
     private final ServerCpusOption cpus = new ServerCpusOption();
 
     @Override
     public Integer call() throws IOException {
-        return Bench.runStarts(Trial.ofJoins(List.of(), 0, cpus.server(), cpus.load()));
+        if (listeners < 1 || listeners > MAX_LISTENERS) {
+            throw new IllegalArgumentException("--listeners must be 1 to " + MAX_LISTENERS);
+        }
+        return Bench.runStarts(Trial.ofJoins(List.of(), 0, cpus.server(), cpus.load()), listeners);
     }
 }

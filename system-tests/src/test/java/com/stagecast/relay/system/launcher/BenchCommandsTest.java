@@ -1,0 +1,31 @@
+package com.stagecast.relay.system.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.testing.RealTime;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs each benchmark once, as small as it goes. It judges no figure that depends on the machine's speed. */
+@RealTime
+class BenchCommandsTest {
+    @AutoClose
+    private final Launcher launcher = new Launcher();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            directory --servers 2 --listeners 200         | round=rejoin_by_receipt .* listed=200
+            fanout --listeners 10 --seconds 1 --warm-up 0 | (?s)served=10 .* wrong=0
+            joins --rates 50 --seconds 1                  | joins_per_s=[1-9]
+            idle --seconds 1                              | nodes=7 .* resident_mib=[1-9]
+            api --rooms 100 --calls 1                     | rooms=100 call=hand_off callers=64
+            sdk                                           | listeners=100 frames=[1-9]
+            start --listeners 20                          | hearing=20 all_hear_ms
+            """)
+    void aBenchmarkRunsToItsEndAndReports(String arguments, String report, @TempDir Path folder) throws Exception {
+        assertThat(launcher.start(folder, "bench " + arguments).output()).containsPattern(report);
+    }
+}
