@@ -1,5 +1,8 @@
 package com.stagecast.relay.control.directory;
 
+import org.junit.jupiter.api.Test;
+import com.stagecast.relay.testing.Slow;
+import com.stagecast.relay.control.uplink.CellRecords;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A directory of one member, and a voice server that brings it 80,000 listeners with the heaviest names. */
+/** A directory of one member, and a voice server that sends it batches: a few, or 80,000 listeners with the heaviest names. */
 class DirectoryMemoryTest {
     private static final int BATCHES = 10_000;
     private static final int SEATS_EACH = 8;
@@ -48,6 +51,7 @@ class DirectoryMemoryTest {
     private final List<Supplier<byte[]>> reports = new ArrayList<>();
     private long catalogBudgetBytes = NodeContext.NO_BUDGET;
     private RoomServer leader;
+    private ReplicatedState records;
     private Env serverEnv;
     private long lease;
     private long answered;
@@ -88,12 +92,84 @@ class DirectoryMemoryTest {
         assertThat(leader.isCurrent()).isEqualTo(!hasUnlisted);
     }
 
+    @Test
+    @Slow
+    void holdsAMillionAssignmentsAtMostHoweverLargeItsHeap() {
+        Consumer<DirectoryMessage> send = open(64 << 10, 64 << 10);
+        List<Seat.At> allButOne = IntStream.range(1, 1_000_000)
+                .mapToObj(n -> new Seat(1, Integer.toString(n)).at(1))
+                .toList();
+        records.apply(new Command.Assign(allButOne).write(Command.newEntry()).toBytes());
+
+        deliver(send, report(1, "last", 1));
+        deliver(send, report(2, "one-too-many", 1));
+        deliver(send, report(3, "7", 1000));
+
+        assertThat(verdicts).containsExactly(Verdict.UNOPPOSED, Verdict.FULL, Verdict.UNOPPOSED);
+        assertThat(listed()).containsExactly("7", "last");
+        assertThat(leader.find(1, "one-too-many")).isEmpty();
+    }
+
+    @Test
+    void takesEachBatchOnceAndInOrder() {
+        Consumer<DirectoryMessage> send = open(128, 128);
+        DirectoryMessage arrival = report(1, "ann", 1);
+        DirectoryMessage departure = report(2, "ann", 0);
+
+        deliver(send, report(3, "bob", 1), departure);
+        assertThat(listed()).as("before the first batch").isEmpty();
+        assertThat(answered).isZero();
+
+        deliver(send, arrival);
+        assertThat(listed()).containsExactly("bob");
+
+        deliver(send, arrival);
+        assertThat(listed()).as("after a repeat of the arrival").containsExactly("bob");
+
+        deliver(send, report(4, "ann", 2), departure);
+        assertThat(listed()).as("after a repeat of the departure").containsExactly("ann", "bob");
+        assertThat(answered).as("answers, those to repeats included").isEqualTo(6);
+    }
+
+    @Test
+    void unlistsTheListenersOfARestartedServerAndIgnoresItsLateBatches() {
+        Consumer<DirectoryMessage> send = open(128, 128);
+        DirectoryMessage first = report(1, "ann", 1);
+        DirectoryMessage second = report(2, "bob", 1);
+        deliver(send, first);
+
+        deliver(send, new DirectoryMessage.Open(2, 0), first, second);
+        assertThat(listed()).isEmpty();
+
+        deliver(send, report(1, "cat", 1));
+        assertThat(listed()).containsExactly("cat");
+    }
+
+    private DirectoryMessage report(int number, String participant, long seated) {
+        return new DirectoryMessage.Batch(
+                lease, number, List.of(new Seat.Report(new Seat(1, participant), seated, 0, 0)));
+    }
+
+    private void deliver(Consumer<DirectoryMessage> send, DirectoryMessage... messages) {
+        for (DirectoryMessage message : messages) {
+            send.accept(message);
+            world.runFor(100 * MS);
+        }
+    }
+
+    private List<String> listed() {
+        return leader.listeners(1, "", 10).stream().map(CellRecords.Entry::participant).toList();
+    }
+
     private Consumer<DirectoryMessage> open(long heapMib, long followersMib) {
         NodeContext follower = context(node(3, Role.DIRECTORY), followersMib << 20);
         var _ = new RoomServer(follower, state -> new SoloLog(follower.env(), state, reports));
         NodeContext member = context(NODES.getFirst(), heapMib << 20);
         leader = ((SimProcess) member.env())
-                .run(new RoomServer(member, state -> new SoloLog(member.env(), state, reports)));
+                .run(new RoomServer(member, state -> {
+ records = state;
+ return new SoloLog(member.env(), state, reports);
+}));
         NodeContext server = context(NODES.getLast(), Long.MAX_VALUE);
         serverEnv = server.env();
         Mesh mesh = ((SimProcess) server.env()).run(new Mesh(server, Role.VOICE));
