@@ -72,6 +72,7 @@ final class Era implements CellSeats.Watcher {
     void onRound(boolean leads, boolean isCurrent, long nowNs) {
         upkeep.onRound(leads, nowNs);
         desk.onRound();
+        table.onRound();
         send(formerHolders.onRound(nowNs, leads && isCurrent), DirectoryMessage.Moved::new);
         if (nowNs >= forgetAtNs) {
             forgetAtNs = nowNs + Upkeep.SWEEP_NS;

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.cell;
 
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Duty;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class RoomServer implements Machine, CellRecords {
     static final Duty VOICE_SERVERS = Duty.toEachNode(Role.VOICE);
     private static final long ERAS = 1L << 40;
+
+    /** A seat whose listener left without a word is released within this time. */
+    private static final long SEAT_LINGERS_NS = 10 * Timing.SECOND;
 
     private final NodeContext context;
     private final Env env;
@@ -176,7 +180,7 @@ public final class RoomServer implements Machine, CellRecords {
     public List<Entry> listed(long room, List<String> participants) {
         return participants.stream()
                 .flatMap(name ->
-                        Stream.ofNullable(table().listed(new Seat(room, name))).map(claim -> entry(name, claim)))
+                        Stream.ofNullable(table().listed(new Seat(room, name))).map(claim -> entry(new Seat(room, name), claim)))
                 .toList();
     }
 
@@ -185,16 +189,17 @@ public final class RoomServer implements Machine, CellRecords {
         Seat seat = new Seat(room, participant);
         SeatClaim newest = table().newest(seat);
         if (newest != null) {
-            return Stream.concat(Stream.of(entry(participant, newest)), listed(room, List.of(participant)).stream())
+            return Stream.concat(Stream.of(entry(seat, newest)), listed(room, List.of(participant)).stream())
                     .distinct()
                     .toList();
         }
         long generation = directory.generation(seat);
-        return generation == 0 ? List.of() : List.of(new Entry(participant, generation, "", false));
+        return generation == 0 ? List.of() : List.of(new Entry(participant, generation, "", false, false));
     }
 
-    private static Entry entry(String participant, SeatClaim claim) {
-        return new Entry(participant, claim.generation(), claim.lease().server(), claim.hears());
+    private Entry entry(Seat seat, SeatClaim claim) {
+        boolean isRecent = table().roundsSinceArrival(seat) * Upkeep.ROUND_NS < SEAT_LINGERS_NS;
+        return new Entry(seat.participant(), claim.generation(), claim.lease().server(), claim.hears(), isRecent);
     }
 
     private CellSeats table() {

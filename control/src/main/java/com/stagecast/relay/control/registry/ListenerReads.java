@@ -30,9 +30,12 @@ final class ListenerReads {
             return !entry.server().isEmpty();
         }
 
-        /** A cell has one seat for a participant, and a device that has moved has left its older one. */
+        /**
+         * A cell has one seat for a participant, and a device that has just moved has left its older one. An older seat that lasts is
+         * that of another app, with the same receipt.
+         */
         boolean supersedes(Found older) {
-            return cell.equals(older.cell) || Generations.areOfOneDevice(entry.generation(), older.entry.generation());
+            return cell.equals(older.cell) || (entry.isRecent() && Generations.areOfOneDevice(entry.generation(), older.entry.generation()));
         }
 
         Read.Listener asListener() {

@@ -32,6 +32,7 @@ final class Reads {
     private final ClusterView cluster;
     private final Overviews overviews;
     private final Keyring keys;
+    private final LookUps lookUps;
 
     Reads(
             Env env,
@@ -47,6 +48,12 @@ final class Reads {
         this.survey = survey;
         this.cluster = cluster;
         this.keys = keys;
+        lookUps = new LookUps(env, survey);
+    }
+
+    /** Returns when to call again. */
+    long onTick(long nowNs) {
+        return lookUps.onTick(nowNs);
     }
 
     /** Calls one of the two back, now or when the cells have replied, unless it throws {@link RefusedException}. */
@@ -67,7 +74,7 @@ final class Reads {
             case Read.ListEvents r -> done.accept(events(r));
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
-            case Read.GetAssignment r -> listeners.assignment(room(r.room()), r.participant(), done::accept);
+            case Read.GetAssignment r -> lookUps.start(room(r.room()), r.participant(), latestNs, done::accept);
             case Read.Diagnose r ->
                 diagnoses.start(
                         room(r.room()),

@@ -219,6 +219,7 @@ public final class Registry implements Machine, Operations {
         noticeLeader();
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
         next = Math.min(next, enrolment.onTick(now));
+        next = Math.min(next, reads.onTick(now));
         next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));

@@ -35,6 +35,7 @@ public final class CellSeats {
     private final Set<Occupancy> shared = new LinkedHashSet<>(); // those with several claims
     private final Departures departures = new Departures();
     private int listed;
+    private int rounds;
 
     public interface Watcher {
         void onPresence(Seat.At session, boolean present);
@@ -138,6 +139,16 @@ public final class CellSeats {
     public boolean isSeated(Seat.At session) {
         Occupancy occupancy = find(session.seat());
         return occupancy != null && Occupancy.highestSeated(occupancy.claims) == session.generation();
+    }
+
+    public void onRound() {
+        rounds++;
+    }
+
+    /** For how many of the leader's rounds a seat's listed session has been known to hear. */
+    public int roundsSinceArrival(Seat seat) {
+        Occupancy occupancy = find(seat);
+        return occupancy == null || heardGeneration(occupancy.listed()) == 0 ? 0 : rounds - occupancy.arrivedAtRound;
     }
 
     public Set<Long> rooms() {
@@ -272,15 +283,17 @@ public final class CellSeats {
             roomOf(occupancy).listed.remove(occupancy.seat.participant());
             departures.add(occupancy);
         }
-        tellPresence(occupancy.seat, before, after);
+        tellPresence(occupancy, before, after);
     }
 
     /** A reader's list may or may not have shown a join that was not taken up. So it arrives only once it is, and departs regardless. */
-    private void tellPresence(Seat seat, @Nullable SeatClaim before, @Nullable SeatClaim after) {
+    private void tellPresence(Occupancy occupancy, @Nullable SeatClaim before, @Nullable SeatClaim after) {
+        Seat seat = occupancy.seat;
         if (before != null && (after == null || after.generation() < before.generation())) {
             watcher.onPresence(seat.at(before.generation()), false);
         }
         if (heardGeneration(after) != 0 && heardGeneration(after) != heardGeneration(before)) {
+            occupancy.arrivedAtRound = rounds;
             watcher.onPresence(seat.at(heardGeneration(after)), true);
         }
     }

@@ -21,6 +21,9 @@ final class Occupancy {
     /** The highest generation that is known to have been given out. */
     long latest;
 
+    /** How many rounds had passed when its listed session arrived. */
+    int arrivedAtRound;
+
     /** How many sweeps had passed when its last claim ended. */
     long lapsedAtSweep;
 

@@ -11,8 +11,9 @@ public interface CellRecords {
      *
      * @param server the voice server that claims the seat, or the empty name for an assignment that none claims
      * @param hears false also for a join that its client has not taken up, and may have abandoned
+     * @param isRecent whether it was taken up so lately that another cell may still have the seat which its device left
      */
-    record Entry(String participant, long generation, String server, boolean hears) {}
+    record Entry(String participant, long generation, String server, boolean hears, boolean isRecent) {}
 
     /** A voice server on record. Unless it {@code isHeard}, the figures are from before it died or was cut off. */
     record Server(String name, long listeners, Vitals vitals, boolean isHeard) {}

@@ -156,12 +156,12 @@ public sealed interface Question<R> {
                     (w, each) -> w.text(each.participant())
                             .varint(each.generation())
                             .text(each.server())
-                            .bool(each.hears()));
+                            .bool(each.hears()).bool(each.isRecent()));
         }
 
         @Override
         default List<CellRecords.Entry> readReply(Reader in) {
-            return in.list(r -> new CellRecords.Entry(r.text(), r.varint(), r.text(), r.bool()));
+            return in.list(r -> new CellRecords.Entry(r.text(), r.varint(), r.text(), r.bool(), r.bool()));
         }
 
         @Override

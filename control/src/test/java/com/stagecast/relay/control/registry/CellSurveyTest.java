@@ -459,7 +459,7 @@ class CellSurveyTest {
         }
 
         void seat(String participant, long generation, String server) {
-            seats.put(participant, new Entry(participant, generation, server, !server.isEmpty()));
+            seats.put(participant, new Entry(participant, generation, server, !server.isEmpty(), true));
         }
 
         @Override

@@ -1,5 +1,7 @@
 package com.stagecast.relay.system.cells;
 
+import java.util.ArrayList;
+import com.stagecast.relay.control.ops.Answer;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
@@ -57,6 +59,20 @@ class CalledOffMoveTest {
                                 .seats())
                         .extracting(Read.Listener::cell)
                         .containsExactly(OWN));
+    }
+
+    @Test
+    void aLookUpGivesTheSeatThatHearsOrNamesTheCellOfTheUnansweredJoin() {
+        List<List<Answer<Read.Assignment>>> calls = new ArrayList<>();
+        for (Fan fan : fans) {
+            calls.add(show.send(show.cluster.nodes(Role.REGISTRY).getFirst(), "", new Read.GetAssignment(ROOM, fan.name)));
+            show.runFor(100 * MS);
+        }
+        show.runFor(3 * SECOND);
+
+        assertThat(calls)
+                .extracting(call -> ((Answer.Ok<Read.Assignment>) call.getFirst()).value())
+                .allMatch(found -> found.cell().equals(OWN) ? found.silentCells().isEmpty() : found.silentCells().contains(OTHER));
     }
 
     private void cutThePhonesFromTheOtherCell() {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.system.cells;
 
+import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.core.directory.Generations;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -146,6 +148,54 @@ class SecondDeviceTest {
 
         assertThat(older.hears() && older.seat().cell().equals(TWO)).isTrue();
         show.assertListsExactly(List.of(older));
+    }
+
+    @Test
+    void twoAppsThatShareAReceiptAndHearInTwoCellsAreBothListed() {
+        Fan first = show.seat(1, ONE).getFirst();
+        Fan second = first.startAnotherApp(first.machine.receipt(), TWO);
+        show.runFor(20 * SECOND);
+
+        assertThat(List.of(first, second)).allMatch(Fan::hears);
+        show.assertListsExactly(List.of(first, second));
+    }
+
+    @Test
+    @KnownIssue("seats listed for two apps")
+    void twoAppsThatShareAReceiptAreBothListedFromTheStart() {
+        Fan first = show.seat(1, ONE).getFirst();
+        first.startAnotherApp(first.machine.receipt(), TWO);
+        show.runFor(5 * SECOND);
+
+        assertThat(show.cluster.ok(new Read.ListListeners(ROOM, "", 10)).listeners())
+                .as("seats listed for two apps")
+                .hasSize(2);
+    }
+
+    @Test
+    void aDevicesGenerationsRiseBeyondItsHundred() {
+        restartOverAHundredTimes(true);
+    }
+
+    @Test
+    @KnownIssue("the generation after a restart")
+    void aDevicesGenerationsRiseBeyondItsHundredEvenFromAnEarlierReceipt() {
+        restartOverAHundredTimes(false);
+    }
+
+    private void restartOverAHundredTimes(boolean savesEach) {
+        Fan fan = show.seat(1, ONE).getFirst();
+        byte[] saved = fan.machine.receipt();
+        for (int restarts = 0; restarts < Generations.PER_DEVICE + 10; restarts++) {
+            long before = fan.seat().generation();
+            fan.leave();
+            show.runFor(SECOND / 2);
+            fan = fan.restart(savesEach ? fan.machine.receipt() : saved);
+            show.runFor(SECOND / 4);
+
+            assertThat(fan.hears()).as("%s hears after restart %d", fan, restarts).isTrue();
+            assertThat(fan.seat().generation()).as("the generation after a restart").isGreaterThan(before);
+        }
     }
 
     private Fan drainIntoTheCellOfANewerDevice(Fan older) {

@@ -109,8 +109,11 @@ final class Show {
         /** Kills the app, and starts it again with its token and a receipt that it had saved. */
         Fan restart(byte[] receipt) {
             phone.kill();
-            return new Fan(
-                    name, ListenerOptions.DEFAULT.preferring(seat().cell()).resuming(receipt), token);
+            return startAnotherApp(receipt, seat().cell());
+        }
+
+        Fan startAnotherApp(byte[] receipt, String preferredCell) {
+            return new Fan(name, ListenerOptions.DEFAULT.preferring(preferredCell).resuming(receipt), token);
         }
 
         void leave() {
