@@ -98,6 +98,7 @@ class RejoinsUnderFaultsTest {
             act(pick(fans));
             show.runFor(random.nextLong(300 * MS));
             assertListed();
+            assertFound(pick(fans));
             if (random.nextInt(8) == 0) {
                 roster.poll();
             }
@@ -154,6 +155,14 @@ class RejoinsUnderFaultsTest {
                         .isTrue();
             }
         });
+    }
+
+    private void assertFound(Fan fan) {
+        Seating seat = fan.seat();
+        Read.Assignment found = show.cluster.ok(new Read.GetAssignment(ROOM, fan.name));
+        if (seat != null && fan.hears() && !found.silentCells().contains(seat.cell())) {
+            assertThat(found.generation()).as("%s at %s, found as %s", fan, seat, found).isGreaterThanOrEqualTo(seat.generation());
+        }
     }
 
     private String anyCell() {
