@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.cell;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Duty;
@@ -25,6 +24,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Collection;
 import java.util.List;
@@ -179,8 +179,8 @@ public final class RoomServer implements Machine, CellRecords {
     @Override
     public List<Entry> listed(long room, List<String> participants) {
         return participants.stream()
-                .flatMap(name ->
-                        Stream.ofNullable(table().listed(new Seat(room, name))).map(claim -> entry(new Seat(room, name), claim)))
+                .flatMap(name -> Stream.ofNullable(table().listed(new Seat(room, name)))
+                        .map(claim -> entry(new Seat(room, name), claim)))
                 .toList();
     }
 

@@ -35,7 +35,8 @@ final class ListenerReads {
          * that of another app, with the same receipt.
          */
         boolean supersedes(Found older) {
-            return cell.equals(older.cell) || (entry.isRecent() && Generations.areOfOneDevice(entry.generation(), older.entry.generation()));
+            return cell.equals(older.cell)
+                    || (entry.isRecent() && Generations.areOfOneDevice(entry.generation(), older.entry.generation()));
         }
 
         Read.Listener asListener() {

@@ -156,7 +156,8 @@ public sealed interface Question<R> {
                     (w, each) -> w.text(each.participant())
                             .varint(each.generation())
                             .text(each.server())
-                            .bool(each.hears()).bool(each.isRecent()));
+                            .bool(each.hears())
+                            .bool(each.isRecent()));
         }
 
         @Override

@@ -1,13 +1,11 @@
 package com.stagecast.relay.control.directory;
 
-import org.junit.jupiter.api.Test;
-import com.stagecast.relay.testing.Slow;
-import com.stagecast.relay.control.uplink.CellRecords;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
@@ -29,12 +27,14 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,18 +158,19 @@ class DirectoryMemoryTest {
     }
 
     private List<String> listed() {
-        return leader.listeners(1, "", 10).stream().map(CellRecords.Entry::participant).toList();
+        return leader.listeners(1, "", 10).stream()
+                .map(CellRecords.Entry::participant)
+                .toList();
     }
 
     private Consumer<DirectoryMessage> open(long heapMib, long followersMib) {
         NodeContext follower = context(node(3, Role.DIRECTORY), followersMib << 20);
         var _ = new RoomServer(follower, state -> new SoloLog(follower.env(), state, reports));
         NodeContext member = context(NODES.getFirst(), heapMib << 20);
-        leader = ((SimProcess) member.env())
-                .run(new RoomServer(member, state -> {
- records = state;
- return new SoloLog(member.env(), state, reports);
-}));
+        leader = ((SimProcess) member.env()).run(new RoomServer(member, state -> {
+            records = state;
+            return new SoloLog(member.env(), state, reports);
+        }));
         NodeContext server = context(NODES.getLast(), Long.MAX_VALUE);
         serverEnv = server.env();
         Mesh mesh = ((SimProcess) server.env()).run(new Mesh(server, Role.VOICE));

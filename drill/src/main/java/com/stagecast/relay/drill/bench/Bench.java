@@ -47,7 +47,9 @@ public final class Bench {
     private static void runHere(Trial trial, int startCrowd) throws IOException {
         try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback()) {
             System.out.print(
-                    trial.peer().isEmpty() ? runOurs(trial, network, startCrowd) : new PeerBench(trial, network).play());
+                    trial.peer().isEmpty()
+                            ? runOurs(trial, network, startCrowd)
+                            : new PeerBench(trial, network).play());
         }
     }
 

@@ -1,12 +1,11 @@
 package com.stagecast.relay.system.cells;
 
-import java.util.ArrayList;
-import com.stagecast.relay.control.ops.Answer;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.fault.Injection;
@@ -14,6 +13,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,14 +65,17 @@ class CalledOffMoveTest {
     void aLookUpGivesTheSeatThatHearsOrNamesTheCellOfTheUnansweredJoin() {
         List<List<Answer<Read.Assignment>>> calls = new ArrayList<>();
         for (Fan fan : fans) {
-            calls.add(show.send(show.cluster.nodes(Role.REGISTRY).getFirst(), "", new Read.GetAssignment(ROOM, fan.name)));
+            calls.add(show.send(
+                    show.cluster.nodes(Role.REGISTRY).getFirst(), "", new Read.GetAssignment(ROOM, fan.name)));
             show.runFor(100 * MS);
         }
         show.runFor(3 * SECOND);
 
         assertThat(calls)
                 .extracting(call -> ((Answer.Ok<Read.Assignment>) call.getFirst()).value())
-                .allMatch(found -> found.cell().equals(OWN) ? found.silentCells().isEmpty() : found.silentCells().contains(OTHER));
+                .allMatch(found -> found.cell().equals(OWN)
+                        ? found.silentCells().isEmpty()
+                        : found.silentCells().contains(OTHER));
     }
 
     private void cutThePhonesFromTheOtherCell() {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Fault.Kind;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Scale;
@@ -72,7 +71,8 @@ class RejoinsUnderFaultsTest {
         assertThat(removed).noneMatch(Fan::hears);
         show.assertListsExactly(fans);
         roster.poll();
-        assertThat(roster.present()).hasSameElementsAs(fans.stream().map(fan -> fan.name).toList());
+        assertThat(roster.present())
+                .hasSameElementsAs(fans.stream().map(fan -> fan.name).toList());
     }
 
     private Runnable harmServers(String cell) {
@@ -107,7 +107,8 @@ class RejoinsUnderFaultsTest {
     }
 
     private void act(Fan fan) {
-        List<Fan> devices = fans.stream().filter(each -> each.name.equals(fan.name)).toList();
+        List<Fan> devices =
+                fans.stream().filter(each -> each.name.equals(fan.name)).toList();
         if (!devices.stream().allMatch(Fan::hears)) {
             return; // A device that has yet to join has no rank.
         }
@@ -150,7 +151,8 @@ class RejoinsUnderFaultsTest {
         Read.ListenerPage page = show.cluster.ok(new Read.ListListeners(ROOM, "", 200));
         before.forEach((fan, seat) -> {
             if (fan.hears() && seat.equals(fan.seat()) && !page.silentCells().contains(seat.cell())) {
-                assertThat(page.listeners().stream().anyMatch(each -> each.participant().equals(fan.name)))
+                assertThat(page.listeners().stream()
+                                .anyMatch(each -> each.participant().equals(fan.name)))
                         .as("%s at %s is listed", fan, seat)
                         .isTrue();
             }
@@ -161,7 +163,9 @@ class RejoinsUnderFaultsTest {
         Seating seat = fan.seat();
         Read.Assignment found = show.cluster.ok(new Read.GetAssignment(ROOM, fan.name));
         if (seat != null && fan.hears() && !found.silentCells().contains(seat.cell())) {
-            assertThat(found.generation()).as("%s at %s, found as %s", fan, seat, found).isGreaterThanOrEqualTo(seat.generation());
+            assertThat(found.generation())
+                    .as("%s at %s, found as %s", fan, seat, found)
+                    .isGreaterThanOrEqualTo(seat.generation());
         }
     }
 

@@ -113,7 +113,8 @@ final class Show {
         }
 
         Fan startAnotherApp(byte[] receipt, String preferredCell) {
-            return new Fan(name, ListenerOptions.DEFAULT.preferring(preferredCell).resuming(receipt), token);
+            return new Fan(
+                    name, ListenerOptions.DEFAULT.preferring(preferredCell).resuming(receipt), token);
         }
 
         void leave() {

@@ -1,11 +1,11 @@
 package com.stagecast.relay.system.launcher;
 
-import com.stagecast.relay.system.launcher.Launcher.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.system.launcher.Launcher.Command;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +44,8 @@ class DrillOnHostsTest {
     void twoHostsPlayAPlanAndTheirMergedRecordsPass() throws Exception {
         Files.writeString(folder.resolve("scenario.toml"), SCENARIO);
         Files.writeString(folder.resolve("hosts.toml"), HOSTS + "first_port = " + FreePorts.forNodes(12));
-        assertThat(launcher.start(folder, "drill plan scenario.toml hosts.toml plan").output())
+        assertThat(launcher.start(folder, "drill plan scenario.toml hosts.toml plan")
+                        .output())
                 .contains("host1: ", "host2: ", "10 listeners");
 
         long start = Instant.now().getEpochSecond() + START_IN_S;

@@ -24,7 +24,8 @@ final class Launcher implements AutoCloseable {
 
     Command start(Path in, String arguments) throws IOException {
         Path log = in.resolve(commands.size() + ".log");
-        ProcessBuilder builder = new ProcessBuilder(Path.of("../stagecast").toRealPath().toString())
+        ProcessBuilder builder = new ProcessBuilder(
+                        Path.of("../stagecast").toRealPath().toString())
                 .directory(in.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());

@@ -1,21 +1,19 @@
 package com.stagecast.relay.drill.cli.bench;
 
-import com.stagecast.relay.control.ops.RoomInfo;
-import com.stagecast.relay.api.ApiClient;
-import com.stagecast.relay.control.ops.Answer;
-import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.server.keys.FreshClaims;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.drill.bench.Scrape;
 import com.stagecast.relay.host.MachineLoop;
@@ -27,6 +25,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -34,6 +33,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -143,7 +143,8 @@ public final class DirectoryBench implements Callable<Integer> {
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> token, dir.authorityFile())) {
             return switch (api.call(new Write.CreateRoom("bench"))) {
                 case Answer.Ok<RoomInfo> created -> created.value().id();
-                case Answer.Failed<RoomInfo> failed -> throw new Failure("the room was not created: " + failed.message());
+                case Answer.Failed<RoomInfo> failed ->
+                    throw new Failure("the room was not created: " + failed.message());
             };
         }
     }

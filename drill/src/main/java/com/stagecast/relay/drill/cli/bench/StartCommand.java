@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.cli.bench;
 
-import picocli.CommandLine.Option;
 import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.Trial;
 import java.io.IOException;
@@ -8,10 +7,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(
-        name = "start",
-        description = "Replace a voice server three times, and time its first and its last listener.")
+@Command(name = "start", description = "Replace a voice server three times, and time its first and its last listener.")
 final class StartCommand implements Callable<Integer> {
     private static final int MAX_LISTENERS = 5000;
 
