@@ -307,7 +307,8 @@ final class Gate {
             return Mark.NONE;
         }
         long itsLeftNs = waitsUntilNs(frame) - nowNs;
-        if (played == 0 && itsLeftNs < 0 && !from.isMeasured()) {
+        long neededNs = tooOld.equals(Mark.NONE) ? 0 : LOOSE_CLOCK_NS; // after one that was too old, this may be luck
+        if (played == 0 && itsLeftNs < neededNs && !from.isMeasured()) {
             return place; // the next would be too old until a ping is answered, so this would be a click before a
             // silence
         }
