@@ -9,7 +9,7 @@
 | P5 | One speaker holds the floor. Once a successor is played anywhere, the fenced speaker or broker is played nowhere | `two_holders`, `fenced_frames` | `BarrierTest`, `HandoffTest`, `NoticeTest`, `BrokerReplacementTest` | 0 |
 | P6 | On a healthy path, p99 latency is under 250 ms; 99.9% of frames arrive, and 99% for the worst listener | `latency_p99_ms`, `delivered` | `PhoneTest` | 32 ms in one region, 146 ms across three; 99.9999% arrive |
 | P7 | An acknowledged join is listed once and hears within 1 s. A refused one holds no seat. One with no answer becomes either within 10 s | `half_joins`, `first_frame_s` | `JoinTest`, `AssignmentTest` | 0; 0.35 s |
-| P8 | A dead or misbehaving cell leaves the others' promises intact | each key, by cell | `CellOperationsTest`, `MeshTest`, `LyingCellTest` | no bystander moved or missed a frame, beside [each kind of bad cell](../../docs/cells.md#rehearsals) |
+| P8 | A dead or misbehaving cell leaves the others' promises intact | each key, by cell | `CellOperationsTest`, `MeshTest`, `LyingCellTest` | no bystander moved or missed a frame, beside [each kind of bad cell](cells-and-tunnels-on-0.1.0.md) |
 | P9 | Audio to a dead server or a departed listener stops within 10 s | `stale_send_s` | `JoinTest` | 7.3 s |
 | P10 | Audio, failover and resuming go on with the registry and every directory down, while most cells are up | `gap_ms_with_no_control` | `FailoverTest` | 352 ms |
 
