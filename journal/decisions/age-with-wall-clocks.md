@@ -64,4 +64,4 @@ At first the history of bounds ended with the session. Two live copies of a brid
 
 - A broker was stopped for 4 s, and a preloaded library hid that from its clocks. The last release played 65 fenced frames, and this design none.
 - With regions 220 ms apart and phones at 190 ms, old and new listeners played 500 frames of 500, also through the near broker's death.
-- With the last release's speaker they played 346. Its copies by the far lane look 110 ms older, and win the merge about a third of the time. A merge that prefers the better-dated copy [has since mended that](../bugs/floor/wrong-wall-clocks.md).
+- With the last release's speaker they played 346. Its copies by the far lane look 110 ms older, and win the merge about a third of the time. A merge that prefers the better-dated copy [has since mended that](../bugs/listening/wrong-wall-clocks.md).

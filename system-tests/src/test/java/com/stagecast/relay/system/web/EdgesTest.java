@@ -104,13 +104,13 @@ class EdgesTest {
     void refusesWithTheStatusAndTheCause() throws Exception {
         String fan = token("fan", "final", Access.LISTENER);
         String sending = OFFER.replace("recvonly", "sendonly");
-        Map<HttpResponse<String>, String> expected = Map.of(
-                postUntilDecided(edge("/v1/whep"), "forged", OFFER), "401 bad_token",
-                postUntilDecided(edge("/v1/whip"), "forged", sending), "401 bad_token",
-                postUntilDecided(edge("/v1/whip"), fan, sending), "403 wrong_role",
-                postUntilDecided(edge("/v1/whep"), token("fan", "nowhere", Access.LISTENER), OFFER), "404 no_such_room",
-                postUntilDecided(edge("/v1/whep"), fan, sending), "422 the offer must receive",
-                postUntilDecided(edge("/v1/whep"), fan, "hello"), "400 a session description starts");
+        Map<HttpResponse<String>, String> expected = onceNoneIsBusy(() -> Map.of(
+                post(edge("/v1/whep"), "forged", OFFER), "401 bad_token",
+                post(edge("/v1/whip"), "forged", sending), "401 bad_token",
+                post(edge("/v1/whip"), fan, sending), "403 wrong_role",
+                post(edge("/v1/whep"), token("fan", "nowhere", Access.LISTENER), OFFER), "404 no_such_room",
+                post(edge("/v1/whep"), fan, sending), "422 the offer must receive",
+                post(edge("/v1/whep"), fan, "hello"), "400 a session description starts"));
 
         expected.forEach((response, start) -> {
             assertThat(response.statusCode() + " " + response.body()).startsWith(start);
@@ -365,15 +365,38 @@ class EdgesTest {
                 .toString();
     }
 
-    /** A server that is short of CPU, or has just stood still, looks at no token. It says when to come again. */
+    /** Repeats all of the requests together, so that one whole round has to be answered without a 503. */
+    private static Map<HttpResponse<String>, String> onceNoneIsBusy(
+            Callable<Map<HttpResponse<String>, String>> requests) throws Exception {
+        Map<HttpResponse<String>, String> answers = requests.call();
+        for (int tries = 0; tries < 30 && waitedOut(answers.keySet()); tries++) {
+            answers = requests.call();
+        }
+        return answers;
+    }
+
     private static HttpResponse<String> postUntilDecided(String url, String token, String offer) throws Exception {
         HttpResponse<String> response = post(url, token, offer);
-        for (int tries = 0; tries < 30 && response.statusCode() == 503; tries++) {
-            TimeUnit.SECONDS.sleep(
-                    response.headers().firstValueAsLong("Retry-After").orElseThrow());
+        for (int tries = 0; tries < 30 && waitedOut(Set.of(response)); tries++) {
             response = post(url, token, offer);
         }
         return response;
+    }
+
+    /**
+     * A server that is short of CPU, or has just stood still, looks at no listener's token, and says when to come again.
+     * No other 503 is excused, and none at all to a speaker.
+     */
+    private static boolean waitedOut(Set<HttpResponse<String>> responses) throws InterruptedException {
+        long seconds = 0;
+        for (HttpResponse<String> response : responses) {
+            if (response.statusCode() == 503) {
+                assertThat(response.uri().getPath() + " " + response.body()).startsWith("/v1/whep overloaded");
+                seconds = response.headers().firstValueAsLong("Retry-After").orElseThrow();
+            }
+        }
+        TimeUnit.SECONDS.sleep(seconds);
+        return seconds > 0;
     }
 
     private static HttpResponse<String> post(String url, String token, String offer) throws Exception {
