@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.cli;
 
 import com.stagecast.relay.cli.Main;
+import picocli.CommandLine;
 import com.stagecast.relay.drill.cli.bench.BenchCommand;
 
 /** The {@code stagecast} command with the rig's subcommands. The launcher starts no node this way. */
@@ -8,7 +9,10 @@ public final class RigMain {
     private RigMain() {}
 
     public static void main(String[] args) {
-        System.exit(Main.commandLine(new DemoCommand(), new DrillCommand(), new BenchCommand())
-                .execute(args));
+        System.exit(commandLine().execute(args));
+    }
+
+    public static CommandLine commandLine() {
+        return Main.commandLine(new DemoCommand(), new DrillCommand(), new BenchCommand());
     }
 }

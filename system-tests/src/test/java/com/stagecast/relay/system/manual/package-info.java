@@ -1,0 +1,2 @@
+/** Checks that the manual's links lead somewhere, and that its commands work. */
+package com.stagecast.relay.system.manual;
