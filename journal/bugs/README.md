@@ -34,6 +34,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A removed WHEP player heard on from its standby](browsers/removed-player-hears-its-standby.md)
 - [A replaced WHEP player heard on after its participant's removal](browsers/removed-player-lingers.md)
 - [A stalled WebSocket was not told its end, or its receipt](browsers/stalled-socket-loses-its-end.md)
+- [A run of hand-offs held up the audio of other rooms](browsers/statuses-hold-up-audio.md)
 - [A stock WHEP player outlived one lost server and no second](browsers/stock-player-outlives-one-loss.md)
 - [A stock WHEP player went silent after its standby had adopted it](browsers/stock-player-shut-out.md)
 - [Twelve takeovers in one silence can leave a stock player deaf](browsers/takeovers-in-a-silence.md)
@@ -62,6 +63,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A planned move took away a cell's or a room's only lane](floor/slot-move-takes-the-only-lane.md)
 - [A lease woke from a suspend as young as it had fallen asleep](floor/suspend-stops-the-clock.md)
 - [While a cell's directory was down, the only broker that fed it could be removed](floor/unfed-lane-passes-for-a-broker.md)
+- [Wrong wall clocks, and the dating of frames](floor/wrong-wall-clocks.md)
 
 ## Joins, lists and presence
 
@@ -78,6 +80,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Doors kept sending newcomers to a directory whose disk hung](joins/hung-directory-takes-joins.md)
 - [A first frame took over a second in six cells](joins/late-server-delays-joins.md)
 - [Lists and counts lacked listeners who were moving between cells](joins/list-lacks-movers.md)
+- [A look-up gave an abandoned join, and a list hid an app with a shared receipt](joins/look-ups-and-shared-receipts.md)
 - [A lost host kept its cell's directory from forgetting anybody](joins/lost-host-stops-sweeps.md)
 - [Some of a mass ban got 200 and heard on](joins/mass-removal-heard-on.md)
 - [A listener who changed servers through loss was off the list](joins/moving-listener-unlisted.md)
@@ -217,6 +220,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [With two of three cells gone, each `remove-cell` said to remove the other first](recovery/most-cells-gone.md)
 - [Replacing a group's only member began a second, empty group](recovery/newcomer-founds-second-group.md)
 - [A removed cell's directory member came back with its disk, and led a second directory](recovery/old-directory-member-forks.md)
+- [After a restore one broker took every slot of its lane](recovery/one-broker-took-every-slot.md)
 - [A cell that was removed, and added again on new nodes, never got a directory](recovery/readded-cell-never-starts.md)
 - [A recovery rolled a running majority back](recovery/recover-beside-live-majority.md)
 - [A recovery of five members with two survivors never ended](recovery/recover-five-never-starts.md)
@@ -243,6 +247,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A restored RTP registration ended the one that had replaced it](recovery/rtp-restore-overtakes-a-request.md)
 - [`set-members` with a silent newcomer stopped a healthy group](recovery/silent-newcomer-stops-group.md)
 - [`stop-waiting` on a disk that was put back from an image loses writes (open)](recovery/stop-waiting-on-an-image.md)
+- [Upgraded nodes passed for new ones](recovery/upgraded-nodes-passed-for-new.md)
 - [A registry that had lost every disk began a new catalog beside running nodes](recovery/wiped-registry-seeds-afresh.md)
 - [Restoring the wrong backup, and then the right one, let removed participants back in](recovery/wrong-backup-drops-removals.md)
 

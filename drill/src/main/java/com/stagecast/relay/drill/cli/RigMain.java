@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.cli;
 
 import com.stagecast.relay.cli.Main;
-import picocli.CommandLine;
 import com.stagecast.relay.drill.cli.bench.BenchCommand;
+import picocli.CommandLine;
 
 /** The {@code stagecast} command with the rig's subcommands. The launcher starts no node this way. */
 public final class RigMain {

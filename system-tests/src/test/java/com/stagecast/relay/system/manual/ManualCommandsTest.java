@@ -19,7 +19,8 @@ class ManualCommandsTest {
     /** The launcher script handles these itself. */
     private static final Set<String> LAUNCHER_COMMANDS = Set.of("test", "package");
 
-    private static final Pattern COMMAND = Pattern.compile("(?m)(?:^ *|[(|] ?|\\./|/opt/stagecast/)stagecast +(?=([a-z-][^`\\n]*))");
+    private static final Pattern COMMAND =
+            Pattern.compile("(?m)(?:^ *|[(|] ?|\\./|/opt/stagecast/)stagecast +(?=([a-z-][^`\\n]*))");
     private static final Pattern SUBSTITUTION = Pattern.compile("\\$\\([^()]*\\)");
     private static final Pattern WORD = Pattern.compile("\"[^\"]*\"|'[^']*'|[^\\s)|;&>]+|\\S");
     private static final Pattern END_OF_COMMAND = Pattern.compile("[)|;&>#]");
@@ -34,7 +35,8 @@ class ManualCommandsTest {
 
     @Test
     void everyCommandOfTheManualParses() throws IOException {
-        assertThat(Page.manual().stream().filter(page -> !isProtocol(page)).flatMap(this::problems)).isEmpty();
+        assertThat(Page.manual().stream().filter(page -> !isProtocol(page)).flatMap(this::problems))
+                .isEmpty();
     }
 
     @Test
@@ -62,7 +64,8 @@ class ManualCommandsTest {
     }
 
     private Stream<String> problems(Page page) {
-        Stream<String> inBlocks = page.blocks("sh").stream().flatMap(ManualCommandsTest::commands).flatMap(words -> parse(words, true));
+        Stream<String> inBlocks =
+                page.blocks("sh").stream().flatMap(ManualCommandsTest::commands).flatMap(words -> parse(words, true));
         Stream<String> inProse = page.inlineCode().stream()
                 .filter(code -> !FORMAT_MARK.matcher(code).matches())
                 .map(code -> startsWithASubcommand(code) ? "stagecast " + code : code)
@@ -97,8 +100,11 @@ class ManualCommandsTest {
             parser.parseArgs(words.toArray(String[]::new));
             return Stream.empty();
         } catch (ParameterException e) {
-            boolean isOnlyShort = e instanceof MissingParameterException && e.getCommandLine().getUnmatchedArguments().isEmpty();
-            return isOnlyShort && !mustBeWhole ? Stream.empty() : Stream.of(String.join(" ", words) + ": " + e.getMessage());
+            boolean isOnlyShort = e instanceof MissingParameterException
+                    && e.getCommandLine().getUnmatchedArguments().isEmpty();
+            return isOnlyShort && !mustBeWhole
+                    ? Stream.empty()
+                    : Stream.of(String.join(" ", words) + ": " + e.getMessage());
         }
     }
 }

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class ManualLinksTest {
     @Test
     void everyRelativeLinkLeadsToAFileAndAHeadingThatExist() throws IOException {
-        assertThat(Page.manual().stream().flatMap(page -> brokenLinks(page).map(link -> page + ": " + link))).isEmpty();
+        assertThat(Page.manual().stream().flatMap(page -> brokenLinks(page).map(link -> page + ": " + link)))
+                .isEmpty();
     }
 
     @Test
@@ -34,6 +35,7 @@ class ManualLinksTest {
             return from.anchors().contains(parts[1]);
         }
         Path file = from.path().resolveSibling(parts[0]);
-        return Files.exists(file) && (parts.length == 1 || Page.at(file).anchors().contains(parts[1]));
+        return Files.exists(file)
+                && (parts.length == 1 || Page.at(file).anchors().contains(parts[1]));
     }
 }

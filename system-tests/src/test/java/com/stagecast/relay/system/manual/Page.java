@@ -33,14 +33,21 @@ record Page(Path path, String text) {
     static List<Page> manual() throws IOException {
         try (Stream<Path> docs = Files.walk(ROOT.resolve("docs"))) {
             return Stream.concat(
-                            Stream.of("README.md", "CHANGELOG.md", "examples/README.md").map(Page::named),
-                            docs.filter(path -> path.toString().endsWith(".md")).sorted().map(Page::at))
+                            Stream.of("README.md", "CHANGELOG.md", "examples/README.md")
+                                    .map(Page::named),
+                            docs.filter(path -> path.toString().endsWith(".md"))
+                                    .sorted()
+                                    .map(Page::at))
                     .toList();
         }
     }
 
     List<String> blocks(String language) {
-        return BLOCK.matcher(text).results().filter(block -> block.group(1).equals(language)).map(block -> block.group(2)).toList();
+        return BLOCK.matcher(text)
+                .results()
+                .filter(block -> block.group(1).equals(language))
+                .map(block -> block.group(2))
+                .toList();
     }
 
     List<String> inlineCode() {
@@ -54,7 +61,9 @@ record Page(Path path, String text) {
     /** The anchors that GitHub gives its headings. */
     List<String> anchors() {
         return inProse(HEADING)
-                .map(heading -> heading.toLowerCase(Locale.ROOT).replaceAll("(?U)[^\\w -]", "").replace(' ', '-'))
+                .map(heading -> heading.toLowerCase(Locale.ROOT)
+                        .replaceAll("(?U)[^\\w -]", "")
+                        .replace(' ', '-'))
                 .toList();
     }
 

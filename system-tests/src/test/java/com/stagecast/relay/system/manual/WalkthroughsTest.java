@@ -35,7 +35,8 @@ class WalkthroughsTest {
     @BeforeEach
     void layOutTheFolder() throws IOException {
         firstPort = FreePorts.forNodes(NODES);
-        Path launcher = Files.writeString(folder.resolve("stagecast"), """
+        Path launcher = Files.writeString(
+                folder.resolve("stagecast"), """
                 #!/bin/sh
                 [ "$1" != up ] || set -- "$@" --port %d
                 exec '%s' "$@"
@@ -53,7 +54,9 @@ class WalkthroughsTest {
     void theReadmesWalkthroughRecordsWhatWasSpoken() throws Exception {
         String output = run(blockThatStartsACluster("README.md") + "wait $!\n");
 
-        assertThat(Files.size(folder.resolve("heard.opus"))).as(output).isGreaterThan(Files.size(folder.resolve("YOUR-FILE.opus")) / 10);
+        assertThat(Files.size(folder.resolve("heard.opus")))
+                .as(output)
+                .isGreaterThan(Files.size(folder.resolve("YOUR-FILE.opus")) / 10);
     }
 
     @Test
@@ -61,7 +64,9 @@ class WalkthroughsTest {
         Page guide = Page.named("docs/guide-app.md");
         Files.writeString(folder.resolve("Listen.java"), guide.blocks("java").getFirst());
 
-        assertThat(run(String.join("", guide.blocks("sh")) + "wait $!\n")).contains("LISTENING NONE", "ENDED ROOM_ENDED").containsPattern("(?m)^frame \\d+$");
+        assertThat(run(String.join("", guide.blocks("sh")) + "wait $!\n"))
+                .contains("LISTENING NONE", "ENDED ROOM_ENDED")
+                .containsPattern("(?m)^frame \\d+$");
     }
 
     @Test
@@ -72,7 +77,10 @@ class WalkthroughsTest {
     }
 
     private static String blockThatStartsACluster(String page) {
-        return Page.named(page).blocks("sh").stream().filter(block -> block.startsWith("./stagecast up")).findFirst().orElseThrow();
+        return Page.named(page).blocks("sh").stream()
+                .filter(block -> block.startsWith("./stagecast up"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private String run(String script) throws Exception {
