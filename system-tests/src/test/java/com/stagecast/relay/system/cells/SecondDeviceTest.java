@@ -16,6 +16,7 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -160,13 +161,36 @@ class SecondDeviceTest {
     }
 
     @Test
+    @KnownIssue("seats listed for two apps")
+    void twoAppsThatShareAReceiptAreBothListedFromTheStart() {
+        Fan first = show.seat(1, ONE).getFirst();
+        first.startAnotherApp(first.machine.receipt(), TWO);
+        show.runFor(5 * SECOND);
+
+        assertThat(show.cluster.ok(new Read.ListListeners(ROOM, "", 10)).listeners())
+                .as("seats listed for two apps")
+                .hasSize(2);
+    }
+
+    @Test
     void aDevicesGenerationsRiseBeyondItsHundred() {
+        restartOverAHundredTimes(true);
+    }
+
+    @Test
+    @KnownIssue("the generation after a restart")
+    void aDevicesGenerationsRiseBeyondItsHundredEvenFromAnEarlierReceipt() {
+        restartOverAHundredTimes(false);
+    }
+
+    private void restartOverAHundredTimes(boolean savesEach) {
         Fan fan = show.seat(1, ONE).getFirst();
+        byte[] saved = fan.machine.receipt();
         for (int restarts = 0; restarts < Generations.PER_DEVICE + 10; restarts++) {
             long before = fan.seat().generation();
             fan.leave();
             show.runFor(SECOND / 2);
-            fan = fan.restart(fan.machine.receipt());
+            fan = fan.restart(savesEach ? fan.machine.receipt() : saved);
             show.runFor(SECOND / 4);
 
             assertThat(fan.hears())
