@@ -106,6 +106,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 
 ## Measurements
 
+- [Cell rehearsals and tunnel failovers on 0.1.0](measurements/cells-and-tunnels-on-0.1.0.md)
 - [Climbing from one machine to a full cell](measurements/climbing-to-a-cell.md)
 - [The roll call on real processes](measurements/failover-on-real-processes.md)
 - [Faults when the servers are nearly full](measurements/faults-near-capacity.md)

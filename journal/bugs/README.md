@@ -63,7 +63,6 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A planned move took away a cell's or a room's only lane](floor/slot-move-takes-the-only-lane.md)
 - [A lease woke from a suspend as young as it had fallen asleep](floor/suspend-stops-the-clock.md)
 - [While a cell's directory was down, the only broker that fed it could be removed](floor/unfed-lane-passes-for-a-broker.md)
-- [Wrong wall clocks, and the dating of frames](floor/wrong-wall-clocks.md)
 
 ## Joins, lists and presence
 
@@ -158,6 +157,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A slow `onFrame` was reported as a lost feed](listening/slow-event-looks-like-a-lost-feed.md)
 - [A listener on a link that was too slow was not told why it heard nothing](listening/slow-link-gives-no-cause.md)
 - [In a cell that was being left, listeners redialled a standby without a pause](listening/standby-redial-storm.md)
+- [Wrong wall clocks, and the dating of frames](listening/wrong-wall-clocks.md)
 
 ## Operations
 
