@@ -1,0 +1,29 @@
+# Inside the drill: its constants, and figures from past runs
+
+These details are for maintainers of the drill. The measured figures are from builds before 0.4.0.
+
+## Behind [drills.md](../../docs/drills.md)
+
+In real time, a scenario of over 500 listeners begins with a *sound check*: for 17 s a few of them (a sixteenth of a large audience) join, hear and leave
+a room of their own, so that the simulated clients' code is compiled before they are timed. Counters and CPU time count from after it.
+A frame out of order or altered, or a lost record, counts there too. The first rooms are then given 3 s, and 3 ms more for each, to open; with 100 or more, the drill says when they were open.
+
+The `busy-` scenarios need some 24 cores besides the servers', and their sizes fit one machine. To size them for yours:
+
+```sh
+tools/capacity/run udp 1 26000    # the mode, and a guess above its capacity
+```
+
+It raises the audience in steps, with no faults. The capacity is the most listeners that were served for a second with p99 under 100 ms, and at most 2% more frames in a datagram than were asked for.
+It then drills three times at 80% of that. At three frames it drills at 90%, since those stairs stop at about 90% of a core.
+Each run's `load_percent` is the busy time of the servers' cores before the first voice fault. On a virtual machine it includes time that the host withheld. A pass under 78 shows too little.
+[Performance](../../docs/performance.md#faults-near-capacity) has our results.
+
+A thread's lag is part of the gaps that its clients measure, so the timeline and the plot give `client_lag_ms` for each period.
+A thread serves its seated listeners first, and newcomers take turns for their key exchanges, which use BoringSSL where an app would use Java. That wait is not part of `client_lag_ms`. It is reported as `key_exchange_wait_ms`, and counts against the relay in `first_frame_s` and `rejoin_s`.
+
+It starts the seven nodes of `stagecast up` in a new folder, and makes 200,000 writes so that the registry's bounded memories are full.
+Then 20 native listeners a second come and go, a quarter of them without a goodbye, beside WebSocket, WHEP and WHIP clients, rooms,
+hand-offs, reads and a webhook. No name is used twice. Every five minutes it kills and restarts one of two nodes. Each minute it writes
+every node's heap after a full collection, resident memory, threads, open files and disk to `samples.csv`. Each visit that heard nothing is a line of `unheard.tsv`, with its
+time, server and room, the last kill, and what the visitor saw. It needs three cores, and judges nothing.
