@@ -27,3 +27,17 @@ Then 20 native listeners a second come and go, a quarter of them without a goodb
 hand-offs, reads and a webhook. No name is used twice. Every five minutes it kills and restarts one of two nodes. Each minute it writes
 every node's heap after a full collection, resident memory, threads, open files and disk to `samples.csv`. Each visit that heard nothing is a line of `unheard.tsv`, with its
 time, server and room, the last kill, and what the visitor saw. It needs three cores, and judges nothing.
+
+## Behind [drills-on-hosts.md](../../docs/drills-on-hosts.md)
+
+`drill host` starts its nodes at once, or 15 s later if it must first make a [start cache](../../docs/configuration.md#start-caches). So leave enough time before the start for the whole cluster to come up; if it is not ready then, the run is void.
+The full-size final was ready after 30 s, and not after 15.
+
+- Each listener has an address in 127.0.0.0/8, and no socket. A voice server sends it its own datagram through its ordinary socket, and the drill on the server's host picks that up. The listener's datagrams reach the server from that address.
+
+Give listeners hosts of their own. One of 8 cores plays 10,000 on a third of them. With 14,300, or with two voice servers beside the 10,000, some fell seconds behind.
+
+| Hosts | Why |
+|---|---|
+| 12 `core` hosts, one for each broker. [4 cores were too few](../../docs/performance.md#the-final) | A host's trunks hand its servers about 180,000 datagrams a second at most. A broker gets 45,000, and 100,000 in the first seconds, when every room talks |
+| 4 cores for each `control` host | By calculation, a bridge sends its 40 servers up to 20,000 packets a second |
