@@ -41,3 +41,9 @@ Give listeners hosts of their own. One of 8 cores plays 10,000 on a third of the
 |---|---|
 | 12 `core` hosts, one for each broker. [4 cores were too few](../../docs/performance.md#the-final) | A host's trunks hand its servers about 180,000 datagrams a second at most. A broker gets 45,000, and 100,000 in the first seconds, when every room talks |
 | 4 cores for each `control` host | By calculation, a bridge sends its 40 servers up to 20,000 packets a second |
+
+## Behind [simulation.md](../../docs/simulation.md)
+
+A few schedules in a hundred [miss that limit](../bugs/floor/silence-in-random-hand-offs.md).
+
+The fault layer wraps each role's `Env`. A real node gets it through the drill's own main class, and takes its orders on standard input.
