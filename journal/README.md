@@ -110,6 +110,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Climbing from one machine to a full cell](measurements/climbing-to-a-cell.md)
 - [The roll call on real processes](measurements/failover-on-real-processes.md)
 - [Faults when the servers are nearly full](measurements/faults-near-capacity.md)
+- [Inside the drill: its constants, and figures from past runs](measurements/inside-the-drill.md)
 - [Where a failover's 200 ms go](measurements/margin-in-a-failover.md)
 - [The outside check's own faults](measurements/outside-check.md)
 - [The runs behind the promises, up to 0.3.0](measurements/promises-up-to-0.3.0.md)
@@ -120,6 +121,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Ten thousand rooms on real sockets](measurements/ten-thousand-rooms.md)
 - [The cost of a join](measurements/the-cost-of-a-join.md)
 - [The final at its full size, and the stampede that was in its way](measurements/the-final-at-full-size.md)
+- [What the fixes of 0.4.0 cost in speed](measurements/what-the-root-fixes-cost.md)
 
 ## Bugs
 
