@@ -4,7 +4,7 @@ import com.stagecast.relay.core.catalog.Denial;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * The removed nodes and the retired token keys that this node has ever heard of. A catalog only adds to it, so it outlives a
@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class DenyList {
     private final Map<String, Denial> latest = new ConcurrentHashMap<>();
-    private final AtomicInteger tokenKeys = new AtomicInteger();
+    private final List<Denial> tokenKeys = new CopyOnWriteArrayList<>();
     private volatile Runnable onChange = () -> {};
 
     public boolean deniesNode(String name) {
@@ -24,7 +24,12 @@ public final class DenyList {
     }
 
     public int tokenKeyCount() {
-        return tokenKeys.get();
+        return tokenKeys.size();
+    }
+
+    /** In the order in which this run learnt of them, so a key keeps its place. */
+    public List<Denial> tokenKeys() {
+        return List.copyOf(tokenKeys);
     }
 
     public List<Denial> all() {
@@ -39,7 +44,7 @@ public final class DenyList {
     public synchronized void add(Denial denial) {
         if (denial.supersedes(latest.get(denial.key()))) {
             if (latest.put(denial.key(), denial) == null && denial.kind() == Denial.Kind.TOKEN_KEY) {
-                tokenKeys.incrementAndGet();
+                tokenKeys.add(denial);
             }
             onChange.run();
         }

@@ -48,6 +48,7 @@ public final class Link {
     private PeerClock clock = new PeerClock();
     private WallCredit wall = new WallCredit(clock);
     private final ClockHistory history = new ClockHistory();
+    private RetiredKeyReport retiredKeys = new RetiredKeyReport();
     private long creditNs;
     private long heardNs;
     private long catalogVersion = UNCLAIMED;
@@ -145,9 +146,16 @@ public final class Link {
         return Math.max(catalogVersion(), rememberedVersion);
     }
 
-    /** Whether the other end is there, and has said in this session that it never had a catalog beyond this version. */
+    /**
+     * Whether the other end is there, and has said in this session that it never had a catalog beyond this version. A broker must
+     * also have handed over its retired token keys.
+     */
     public boolean vouchesFor(long version) {
-        return isUp() && rememberedVersion != UNCLAIMED && highestVersion() <= version;
+        return isUp() && rememberedVersion != UNCLAIMED && highestVersion() <= version && retiredKeys.isComplete();
+    }
+
+    RetiredKeyReport retiredKeys() {
+        return retiredKeys;
     }
 
     /** Whether the other end has this catalog version, and will know after a restart that it has had it. */
@@ -242,6 +250,7 @@ public final class Link {
         session = newSession;
         clock = new PeerClock();
         wall = new WallCredit(clock);
+        retiredKeys = new RetiredKeyReport();
         creditNs = 0;
         catalogVersion = UNCLAIMED;
         rememberedVersion = UNCLAIMED;

@@ -411,7 +411,7 @@ public final class Mesh implements Machine {
 
     /** Only a bridge says what it lacks: a voice server has no other source, and hearsay must not go round in a circle. */
     private void ping(Link link) {
-        link.send(out.clear()
+        out.clear()
                 .choice(Topic.PING)
                 .varint(env.nowNs())
                 .varint(catalog().version())
@@ -420,7 +420,8 @@ public final class Mesh implements Machine {
                 .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0)
                 .varint(context.syncedVersion().getAsLong())
                 .varint(histories.own() + 1)
-                .choice(feed.touch()));
+                .choice(feed.touch());
+        link.send(link.retiredKeys().write(role, link.role(), context.keys().denyList(), out));
     }
 
     private void onPing(Link link, Reader in) {
@@ -435,6 +436,7 @@ public final class Mesh implements Machine {
         link.remembers(in.varint());
         histories.onClaim(link, in.varint() - 1);
         link.claimsTouch(in.choice(Currency.Touch.values()));
+        link.retiredKeys().read(link.role(), role, context.keys().denyList(), in);
     }
 
     private void onPong(Link link, Reader in) {

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
@@ -76,6 +77,50 @@ class MeshTest {
 
         NODES.forEach(this::assertCurrent);
         assertThat(wire).noneMatch(sent -> new String(sent.bytes, ISO_8859_1).contains("room-"));
+    }
+
+    @Test
+    void aBrokerVouchesForTheRegistryOnlyOnceThatHasAllItsRetiredKeysThoughPingsAreLost() {
+        processes.get(REGISTRY).kill();
+        retireKeys(BROKER, 100);
+        lost = (_, _) -> world.random().nextInt(100) < 20;
+        start(REGISTRY, Provision.of(clusterKey, REGISTRY));
+
+        for (int ms = 0; ms < 20_000 && !brokerVouches(); ms++) {
+            world.runFor(MS);
+        }
+
+        assertThat(brokerVouches()).isTrue();
+        assertThat(keyrings.get(REGISTRY).denyList().tokenKeyCount()).isEqualTo(100);
+    }
+
+    @Test
+    void aRegistryThatHasTheRetiredKeysDoesNotWaitForThemAgain() {
+        start(REGISTRY, Provision.of(clusterKey, REGISTRY));
+        retireKeys(BROKER, 1000);
+        retireKeys(REGISTRY, 1000);
+        world.runFor(2 * SECOND);
+
+        assertThat(brokerVouches()).isTrue();
+    }
+
+    @Test
+    void noCellCanRetireAKeyAtTheRegistry() {
+        CELL.forEach(node -> retireKeys(node, 1));
+        world.runFor(2 * SECOND);
+
+        assertThat(keyrings.get(REGISTRY).denyList().all()).isEmpty();
+    }
+
+    private void retireKeys(Node node, int count) {
+        for (int i = 0; i < count; i++) {
+            Denial key = new Denial(Denial.Kind.TOKEN_KEY, "%043d".formatted(i), 1_800_000_000_000L, true);
+            keyrings.get(node).denyList().add(key);
+        }
+    }
+
+    private boolean brokerVouches() {
+        return meshes.get(REGISTRY).links(Role.BROKER).stream().anyMatch(link -> link.vouchesFor(Long.MAX_VALUE));
     }
 
     @Test

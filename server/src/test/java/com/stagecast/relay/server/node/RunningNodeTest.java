@@ -49,7 +49,6 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -342,9 +341,8 @@ class RunningNodeTest {
         assertThat(call(old, new Write.PutCell("west", 100))).asString().contains("has been retired");
     }
 
-    /** The other node still has the key on its deny-list, but the list travels only away from the registry. */
+    /** Only the other node, a broker, still has the key on its deny-list. */
     @Test
-    @KnownIssue("a retired key's token after a restore")
     void aRegistryThatIsRestoredOnNewDisksWithAStaleKeySetRefusesARetiredKey() throws Exception {
         String old = token("", Claims.Access.ADMIN);
         dir.tokenKeys().rotate();

@@ -1,0 +1,18 @@
+# Brokers hand retired token keys back to the registry
+
+A registry that was restored on new disks, from a backup older than a key's retirement and with a stale `jwks.json`, accepted that key's admin tokens.
+It was seen on real processes, and `RunningNodeTest` reproduced it. The other nodes still refused the key, but deny-lists travelled only away from the registry.
+
+## Options
+
+Only the last was built.
+
+- **Report them as lost removals of participants are reported,** after a node has taken the restored catalog. Nothing says when such a report is complete, so the restore could finish first.
+- **Count a broker's word only while the two lists are equal.** A member that knows one key more than the brokers would then acknowledge no write.
+- **Carry the keys in the broker's pings,** 16 at a time, and count the broker's word only once the member has them all. A restore waits for every broker's word, and an acknowledgement needs one, so no new wait is needed.
+  Alone, this would make every start wait a ping of 200 ms for each 16 keys, so the ping also has a digest, and equal lists are not sent again.
+
+## What is left
+
+- A token is checked when its call arrives. A call that reaches the restored member before any broker's keys do is still served.
+- Removed nodes are not handed back. The restored catalog lists them again, perhaps as members of the registry itself, and denying them unasked could cost it its majority. The operator removes them again.
