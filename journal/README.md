@@ -93,6 +93,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A speaker's status rests on what was said, not on what was missed](decisions/speaker-status.md)
 - [Refuse layouts that cannot keep the promises](decisions/refuse-small-layouts.md)
 - [Removed means distrusted](decisions/deny-list.md)
+- [Brokers hand retired token keys back to the registry](decisions/brokers-hand-back-retired-keys.md)
 
 ## Testing it
 
