@@ -51,6 +51,7 @@ test("a listener and a speaker whose network starts to block UDP turn to WebSock
   await studio.hears(page, "ben");
   const transports = () =>
     page.evaluate(() => [probe.listener, probe.speaker].map((each) => each?.status && each.transport).join());
+  assert.match(await transports(), /^webrtc,/);
   // A speaker's backup may be heard first, until its main way takes over.
   await eventually("WebRTC", async () => (await transports()) === "webrtc,webrtc");
 

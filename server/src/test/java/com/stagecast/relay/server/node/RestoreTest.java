@@ -259,8 +259,17 @@ class RestoreTest {
             Founding.found(dir);
             founded = true;
         }
-        await(() ->
-                running.values().stream().allMatch(node -> node.whyNotReady().isEmpty()));
+        try {
+            await(() -> whyNotReady().isEmpty());
+        } catch (InterruptedException timedOut) {
+            throw new AssertionError("not ready: " + whyNotReady(), timedOut);
+        }
+    }
+
+    private List<String> whyNotReady() {
+        return running.entrySet().stream()
+                .flatMap(node -> node.getValue().whyNotReady().stream().map(why -> node.getKey() + ": " + why))
+                .toList();
     }
 
     private void stop(String... names) {
