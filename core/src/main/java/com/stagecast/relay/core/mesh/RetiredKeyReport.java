@@ -43,7 +43,8 @@ final class RetiredKeyReport {
             long first = in.varint();
             List<Denial> keys = in.list(RetiredKeyReport::readKey);
             keys.forEach(own::add);
-            if (digest == digest(own.tokenKeys())) { // as it is at an ordinary start, which need not wait for a long list
+            if (digest
+                    == digest(own.tokenKeys())) { // as it is at an ordinary start, which need not wait for a long list
                 acknowledged = reported;
             } else if (first <= acknowledged) {
                 acknowledged = Math.max(acknowledged, first + keys.size());
