@@ -1,7 +1,7 @@
 package com.stagecast.relay.api.webhook;
 
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.control.registry.Outbox;
+import com.stagecast.relay.control.registry.reports.Outbox;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.time.Duration;

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.fencing.Barrier;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.Keyring;

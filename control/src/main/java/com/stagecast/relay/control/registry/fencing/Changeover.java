@@ -1,0 +1,226 @@
+package com.stagecast.relay.control.registry.fencing;
+
+import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.placement.Warden;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.control.registry.watch.BrokerWatch;
+import com.stagecast.relay.core.catalog.Notice;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The barrier of one hand-off under {@link Notice}, during which the holder talks on.
+ *
+ * <ol>
+ *   <li>Nothing is asked until the cells have the notice and both brokers answer, so a barrier that cannot finish cuts
+ *       nobody.
+ *   <li>Each broker promises a deadline, past which nothing of the holder's can be played.
+ *   <li>While one promise is missing, the other lane's deadline is moved on and the missing broker is deposed.
+ *   <li>The later deadline goes into the catalog, so that the successor starts on time with or without the registry.
+ * </ol>
+ */
+final class Changeover {
+    private static final long ROUND_NS = 25 * Timing.MS;
+
+    /** Patience is counted in rounds, of which a leader that is paused has none. */
+    private static final long ROUNDS_BEFORE_DEPOSING = BrokerWatch.SILENT_AFTER_NS / ROUND_NS;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final BrokerWatch brokers;
+    private final Warden warden;
+    private final Proposer proposer;
+    private final Fence fence;
+    private final List<Side> sides;
+    private final long asker;
+    private final long startedNs;
+    private long askedNs = NEVER;
+    private long roundAtNs;
+    private long silentAtNs = NEVER;
+    private boolean scheduled;
+
+    /** What is known of one slot. */
+    private final class Side {
+        final int id;
+        String asked = "";
+        int roundsUnanswered;
+        long silentAtNs = NEVER;
+        long slackNs;
+        long answeredNs;
+        FenceMessage.@Nullable Promise promise;
+
+        Side(int id) {
+            this.id = id;
+        }
+
+        Slot slot() {
+            return Objects.requireNonNull(mesh.catalog().slot(id));
+        }
+
+        boolean isPast() {
+            return fence.isPast(slot());
+        }
+    }
+
+    Changeover(Env env, Mesh mesh, BrokerWatch brokers, Warden warden, Proposer proposer, Fence fence) {
+        this.env = env;
+        this.mesh = mesh;
+        this.brokers = brokers;
+        this.warden = warden;
+        this.proposer = proposer;
+        this.fence = fence;
+        sides = fence.slots().stream().map(Side::new).toList();
+        asker = env.random().nextLong();
+        startedNs = env.nowNs();
+        sides.forEach(side -> brokers.probe(side.slot().lastHolder()));
+    }
+
+    /** From when nothing of the holder's can be played, or {@code Long.MAX_VALUE} while that is unknown. */
+    long silentAtNs() {
+        return scheduled ? silentAtNs : NEVER; // until then the notice may be given again
+    }
+
+    /** Whether it is still open, and one of the room's brokers is not carrying the holder for having come too late. */
+    boolean lacksALane() {
+        return silentAtNs == NEVER && sides.stream().anyMatch(this::cameTooLate);
+    }
+
+    /** A slot that changes hands was what the hand-off waited for, so the other broker first gets its time to promise. */
+    private boolean cameTooLate(Side side) {
+        Slot slot = side.slot();
+        if (!slot.deposed().isEmpty() || !brokers.isAnswering(slot.broker())) {
+            return false;
+        }
+        return side.isPast()
+                ? side.silentAtNs <= env.nowNs() - BrokerWatch.SILENT_AFTER_NS
+                : brokers.hasMissed(slot.broker(), fence.version());
+    }
+
+    void onPromise(Link broker, FenceMessage.Promise promise) {
+        long now = env.nowNs();
+        for (Side side : sides) {
+            if (promise.asker() == asker && side.asked.equals(broker.node())) {
+                if (side.silentAtNs == NEVER) {
+                    side.silentAtNs = now + promise.leftNs();
+                    side.slackNs = Math.min(now - askedNs, Timing.MAX_AGE_NS) + 2 * ROUND_NS;
+                }
+                side.promise = promise;
+                side.answeredNs = now;
+            }
+        }
+    }
+
+    /**
+     * Returns when to call again.
+     *
+     * @param bound whether a slot's broker would keep a promise across a restart
+     * @param deposable whether a slot's cells have the notice
+     */
+    long advance(Notice notice, Predicate<Slot> bound, Predicate<Slot> deposable, long now) {
+        if (notice.isScheduled()) {
+            scheduled = true;
+            silentAtNs = Math.min(silentAtNs, now + notice.opensAfterNs());
+            return NEVER;
+        }
+        sides.stream().filter(Side::isPast).forEach(side -> side.silentAtNs = Math.min(side.silentAtNs, now));
+        if (silentAtNs == NEVER) {
+            silentAtNs = sides.stream().mapToLong(side -> side.silentAtNs).max().orElseThrow();
+            roundAtNs = silentAtNs == NEVER ? roundAtNs : now;
+        }
+        if (silentAtNs != NEVER) {
+            return schedule(now);
+        }
+        if (!sides.stream().allMatch(side -> side.isPast() || bound.test(side.slot()))) {
+            return NEVER;
+        }
+        if (askedNs == NEVER && sides.stream().allMatch(side -> side.isPast() || answers(side))) {
+            askedNs = now;
+            roundAtNs = now;
+        }
+        if (now >= roundAtNs) {
+            roundAtNs = now + ROUND_NS;
+            if (askedNs != NEVER) {
+                sides.stream().filter(side -> !side.isPast()).forEach(this::ask);
+            }
+            giveUpOnTheSilent(deposable);
+        }
+        return roundAtNs;
+    }
+
+    private long schedule(long now) {
+        if (now >= roundAtNs) {
+            roundAtNs = now + ROUND_NS;
+            // A wait of 0 ends the notice at once, with no Settlement.
+            boolean mayHoldOver = sides.stream().anyMatch(side -> side.promise != null && side.promise.mayHoldOver());
+            long leftNs = Math.max(mayHoldOver ? 1 : 0, silentAtNs - now);
+            sides.forEach(this::level);
+            sides.forEach(
+                    side -> send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));
+            proposer.propose(new Command.Schedule(fence.version(), leftNs));
+        }
+        return roundAtNs;
+    }
+
+    /** The successor waits for the later deadline, so the lane with the earlier one may as well carry on until then. */
+    private void level(Side side) {
+        if (side.promise != null && side.silentAtNs + ROUND_NS < silentAtNs) {
+            long untilNs = side.promise.clockNs() + silentAtNs - side.answeredNs - Timing.CLOCK_MARGIN_NS;
+            send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, Math.max(0, untilNs)));
+        }
+    }
+
+    private boolean answers(Side side) {
+        String broker = side.slot().lastHolder();
+        return brokers.hasAnsweredSince(broker, startedNs) && brokers.isAnswering(broker);
+    }
+
+    private void ask(Side side) {
+        long untilNs = 0;
+        if (side.promise == null) {
+            side.roundsUnanswered++;
+        } else if (side.promise.talkingOn()) {
+            // Its clock read this before its answer came, so the new deadline is bounded even if we never hear again.
+            long forNs = side.slackNs + (fence.fast() ? 0 : Timing.MAX_AGE_NS);
+            untilNs = side.promise.clockNs() + forNs;
+            side.silentAtNs = Math.max(side.silentAtNs, side.answeredNs + forNs + Timing.CLOCK_MARGIN_NS);
+        }
+        side.asked = side.slot().lastHolder();
+        send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, untilNs));
+    }
+
+    private void send(String broker, FenceMessage message) {
+        Link link = mesh.link(broker, Role.BROKER);
+        if (link != null) {
+            link.send(message.write(new Writer()));
+        }
+    }
+
+    /** Only while the other lane carries the holder: if neither answers, the fault may be ours. */
+    private void giveUpOnTheSilent(Predicate<Slot> deposable) {
+        boolean carried = sides.stream()
+                .anyMatch(side -> !side.isPast()
+                        && brokers.isAnswering(side.slot().broker())
+                        && (askedNs == NEVER || side.promise != null));
+        for (Side side : sides) {
+            Slot slot = side.slot();
+            boolean overdue = side.roundsUnanswered > ROUNDS_BEFORE_DEPOSING
+                    || brokers.silentNs(slot.broker()) >= BrokerWatch.SILENT_AFTER_NS;
+            if (carried && overdue && side.silentAtNs == NEVER && !slot.broker().isEmpty() && deposable.test(slot)) {
+                warden.deposeUnlessNeeded(slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package com.stagecast.relay.control.registry.fencing;
+
+import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * The last step of a notice whose wait is committed. The brokers may have let each other carry the holder on while they waited
+ * for that commit. They need each other for it, so either one's word says when it is over, and so does either slot's barrier.
+ */
+final class Settlement {
+    private static final long FIRST_RETRY_NS = 50 * Timing.MS;
+    private static final long LONGEST_RETRY_NS = 500 * Timing.MS;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Mesh mesh;
+    private final Fence fence;
+    private final FenceMessage.Settle question;
+    private long overAtNs = NEVER;
+    private long askAtNs;
+    private long retryNs = FIRST_RETRY_NS;
+
+    Settlement(Mesh mesh, Fence fence) {
+        this.mesh = mesh;
+        this.fence = fence;
+        question = new FenceMessage.Settle(
+                fence.roomId(), fence.version(), mesh.catalog().version());
+    }
+
+    /** When the last holdover ends, or {@code Long.MAX_VALUE} while that is unknown. */
+    long overAtNs() {
+        return overAtNs;
+    }
+
+    void onSettled(Link broker, FenceMessage.Settled settled, long now) {
+        if (slots().anyMatch(slot -> slot.lastHolder().equals(broker.node()))) {
+            overAtNs = Math.min(overAtNs, now + settled.leftNs());
+        }
+    }
+
+    /** Returns when to call again. */
+    long advance(long now) {
+        if (overAtNs == NEVER && slots().anyMatch(fence::isPast)) {
+            overAtNs = now;
+        }
+        if (overAtNs != NEVER) {
+            return NEVER;
+        }
+        if (now >= askAtNs) {
+            askAtNs = now + retryNs;
+            retryNs = Math.min(2 * retryNs, LONGEST_RETRY_NS);
+            slots().flatMap(slot -> Stream.ofNullable(mesh.link(slot.lastHolder(), Role.BROKER)))
+                    .forEach(broker -> broker.send(question.write(new Writer())));
+        }
+        return askAtNs;
+    }
+
+    private Stream<Slot> slots() {
+        return fence.slots().stream()
+                .map(id -> Objects.requireNonNull(mesh.catalog().slot(id)));
+    }
+}

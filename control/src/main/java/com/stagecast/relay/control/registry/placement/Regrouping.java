@@ -1,0 +1,95 @@
+package com.stagecast.relay.control.registry.placement;
+
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.control.registry.state.Placement;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Takes rooms whose lanes share a region to another slot, where moving their whole slot would only do the same to its other
+ * rooms. Both slots' brokers are deposed, the rooms change slots as the two barriers pass, and each broker gets its slot back.
+ *
+ * <p>Only the leader knows of it. If that changes meanwhile, the barriers pass one by one and the new leader starts over.
+ */
+final class Regrouping {
+    /** Each is an entry of the catalog that the brokers must read before they have their slots again. */
+    private static final int MAX_ROOMS = 500;
+
+    final Slot from;
+    final Slot to;
+    private final List<Integer> twins;
+    private final Catalog catalog;
+    private final Map<Integer, Long> passedFences = new HashMap<>();
+
+    private Regrouping(Catalog catalog, Slot from, Slot to, List<Slot> twins) {
+        this.catalog = catalog;
+        this.from = from;
+        this.to = to;
+        this.twins = twins.stream().map(Slot::id).toList();
+    }
+
+    static Optional<Regrouping> find(Catalog catalog, Placement placement) {
+        return catalog.slots().stream()
+                .flatMap(from -> outOf(from, catalog, placement).stream())
+                .findFirst();
+    }
+
+    private static Optional<Regrouping> outOf(Slot from, Catalog catalog, Placement placement) {
+        Node holder = catalog.node(from.broker());
+        List<Slot> twins = holder == null ? List.of() : placement.twinsIn(holder.region(), from);
+        if (holder == null || twins.isEmpty()) {
+            return Optional.empty();
+        }
+        return catalog.slots().stream()
+                .filter(to -> {
+                    Node other = catalog.node(to.broker());
+                    return to.lane() == from.lane()
+                            && other != null
+                            && other.drainByMs() == 0
+                            && !other.region().equals(holder.region());
+                })
+                .min(Comparator.comparingInt(placement::rooms))
+                .map(to -> new Regrouping(catalog, from, to, twins));
+    }
+
+    /** The broker that is to get this slot back, if the slot is deposed for this regrouping. */
+    Optional<String> ownerOf(int slot) {
+        return Stream.of(from, to)
+                .filter(each -> each.id() == slot && isUnderWay())
+                .map(Slot::broker)
+                .findFirst();
+    }
+
+    /** One of the two barriers has passed. Returns the command that ends the regrouping, once both have. */
+    Optional<Command> onPassed(Fence fence) {
+        passedFences.put(fence.slots().getFirst(), fence.version());
+        Long fromFence = passedFences.get(from.id());
+        Long toFence = passedFences.get(to.id());
+        if (fromFence == null || toFence == null) {
+            return Optional.empty();
+        }
+        List<Long> rooms = catalog.rooms().values().stream()
+                .filter(room -> room.slot(from.lane()) == from.id()
+                        && twins.contains(room.slot(from.lane().other())))
+                .limit(MAX_ROOMS)
+                .map(Room::id)
+                .toList();
+        return Optional.of(new Command.Regroup(fromFence, toFence, rooms));
+    }
+
+    boolean isUnderWay() {
+        return Stream.of(from, to).allMatch(before -> {
+            Slot now = catalog.slot(before.id());
+            return now != null && now.deposed().equals(before.broker());
+        });
+    }
+}

@@ -1,0 +1,119 @@
+package com.stagecast.relay.control.registry.placement;
+
+import com.stagecast.relay.control.registry.state.Placement;
+import com.stagecast.relay.control.registry.watch.BrokerWatch;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Which broker should have a slot next, and whether the slot should move to it though its own broker works. */
+final class Successors {
+    /** How long a broker must have answered before another is deposed in its favour. */
+    static final long STEADY_NS = 2 * Timing.SECOND;
+
+    /** How long an idle broker must have answered before it relieves one that holds several slots. */
+    private static final long REBALANCE_NS = 30 * Timing.SECOND;
+
+    private final Catalog catalog;
+    private final Placement placement;
+    private final BrokerWatch brokers;
+    private final Coverage coverage;
+    private final Map<Integer, String> lastRegions = new HashMap<>();
+
+    Successors(Catalog catalog, Placement placement, BrokerWatch brokers, Coverage coverage) {
+        this.catalog = catalog;
+        this.placement = placement;
+        this.brokers = brokers;
+        this.coverage = coverage;
+    }
+
+    void onHeld(Slot slot, Node holder) {
+        lastRegions.put(slot.id(), holder.region());
+    }
+
+    /**
+     * One that reaches a cell. Prefers, in this order: not draining, on no machine of the other lane, in no region of its
+     * rooms' other lanes, steady, not the one just deposed, idle, and where the last holder was.
+     */
+    Optional<Node> of(Slot slot, long steadyNs) {
+        return catalog.nodes(Role.BROKER).stream()
+                .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
+                .filter(node -> brokers.steadyNs(node.name()) >= steadyNs && !coverage.isCutOff(node))
+                .min(Comparator.<Node, Boolean>comparing(node -> node.drainByMs() != 0)
+                        .thenComparing(this::sharesMachine)
+                        .thenComparingInt(node -> roomsInOneRegion(slot, node))
+                        .thenComparing(node -> brokers.steadyNs(node.name()) < STEADY_NS)
+                        .thenComparing(node -> node.name().equals(slot.deposed()))
+                        .thenComparingLong(this::slotsOf)
+                        .thenComparing(node -> !node.region().equals(lastRegions.get(slot.id()))));
+    }
+
+    /**
+     * The slots to move, in order: off a broker that drains, out of the region of its rooms' other lane, or off a broker that holds
+     * several. Either lane could leave a region, so the one with the idler successor does.
+     */
+    List<Slot> toMove() {
+        boolean spansRegions = spanRegions();
+        record Move(Slot slot, long successorsSlots) {}
+        return catalog.slots().stream()
+                .flatMap(slot -> better(slot, spansRegions).map(next -> new Move(slot, slotsOf(next))).stream())
+                .sorted(Comparator.comparingLong(Move::successorsSlots))
+                .map(Move::slot)
+                .toList();
+    }
+
+    /** Whether the brokers that could take a slot are in more than one region. */
+    boolean spanRegions() {
+        return catalog.nodes(Role.BROKER).stream()
+                        .filter(node -> node.drainByMs() == 0 && brokers.steadyNs(node.name()) >= STEADY_NS)
+                        .map(Node::region)
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    private Optional<Node> better(Slot slot, boolean spansRegions) {
+        Node holder = catalog.node(slot.broker());
+        if (holder == null) {
+            return Optional.empty();
+        } else if (holder.drainByMs() != 0) {
+            return staying(slot, STEADY_NS);
+        } else if (spansRegions && roomsInOneRegion(slot, holder) > 0) {
+            return staying(slot, STEADY_NS).filter(next -> roomsInOneRegion(slot, next) == 0);
+        } else if (slotsOf(holder) > 1) {
+            return staying(slot, REBALANCE_NS)
+                    .filter(next -> slotsOf(next) == 0 && !sharesMachine(next))
+                    .filter(next -> roomsInOneRegion(slot, next) <= roomsInOneRegion(slot, holder));
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Node> staying(Slot slot, long steadyNs) {
+        return of(slot, steadyNs).filter(next -> next.drainByMs() == 0);
+    }
+
+    /** How many of a slot's rooms have both lanes in one region if this broker holds it. */
+    private int roomsInOneRegion(Slot slot, Node broker) {
+        return placement.roomsWithTwinIn(broker.region(), slot);
+    }
+
+    private boolean sharesMachine(Node broker) {
+        return catalog.slots().stream()
+                .filter(slot -> slot.lane() != broker.lane())
+                .map(slot -> catalog.node(slot.broker()))
+                .anyMatch(other -> other != null && other.machine().equals(broker.machine()));
+    }
+
+    private long slotsOf(Node broker) {
+        return catalog.slots().stream()
+                .filter(slot -> slot.broker().equals(broker.name()))
+                .count();
+    }
+}

@@ -1,0 +1,171 @@
+package com.stagecast.relay.control.registry.reports;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.state.Webhooks;
+import com.stagecast.relay.control.registry.watch.CellSurvey;
+import com.stagecast.relay.control.registry.watch.Cells;
+import com.stagecast.relay.control.registry.watch.ReadBudget;
+import com.stagecast.relay.control.registry.watch.Rolls;
+import com.stagecast.relay.control.uplink.CellRecords;
+import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.core.Keyring;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Answers a read from a state that has caught up with the log. */
+public final class Reads {
+    /** A read is promised in 3 s. That leaves time for a diagnosis's last look, and for the answer to be written. */
+    private static final long CELLS_ANSWER_WITHIN_NS = 2800 * Timing.MS;
+
+    private final RegistryState state;
+    private final CellSurvey survey;
+    private final ReadBudget budget = new ReadBudget();
+    private final Diagnoses diagnoses;
+    private final ClusterView cluster;
+    private final Overviews overviews;
+    private final Keyring keys;
+    private final LookUps lookUps;
+
+    public Reads(
+            Env env,
+            RegistryState state,
+            CellSurvey survey,
+            Diagnoses diagnoses,
+            ClusterView cluster,
+            Rolls rolls,
+            Keyring keys) {
+        this.overviews = new Overviews(env, state, rolls);
+        this.diagnoses = diagnoses;
+        this.state = state;
+        this.survey = survey;
+        this.cluster = cluster;
+        this.keys = keys;
+        lookUps = new LookUps(env, survey);
+    }
+
+    /** Returns when to call again. */
+    public long onTick(long nowNs) {
+        return lookUps.onTick(nowNs);
+    }
+
+    /** Calls one of the two back, now or when the cells have replied, unless it throws {@link RefusedException}. */
+    public void answer(
+            Read<?> read, long takenNs, String leader, Consumer<Object> done, Consumer<RefusedException> refuse) {
+        long latestNs = takenNs + CELLS_ANSWER_WITHIN_NS;
+        Cells cells = survey.until(latestNs);
+        ListenerReads listeners = new ListenerReads(cells);
+        ReadBudget.Share share = budget.open(refuse);
+        Consumer<Object> donePage = page -> {
+            share.close();
+            done.accept(page);
+        };
+        switch (read) {
+            case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
+            case Read.ListRooms r -> done.accept(rooms(r.after(), r.limit()));
+            case Read.GetOverview r -> overviews.overview(r, cells, done::accept);
+            case Read.ListSpeakers r -> done.accept(overviews.speakers(room(r.room()), r.after(), r.limit()));
+            case Read.ListEvents r -> done.accept(events(r));
+            case Read.ListWebhooks _ -> done.accept(webhooks());
+            case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
+            case Read.GetAssignment r -> lookUps.start(room(r.room()), r.participant(), latestNs, done::accept);
+            case Read.Diagnose r ->
+                diagnoses.start(
+                        room(r.room()),
+                        r.participant(),
+                        cells,
+                        servers -> cluster.describe(leader, servers, Map.of()).cells(),
+                        done::accept);
+            case Read.ListListeners r ->
+                new ListenerReads(survey.until(latestNs, share))
+                        .listeners(room(r.room()), r.after(), r.limit(), donePage::accept);
+            case Read.ListPresence r ->
+                new PresenceRead(
+                                survey.until(latestNs, share),
+                                room(r.room()).id(),
+                                state.events().lastGap(),
+                                r.cursor(),
+                                donePage::accept)
+                        .start();
+            case Read.GetCluster _ -> describeCluster(cells, leader, done);
+        }
+    }
+
+    /** Asks both questions at once, so that a silent cell is waited for only once. */
+    private void describeCluster(Cells cells, String leader, Consumer<Object> done) {
+        List<CellSurvey.Replies<List<CellRecords.Server>>> servers = new ArrayList<>();
+        List<CellSurvey.Replies<Map<String, String>>> builds = new ArrayList<>();
+        Runnable finish = () -> {
+            if (!servers.isEmpty() && !builds.isEmpty()) {
+                done.accept(cluster.describe(
+                        leader, servers.getFirst(), builds.getFirst().byCell()));
+            }
+        };
+        cells.<List<CellRecords.Server>>ask(_ -> new Question.Servers(), replies -> {
+            servers.add(replies);
+            finish.run();
+        });
+        cells.<Map<String, String>>ask(_ -> new Question.Builds(), replies -> {
+            builds.add(replies);
+            finish.run();
+        });
+    }
+
+    Read.Webhooks webhooks() {
+        return new Read.Webhooks(state.webhooks().all().stream()
+                .map(hook -> new Read.Webhook(
+                        hook.name(), hook.url(), secrets(hook).getFirst(), hook.delivered(), hook.disabled()))
+                .toList());
+    }
+
+    /** The secret in use, and then the one under the other cluster key while there are two. */
+    List<String> secrets(Webhooks.Hook hook) {
+        return keys.coreKeys().stream().map(key -> secret(key, hook)).toList();
+    }
+
+    private static String secret(byte[] coreKey, Webhooks.Hook hook) {
+        byte[] key = Keys.derive(
+                coreKey,
+                "webhook secret",
+                new Writer().text(hook.name()).u64(hook.salt()).toBytes());
+        return Read.Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
+    }
+
+    private Read.RoomPage rooms(String after, int limit) {
+        // Not a stream, which would count the whole tail first.
+        Iterator<Room> rest =
+                state.catalog().rooms().tailMap(after, false).values().iterator();
+        List<RoomInfo> page = new ArrayList<>();
+        while (page.size() < limit && rest.hasNext()) {
+            page.add(RoomInfo.of(rest.next()));
+        }
+        return new Read.RoomPage(page, rest.hasNext() ? page.getLast().name() : "");
+    }
+
+    /** An id that this registry never gave out would otherwise hide every event until the ids had caught up with it. */
+    private Read.EventPage events(Read.ListEvents asked) {
+        long version = state.catalog().version();
+        return state.events().isForeign(asked.after(), version)
+                ? new Read.EventPage(List.of(), state.events().lastId(version), true)
+                : state.events().after(asked.room(), asked.after(), asked.limit());
+    }
+
+    private Room room(String name) {
+        Room room = state.catalog().room(name);
+        if (room == null) {
+            throw RefusedException.notFound("room", name);
+        }
+        return room;
+    }
+}

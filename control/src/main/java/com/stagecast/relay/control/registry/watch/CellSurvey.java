@@ -1,0 +1,252 @@
+package com.stagecast.relay.control.registry.watch;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.uplink.Question;
+import com.stagecast.relay.control.uplink.ReplyParts;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a question to every cell, and gathers the replies. A reply counts for the cell on its sender's certificate and
+ * no other, and a cell that is slow, dead or babbling costs a caller only its own part of the answer.
+ */
+public final class CellSurvey implements Cells {
+    public static final int MAX_OPEN = 1024;
+
+    /** The heap that an open question takes with its names, and a listener or an event with its name's header. */
+    private static final int QUESTION_BYTES = 1024;
+
+    private static final int ITEM_BYTES = 200;
+
+    /** A reply is held as it came, and again as text, which may take two bytes a character. */
+    private static final int HEAP_PER_REPLY_BYTE = 3;
+
+    private static final long ASK_AGAIN_NS = 250 * Timing.MS;
+    private static final long TIMEOUT_NS = 4 * ASK_AGAIN_NS;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Predicate<String> mayBeFed;
+    private final Map<Long, Survey<?>> open = new LinkedHashMap<>();
+
+    /** How many of those count towards {@link #MAX_OPEN}. */
+    private int counted;
+
+    private final Writer out = new Writer();
+    private long checkAtNs = Long.MAX_VALUE;
+
+    /**
+     * The replies by cell, and the cells that gave none or could not vouch for theirs.
+     *
+     * @param areFarApart whether one of several came only after its cell was asked again
+     */
+    public record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells, boolean areFarApart) {}
+
+    private final class Survey<R> {
+        final long nonce = env.random().nextLong();
+        final long deadlineNs;
+        final boolean isCounted;
+        final ReadBudget.@Nullable Share share;
+        final Map<String, Question<R>> unanswered = new TreeMap<>();
+        final Map<Link, ReplyParts> parts = new HashMap<>();
+        final Map<Link, Integer> partsAskedFor = new HashMap<>();
+        final SortedMap<String, R> replies = new TreeMap<>();
+        final SortedSet<String> silent = new TreeSet<>();
+        final Consumer<Replies<R>> done;
+        long askAtNs;
+        int timesAsked;
+        boolean areFarApart;
+
+        Survey(long latestNs, boolean isCounted, ReadBudget.@Nullable Share share, Consumer<Replies<R>> done) {
+            this.isCounted = isCounted;
+            this.share = share;
+            deadlineNs = Math.min(latestNs, env.nowNs() + TIMEOUT_NS);
+            this.done = done;
+        }
+
+        void onPart(Link from, Reader in) {
+            if (partsAskedFor.merge(from, -1, Integer::sum) >= 0) {
+                from.excuseMessage(); // Or many readers would crowd out each other, and the cell's votes.
+                hold(HEAP_PER_REPLY_BYTE * in.remaining());
+            }
+            Question<R> question = unanswered.get(from.cell());
+            Reader whole = question == null
+                    ? null
+                    : parts.computeIfAbsent(from, _ -> new ReplyParts()).add(in);
+            if (question != null && whole != null) {
+                boolean isCurrent = whole.bool();
+                boolean mayLackSome = whole.list(Reader::text).stream().anyMatch(mayBeFed);
+                R reply = question.readReply(whole);
+                hold(ITEM_BYTES * question.itemsIn(reply));
+                replies.put(from.cell(), reply);
+                areFarApart = timesAsked > 1 && replies.size() > 1;
+                if (!isCurrent || mayLackSome) {
+                    silent.add(from.cell());
+                }
+                unanswered.remove(from.cell());
+            }
+        }
+
+        /** Those who may yet answer. A cell with no link up is not waited for. */
+        List<Link> awaited() {
+            return mesh.links(Role.DIRECTORY).stream()
+                    .filter(link -> link.isUp() && unanswered.containsKey(link.cell()))
+                    .toList();
+        }
+
+        void ask() {
+            timesAsked++;
+            askAtNs = Math.min(deadlineNs, env.nowNs() + ASK_AGAIN_NS);
+            for (Link link : awaited()) {
+                partsAskedFor.put(link, ReplyParts.MAX_PARTS);
+                link.send(Objects.requireNonNull(unanswered.get(link.cell())).write(out, nonce));
+            }
+        }
+
+        void hold(int bytes) {
+            if (share != null) {
+                share.add(bytes);
+            }
+        }
+
+        boolean isRefused() {
+            return share != null && share.isClosed();
+        }
+
+        void finishIfOver() {
+            if (isRefused() || awaited().isEmpty() || env.nowNs() >= deadlineNs) {
+                open.remove(nonce);
+                counted -= isCounted ? 1 : 0;
+                silent.addAll(unanswered.keySet());
+                if (!isRefused()) {
+                    done.accept(new Replies<>(replies, List.copyOf(silent), areFarApart));
+                }
+            }
+        }
+    }
+
+    /**
+     * Makes a survey.
+     *
+     * @param mayBeFed whether a voice server that its directory takes for dead may be playing
+     */
+    public CellSurvey(Env env, Mesh mesh, Predicate<String> mayBeFed) {
+        this.mayBeFed = mayBeFed;
+        this.env = env;
+        this.mesh = mesh;
+    }
+
+    /** For a caller who must have its answer by this time, however many rounds of questions that takes. */
+    public Cells until(long latestNs) {
+        return until(latestNs, null);
+    }
+
+    /** The same for a read that pays for its replies and its further questions in bytes. Once it is refused, nothing calls back. */
+    public Cells until(long latestNs, ReadBudget.@Nullable Share share) {
+        return new Cells() {
+            @Override
+            public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+                checkRoom();
+                start(toEveryCell(questionForCell), latestNs, true, share, done);
+            }
+
+            @Override
+            public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
+                start(questionsByCell, latestNs, share == null, share, done);
+            }
+        };
+    }
+
+    @Override
+    public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+        until(Long.MAX_VALUE).ask(questionForCell, done);
+    }
+
+    private void checkRoom() {
+        if (counted >= MAX_OPEN) {
+            throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
+        }
+    }
+
+    /** Asks every cell, for a caller whose first question was let in. */
+    public <R> void askFurther(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
+        askFurther(toEveryCell(questionForCell), done);
+    }
+
+    @Override
+    public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
+        start(questionsByCell, Long.MAX_VALUE, true, null, done);
+    }
+
+    private <R> Map<String, Question<R>> toEveryCell(Function<String, Question<R>> questionForCell) {
+        Map<String, Question<R>> questions = new TreeMap<>();
+        for (Cell cell : mesh.catalog().cells()) {
+            questions.put(cell.name(), questionForCell.apply(cell.name()));
+        }
+        return questions;
+    }
+
+    private <R> void start(
+            Map<String, Question<R>> questionsByCell,
+            long latestNs,
+            boolean isCounted,
+            ReadBudget.@Nullable Share share,
+            Consumer<Replies<R>> done) {
+        Survey<R> survey = new Survey<>(latestNs, isCounted, share, done);
+        survey.hold(QUESTION_BYTES);
+        if (survey.isRefused()) {
+            return;
+        }
+        survey.unanswered.putAll(questionsByCell);
+        open.put(survey.nonce, survey);
+        counted += isCounted ? 1 : 0;
+        survey.ask();
+        checkAtNs = Math.min(checkAtNs, survey.askAtNs);
+        survey.finishIfOver();
+    }
+
+    public void onMessage(Link from, Reader in) {
+        Survey<?> survey = from.role() == Role.DIRECTORY ? open.get(in.u64()) : null;
+        if (survey == null) {
+            env.counters().dropped("unasked_reply").increment();
+            return;
+        }
+        survey.onPart(from, in);
+        survey.finishIfOver();
+    }
+
+    public long onTick(long now) {
+        if (now >= checkAtNs) {
+            checkAtNs = Long.MAX_VALUE;
+            for (Survey<?> survey : new ArrayList<>(open.values())) {
+                if (now >= survey.askAtNs) {
+                    survey.ask();
+                    survey.finishIfOver();
+                }
+                checkAtNs = Math.min(checkAtNs, survey.askAtNs);
+            }
+        }
+        return checkAtNs;
+    }
+}
