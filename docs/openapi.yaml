@@ -29,6 +29,7 @@ paths:
                 cells: { type: array, items: { type: string }, default: [], description: "Where listeners may sit. Empty means any cell." }
                 handoff: { type: string, enum: [barrier, fast], default: barrier }
                 region: { type: string, default: "", description: Where its speakers are. Brokers there are preferred. }
+                tier: { type: string, enum: [standard, main], default: standard, description: A main room is protected from the load of standard rooms. }
       responses:
         "201": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -583,6 +584,7 @@ components:
         id: { type: integer, description: Tells it from earlier rooms of the same name. }
         cells: { type: array, items: { type: string } }
         handoff: { type: string, enum: [barrier, fast] }
+        tier: { type: string, enum: [standard, main] }
         floor:
           type: object
           properties:

@@ -17,6 +17,7 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.host.http.HttpServer;
@@ -208,6 +209,12 @@ class ApiTest {
             ok(new Write.Drain(target, name, 2000)); // Only its deadline changes.
             ok(new Write.CancelDrain(target, name));
         }
+    }
+
+    @Test
+    void aRoomIsStandardUnlessItIsCreatedAsMain() {
+        assertThat(ok(new Write.CreateRoom("a")).tier()).isEqualTo(Tier.STANDARD);
+        assertThat(ok(new Write.CreateRoom("b", Tier.MAIN)).tier()).isEqualTo(Tier.MAIN);
     }
 
     @Test

@@ -19,7 +19,7 @@ public final class Endpoints {
 
     public static final List<Endpoint> ALL = List.of(
             Endpoint.of("POST /v1/rooms", Write.CreateRoom.class, RoomInfo.class)
-                    .withDefaults(Map.of("cells", List.of(), "handoff", "barrier", "region", "")),
+                    .withDefaults(Map.of("cells", List.of(), "handoff", "barrier", "region", "", "tier", "standard")),
             Endpoint.of("GET /v1/rooms", Read.ListRooms.class, Read.RoomPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}", Read.GetRoom.class, RoomInfo.class),

@@ -4,6 +4,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Tier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,9 +41,16 @@ public final class RoomCommand {
                             defaultValue = "",
                             paramLabel = "REGION",
                             description = "Where its speakers are.")
-                    String region)
+                    String region,
+            @Option(
+                            names = "--tier",
+                            defaultValue = "standard",
+                            paramLabel = "TIER",
+                            description =
+                                    "standard (the default), or main to protect it from other rooms' load from the start.")
+                    Tier tier)
             throws IOException {
-        api.run(new Write.CreateRoom(room, Objects.requireNonNullElse(cells, List.of()), handoff, region));
+        api.run(new Write.CreateRoom(room, Objects.requireNonNullElse(cells, List.of()), handoff, region, tier));
     }
 
     @Command(description = "List every room.")

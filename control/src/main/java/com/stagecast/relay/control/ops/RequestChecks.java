@@ -78,7 +78,8 @@ public final class RequestChecks {
     private static Write<?> checked(Write<?> write) {
         return switch (write) {
             case Write.CreateRoom w ->
-                new Write.CreateRoom(Names.room(w.room()), cells(w.cells()), w.handoff(), Places.region(w.region()));
+                new Write.CreateRoom(
+                        Names.room(w.room()), cells(w.cells()), w.handoff(), Places.region(w.region()), w.tier());
             case Write.EndRoom w -> {
                 require(w.expectedId() >= Write.EndRoom.ANY_ID, "a room's id cannot be negative");
                 yield new Write.EndRoom(Names.room(w.room()), w.expectedId());

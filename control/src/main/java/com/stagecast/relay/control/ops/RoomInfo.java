@@ -2,10 +2,12 @@ package com.stagecast.relay.control.ops;
 
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Tier;
 import java.util.List;
 
 /** A room as callers see it. Its id tells it from earlier rooms of the same name. */
-public record RoomInfo(String name, long id, List<String> cells, Handoff handoff, Floor floor, List<Integer> slots) {
+public record RoomInfo(
+        String name, long id, List<String> cells, Handoff handoff, Tier tier, Floor floor, List<Integer> slots) {
     /** Whether a new speaker waits until the last one's frames have expired everywhere. */
     public enum Handoff {
         BARRIER,
@@ -18,6 +20,7 @@ public record RoomInfo(String name, long id, List<String> cells, Handoff handoff
                 room.id(),
                 room.cells(),
                 room.fastHandoff() ? Handoff.FAST : Handoff.BARRIER,
+                room.tier(),
                 room.floor(),
                 List.of(room.slotA(), room.slotB()));
     }

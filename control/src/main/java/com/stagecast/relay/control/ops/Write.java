@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.ops;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Tier;
 import java.util.List;
 
 /** A change to the registry. A write to a room answers with the room as that write left it. */
@@ -24,9 +25,18 @@ public sealed interface Write<A> extends Request<A> {
      * @param cells where its listeners may sit, or empty for any cell
      * @param region where its speakers are, or empty
      */
-    record CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region) implements OfRoom {
+    record CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier)
+            implements OfRoom {
+        public CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region) {
+            this(room, cells, handoff, region, Tier.STANDARD);
+        }
+
+        public CreateRoom(String room, Tier tier) {
+            this(room, List.of(), RoomInfo.Handoff.BARRIER, "", tier);
+        }
+
         public CreateRoom(String room) {
-            this(room, List.of(), RoomInfo.Handoff.BARRIER, "");
+            this(room, Tier.STANDARD);
         }
     }
 

@@ -29,12 +29,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case Cell cell when cell.hasSeconds() -> cell.writeWithSeconds(out.u8(21));
             case Cell cell -> cell.write(out.u8(2));
             case Slot slot -> slot.write(out.u8(3));
-            case Room room
-            when room.notice().isGiven() ->
-                room.write(out.u8(20)
-                        .varint(room.notice().fence())
-                        .varint(room.notice().opensAfterNs()));
-            case Room room -> room.write(out.u8(4));
+            case Room room -> writeRoom(room.isMain() ? out.u8(40) : out, room);
             case RemovedParticipant removed
             when removed.seal() != 0 -> removed.write(out.u8(25).u64(removed.seal()));
             case RemovedParticipant removed -> removed.write(out.u8(5));
@@ -43,18 +38,29 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
         }
     }
 
+    private static void writeRoom(Writer out, Room room) {
+        Notice notice = room.notice();
+        room.write(notice.isGiven() ? out.u8(20).varint(notice.fence()).varint(notice.opensAfterNs()) : out.u8(4));
+    }
+
+    private static Room readRoom(int tag, Reader in) {
+        if (tag != 4 && tag != 20) {
+            throw new MalformedException("only a room has a tier");
+        }
+        Notice notice = tag == 20 ? new Notice(in.varint(), in.varint()) : Notice.NONE;
+        return Room.read(in).with(notice);
+    }
+
     static Entry read(Reader in) {
-        return switch (in.u8()) {
+        int tag = in.u8();
+        return switch (tag) {
             case 1 -> Node.read(in);
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in);
-            case 4 -> Room.read(in);
+            case 4, 20 -> readRoom(tag, in);
+            case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());
-            case 20 -> {
-                Notice notice = new Notice(in.varint(), in.varint());
-                yield Room.read(in).with(notice);
-            }
             case 21 -> Cell.readWithSeconds(in);
             case 27 -> Cell.readWithHistory(in);
             case 30 -> Denial.read(in);

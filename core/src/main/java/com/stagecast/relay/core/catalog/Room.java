@@ -14,15 +14,27 @@ import java.util.List;
  * @param notice {@link Notice#NONE}, unless the floor is pending and its last holder may still be heard
  */
 public record Room(
-        long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor, Notice notice)
+        long id,
+        String name,
+        List<String> cells,
+        int slotA,
+        int slotB,
+        boolean fastHandoff,
+        Floor floor,
+        Notice notice,
+        Tier tier)
         implements Entry {
 
     public Room(long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor) {
-        this(id, name, cells, slotA, slotB, fastHandoff, floor, Notice.NONE);
+        this(id, name, cells, slotA, slotB, fastHandoff, floor, Notice.NONE, Tier.STANDARD);
     }
 
     public int slot(Lane lane) {
         return lane == Lane.A ? slotA : slotB;
+    }
+
+    public boolean isMain() {
+        return tier == Tier.MAIN;
     }
 
     public boolean allows(String cell) {
@@ -31,11 +43,23 @@ public record Room(
 
     /** With another floor, and no notice. */
     public Room with(Floor newFloor) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor, Notice.NONE, tier);
     }
 
     public Room with(Notice newNotice) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, newNotice);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, newNotice, tier);
+    }
+
+    public Room with(Tier newTier) {
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, newTier);
+    }
+
+    public Room withCells(List<String> newCells) {
+        return new Room(id, name, newCells, slotA, slotB, fastHandoff, floor, notice, tier);
+    }
+
+    public Room withSlots(int newA, int newB) {
+        return new Room(id, name, cells, newA, newB, fastHandoff, floor, notice, tier);
     }
 
     void write(Writer out) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.ops.Event;
@@ -218,8 +219,7 @@ class ReleasedRecordsTest {
                 .isEqualTo(answer(fixture, "cluster", JsonNode.class)
                         .get("version")
                         .asLong());
-        assertThat(catalog.rooms().values().stream().map(RoomInfo::of))
-                .containsExactly(answer(fixture, "rooms", RoomInfo[].class));
+        assertThat(catalog.rooms().values().stream().map(RoomInfo::of)).containsExactly(rooms(fixture));
         assertThat(state.events().after("", 0, 100).events()).containsExactly(answer(fixture, "events", Event[].class));
         assertThat(catalog.removedParticipant(FINAL, "troll")).isNotNull();
         assertThat(catalog.removedParticipant(catalog.room("late").id(), "heckler"))
@@ -236,11 +236,18 @@ class ReleasedRecordsTest {
     @MethodSource("restoredRecords")
     void aDirectoryBesideARestoredRegistryOpensWhole(Path fixture, Source source) throws Exception {
         Directory directory = open(fixture, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory());
-        long late = answer(fixture, "rooms", RoomInfo[].class)[2].id();
+        long late = rooms(fixture)[2].id();
 
         assertThat(directory.generation(new Seat(late, "fan")))
                 .isEqualTo(
                         answer(fixture, "fan", JsonNode.class).get("generation").asLong());
+    }
+
+    /** The releases that gave these answers had no tiers, so their rooms must open as standard ones. */
+    private static RoomInfo[] rooms(Path fixture) throws IOException {
+        JsonNode rooms = answer(fixture, "rooms", JsonNode.class);
+        rooms.forEach(room -> ((ObjectNode) room).put("tier", "standard"));
+        return Json.MAPPER.treeToValue(rooms, RoomInfo[].class);
     }
 
     private static <T> T answer(Path fixture, String name, Class<T> type) throws IOException {

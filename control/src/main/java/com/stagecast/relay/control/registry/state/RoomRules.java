@@ -71,7 +71,7 @@ public final class RoomRules {
                         .pickAsOldLogsDid(Lane.B, write.region(), catalog.slot(a))
                         .id();
         boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
-        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE);
+        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE).with(write.tier());
         placement.count(room, 1);
         feed.publish(room);
         return announce(Event.Type.ROOM_CREATED, room, "", atMs);
@@ -97,8 +97,7 @@ public final class RoomRules {
     Room assign(String name, List<String> cells, long atMs) {
         Room old = require(name);
         requireCells(cells);
-        Room room =
-                new Room(old.id(), name, cells, old.slotA(), old.slotB(), old.fastHandoff(), old.floor(), old.notice());
+        Room room = old.withCells(cells);
         feed.publish(room);
         assignedAt.put(room.id(), catalog.version());
         return announce(Event.Type.CELLS_ASSIGNED, room, "", atMs);
@@ -109,7 +108,7 @@ public final class RoomRules {
         if (old != null) {
             int a = old.slotA() == from ? to : old.slotA();
             int b = old.slotB() == from ? to : old.slotB();
-            Room room = new Room(id, old.name(), old.cells(), a, b, old.fastHandoff(), old.floor(), old.notice());
+            Room room = old.withSlots(a, b);
             placement.count(old, -1);
             placement.count(room, 1);
             feed.publish(room);

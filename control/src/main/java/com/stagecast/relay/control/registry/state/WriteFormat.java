@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.ops.Write.Target;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -16,7 +17,7 @@ final class WriteFormat {
     static void write(Writer out, Write<?> write) {
         switch (write) {
             case Write.CreateRoom w ->
-                out.u8(1)
+                out.u8(w.tier() == Tier.MAIN ? 120 : 1)
                         .text(w.room())
                         .list(w.cells(), Writer::text)
                         .choice(w.handoff())
@@ -46,7 +47,8 @@ final class WriteFormat {
 
     static Write<?> read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Write.CreateRoom(in.text(), in.list(Reader::text), in.choice(Handoff.values()), in.text());
+            case 1 -> readCreation(in, Tier.STANDARD);
+            case 120 -> readCreation(in, Tier.MAIN);
             case 2 -> new Write.EndRoom(in.text());
             case 3 -> new Write.AssignCells(in.text(), in.list(Reader::text));
             case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64());
@@ -67,6 +69,10 @@ final class WriteFormat {
             case 100 -> new Write.RetireTokenKey(in.text());
             default -> throw new MalformedException("unknown write");
         };
+    }
+
+    private static Write.CreateRoom readCreation(Reader in, Tier tier) {
+        return new Write.CreateRoom(in.text(), in.list(Reader::text), in.choice(Handoff.values()), in.text(), tier);
     }
 
     static <E extends Entry> E entry(Reader in, Class<E> kind) {

@@ -19,6 +19,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.source.Application;
@@ -59,6 +60,18 @@ class RegistryStateTest {
     @BeforeEach
     void seed() {
         apply(new Command.Seed(FirstCatalog.of(NODES)));
+    }
+
+    @Test
+    void aMainRoomKeepsItsTierThroughChangesAndASnapshot() throws IOException {
+        write(new Write.CreateRoom("final", Tier.MAIN));
+        write(new Write.AssignCells("final", List.of("east")));
+        write(new Write.GrantFloor("final", "ann"));
+        apply(new Command.Announce(call(new Write.GrantFloor("final", "bob"))));
+        Room room = state.catalog().room("final");
+
+        assertThat(room.tier()).isEqualTo(Tier.MAIN);
+        assertThat(restored(bytesOf(state.snapshot())).catalog().room("final")).isEqualTo(room);
     }
 
     @Test
