@@ -35,10 +35,10 @@ public abstract class Loop implements AutoCloseable {
     private static final long STALL_WINDOW_NS = 60 * Timing.SECOND;
     private static final long HUNG_NS = 10 * Timing.SECOND;
 
-    private final Counters counters = new Counters();
-    private final Counter worstStallUs = counters.get("loop_worst_stall_us");
-    private final Counter loadPercent = counters.get("loop_load_percent");
-    private final Counter errors = counters.get("loop_errors_total");
+    private final Counters counters;
+    private final Counter worstStallUs;
+    private final Counter loadPercent;
+    private final Counter errors;
     private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>(MAX_POSTED);
     private final Queue<Runnable> postedByItself = new ArrayDeque<>();
     private final Map<Machine, Long> failingSinceNs = new HashMap<>();
@@ -56,6 +56,15 @@ public abstract class Loop implements AutoCloseable {
     private long nextLogNs;
 
     protected Loop(String name, int... watchedFds) throws IOException {
+        this(name, new Counters(), "", watchedFds);
+    }
+
+    /** For one of several loops that share counters. The label tells their gauges apart. */
+    Loop(String name, Counters counters, String label, int... watchedFds) throws IOException {
+        this.counters = counters;
+        worstStallUs = counters.get("loop_worst_stall_us" + label);
+        loadPercent = counters.get("loop_load_percent" + label);
+        errors = counters.get("loop_errors_total");
         waiter = new Waiter(watchedFds);
         thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
     }
@@ -112,7 +121,7 @@ public abstract class Loop implements AutoCloseable {
     }
 
     /** Whether the thread runs, and is not stuck in one turn. */
-    public final boolean isAlive() {
+    public boolean isAlive() {
         return thread.isAlive() && nowNs() - lastTurnNs < HUNG_NS;
     }
 

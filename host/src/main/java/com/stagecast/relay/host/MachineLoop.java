@@ -8,6 +8,7 @@ import com.stagecast.relay.host.send.Outlet;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -16,9 +17,14 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -54,23 +60,36 @@ public final class MachineLoop extends Loop implements Env {
     /** One for all the ports that come and go, since its buffers would outlive each until a collection. */
     private final Outlet extrasOutlet;
 
+    private final String name;
+    private final Sending sending;
+    private final List<MachineLoop> branches = new CopyOnWriteArrayList<>();
     private final Port main;
     private final @Nullable Address defaultSource;
     private Port[] extras = {};
     private Port[] fanningOut = {};
+    private @Nullable Port clients;
+    private boolean isFirst;
     private long gatherUntilNs;
     private boolean behind;
     private int atHand;
 
-    private MachineLoop(String name, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
+    private MachineLoop(
+            String name, @Nullable Counters shared, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
             throws IOException {
-        super(name, socket.fd(), extraSockets.fd());
+        super(name, shared == null ? new Counters() : shared, shared == null ? "" : ":" + name, socket.fd(), extraSockets.fd());
+        this.name = name;
+        this.sending = sending;
         this.extraSockets = extraSockets;
         defaultSource = socket.localAddress().isWildcard() ? DefaultSource.find() : null;
         main = new Port(this, socket, sending.open(socket, counters()), true);
         extrasOutlet = Sending.UDP.open(socket, counters());
         socket.requestBuffers(bufferBytes);
-        int granted = socket.receiveBufferBytes();
+        if (shared == null) {
+            reportBuffer(socket.receiveBufferBytes(), bufferBytes);
+        }
+    }
+
+    private void reportBuffer(int granted, int bufferBytes) {
         counters().get("udp_receive_buffer_bytes").set(granted);
         LOG.info("{} is on UDP {} with a receive buffer of {} bytes", name, main.address(), granted);
         if (granted < bufferBytes) {
@@ -90,7 +109,7 @@ public final class MachineLoop extends Loop implements Env {
     static MachineLoop bind(String name, Address local, Sending sending, int bufferBytes) throws IOException {
         Socket socket = Socket.udp(local);
         try {
-            return new MachineLoop(name, socket, new Epoll(), sending, bufferBytes);
+            return new MachineLoop(name, null, socket, new Epoll(), sending, bufferBytes);
         } catch (IOException e) {
             socket.close();
             throw e;
@@ -116,6 +135,7 @@ public final class MachineLoop extends Loop implements Env {
     /** Lets this thread go ahead of the compilers, the collector and handshakes where they share a core. */
     public void putFirst() {
         post(() -> {
+            isFirst = true;
             boolean granted = takePrecedence();
             counters().get("loop_has_priority").set(granted ? 1 : 0);
             if (!granted) {
@@ -128,6 +148,51 @@ public final class MachineLoop extends Loop implements Env {
     /** Makes {@link #behindNs} and {@link #waitedNs} known. */
     public void stampArrivals() {
         main.socket().stampArrivals();
+    }
+
+    @Override
+    public void readNodesFirst() {
+        try {
+            Socket socket = main.socket().share(1).getFirst();
+            socket.requestBuffers(BUFFER_BYTES);
+            socket.stampArrivals();
+            clients = new Port(this, socket, main.outlet(), false);
+            watch(socket.fd());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public List<Branch> branch(int count) {
+        Queue<Socket> sockets = new ArrayDeque<>();
+        try {
+            sockets.addAll(main.socket().share(count));
+            for (; !sockets.isEmpty(); sockets.remove()) {
+                String itsName = name + "-" + (branches.size() + 1);
+                branches.add(new MachineLoop(itsName, counters(), sockets.element(), new Epoll(), sending, BUFFER_BYTES));
+            }
+        } catch (IOException e) {
+            sockets.forEach(Socket::close);
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+        return branches.stream().map(this::adopt).toList();
+    }
+
+    private Branch adopt(MachineLoop branch) {
+        branch.stampArrivals();
+        if (isFirst) {
+            branch.post(branch::takePrecedence);
+        }
+        var _ = branch.failure().thenAccept(cause -> post(() -> {
+            throw new AssertionError(branch.name + " has ended", cause); // an error, so that it ends this loop too
+        }));
+        return new Branch(branch, machine -> branch.start(_ -> machine));
+    }
+
+    @Override
+    public boolean isAlive() {
+        return super.isAlive() && branches.stream().allMatch(MachineLoop::isAlive);
     }
 
     /** Where the socket is bound. */
@@ -236,6 +301,9 @@ public final class MachineLoop extends Loop implements Env {
     @Override
     protected long turn() {
         behind = !receive(main);
+        if (clients != null) {
+            receive(clients.socket(), main);
+        }
         for (Port port : fanningOut) {
             receive(port);
         }
@@ -274,11 +342,15 @@ public final class MachineLoop extends Loop implements Env {
 
     /** Returns whether it emptied the socket. */
     private boolean receive(Port port) {
+        return receive(port.socket(), port);
+    }
+
+    private boolean receive(Socket socket, Port port) {
         int count = Messages.CAPACITY;
         for (int batch = 0;
                 batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY && port.machine() != null;
                 batch++) {
-            count = inbox.receive(port.socket().fd());
+            count = inbox.receive(socket.fd());
             received.add(count);
             for (int i = 0; i < count; i++) {
                 Machine machine = port.machine();
@@ -297,6 +369,9 @@ public final class MachineLoop extends Loop implements Env {
     @Override
     protected void measure() {
         main.measure();
+        if (clients != null) {
+            clients.measure();
+        }
         for (Port port : extras) {
             port.measure();
         }
@@ -304,7 +379,11 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     protected void release() {
-        main.close(); // first, since its outlet may still send for others
+        branches.forEach(Loop::close);
+        main.close(); // before the other ports, since its outlet may still send for them
+        if (clients != null) {
+            clients.close();
+        }
         for (Port port : extras) {
             port.close();
         }

@@ -7,16 +7,22 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One thread with one socket in a {@link World}. Its monotonic clock starts anywhere and runs up to 100 ppm off. */
+/**
+ * One thread with one port in a {@link World}. Its monotonic clock starts anywhere and runs up to 100 ppm off. Its
+ * {@linkplain #branch branches} have a core each, and share its address, clocks, costs and fate.
+ */
 public final class SimProcess implements Env {
     private static final long START_OF_2027_MS = 1_798_761_600_000L;
     private static final int SOCKET_BUFFER_DATAGRAMS = 2048;
@@ -30,9 +36,13 @@ public final class SimProcess implements Env {
     private final World world;
     private final Core core;
     private final Random random;
-    private final Counters counters = new Counters();
+    private final SimProcess root;
+    private final Counters counters;
+    private final Queue<Runnable> fromClients = new ArrayDeque<>();
     private final Queue<Runnable> backlog = new ArrayDeque<>();
     private final long driftPpm;
+    private List<SimProcess> branches = List.of();
+    private boolean readsNodesFirst;
     private Address address;
     private @Nullable Machine machine;
     private long clockOffsetNs;
@@ -52,11 +62,42 @@ public final class SimProcess implements Env {
 
     SimProcess(World world, Address address, Random random) {
         this.world = world;
+        root = this;
+        counters = new Counters();
         core = new Core(world);
         this.address = address;
         this.random = random;
         clockOffsetNs = random.nextLong(1000 * Timing.SECOND, 1_000_000 * Timing.SECOND);
         driftPpm = random.nextLong(-100, 101);
+    }
+
+    private SimProcess(SimProcess root) {
+        this.root = root;
+        world = root.world;
+        counters = root.counters;
+        core = new Core(world);
+        address = root.address;
+        random = new Random(root.random.nextLong());
+        driftPpm = root.driftPpm;
+    }
+
+    @Override
+    public void readNodesFirst() {
+        branch(0);
+        readsNodesFirst = true;
+    }
+
+    /** Those of an earlier machine end. */
+    @Override
+    public List<Branch> branch(int count) {
+        branches.forEach(SimProcess::kill);
+        branches = Stream.generate(() -> new SimProcess(this)).limit(count).toList();
+        return branches.stream().map(each -> new Branch(each, each::run)).toList();
+    }
+
+    /** For a test that stalls one. */
+    public List<SimProcess> branches() {
+        return branches;
     }
 
     /** Starts running a machine that was built on this process, and returns it. */
@@ -79,7 +120,9 @@ public final class SimProcess implements Env {
 
     public void kill() {
         dead = true;
+        branches.forEach(SimProcess::kill);
         backlog.clear();
+        fromClients.clear();
         world.unbind(address, this);
     }
 
@@ -90,11 +133,13 @@ public final class SimProcess implements Env {
     /** Stops the thread. Its clocks go on, and its socket fills. */
     public void pause() {
         paused = true;
+        branches.forEach(SimProcess::pause);
     }
 
     public void resume() {
         paused = false;
-        if (datagramCostNs > 0) {
+        branches.forEach(SimProcess::resume);
+        if (root.datagramCostNs > 0) {
             awaitCore();
         } else {
             enter(() -> runBacklog(Integer.MAX_VALUE));
@@ -135,19 +180,19 @@ public final class SimProcess implements Env {
         dearWorkNs = eachNs;
     }
 
-    /** Gives it one worker, which takes this long over each piece of work that is offloaded. */
+    /** Gives each of its threads one worker, which takes this long over each piece of work that is offloaded. */
     public void setWorkNs(long eachNs) {
         workNs = eachNs;
     }
 
     @Override
     public long nowNs() {
-        return clockOffsetNs + world.nowNs() + core.aheadNs() + world.nowNs() / 1000 * driftPpm / 1000;
+        return root.clockOffsetNs + world.nowNs() + core.aheadNs() + world.nowNs() / 1000 * driftPpm / 1000;
     }
 
     @Override
     public long wallMs() {
-        return START_OF_2027_MS + wallOffsetMs + world.nowNs() / Timing.MS;
+        return START_OF_2027_MS + root.wallOffsetMs + world.nowNs() / Timing.MS;
     }
 
     @Override
@@ -161,8 +206,8 @@ public final class SimProcess implements Env {
             throw new AssertionError("a datagram of " + length + " bytes would be fragmented");
         }
         byte[] copy = Arrays.copyOf(datagram, length);
-        if (datagramCostNs > 0) {
-            core.spend(datagramCostNs);
+        if (root.datagramCostNs > 0) {
+            core.spend(root.datagramCostNs);
             world.after(core.aheadNs(), () -> transmit(to, copy));
         } else {
             transmit(to, copy);
@@ -171,7 +216,7 @@ public final class SimProcess implements Env {
 
     private void transmit(Address to, byte[] datagram) {
         if (!dead) {
-            world.send(address, to, datagram);
+            world.send(root.address, to, datagram);
         }
     }
 
@@ -182,17 +227,17 @@ public final class SimProcess implements Env {
 
     @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
-        if (workNs == 0) {
+        if (root.workNs == 0) {
             Env.super.offload(work, done);
         } else {
-            workDoneNs = Math.max(workDoneNs, world.nowNs()) + workNs;
+            workDoneNs = Math.max(workDoneNs, world.nowNs()) + root.workNs;
             world.after(workDoneNs - world.nowNs(), () -> enter(() -> done.accept(work.get())));
         }
     }
 
     @Override
     public double load() {
-        return Math.max(load, core.load());
+        return Math.max(root.load, core.load());
     }
 
     @Override
@@ -211,27 +256,43 @@ public final class SimProcess implements Env {
     }
 
     void receive(Address from, byte[] datagram) {
+        int socket = Steering.socketOf(new Reader(datagram), Math.max(1, branches.size()));
+        if (socket == Steering.NODES) {
+            receive(from, datagram, backlog);
+        } else if (branches.isEmpty()) {
+            receive(from, datagram, readsNodesFirst ? fromClients : backlog);
+        } else {
+            SimProcess branch = branches.get(socket - 1);
+            branch.receive(from, datagram, branch.fromClients);
+        }
+    }
+
+    private void receive(Address from, byte[] datagram, Queue<Runnable> socket) {
         Machine receiver = machine;
-        if (receiver != null && backlog.size() < SOCKET_BUFFER_DATAGRAMS) {
+        if (receiver != null && socket.size() < SOCKET_BUFFER_DATAGRAMS) {
             long cameNs = world.nowNs();
-            enter(() -> {
+            enter(socket, () -> {
                 arrivedNs = cameNs;
-                core.spend(datagramCostNs);
-                long before = dearWork.value();
+                core.spend(root.datagramCostNs);
+                long before = root.dearWork.value();
                 receiver.onDatagram(from, new Reader(datagram.clone()));
-                core.spend((dearWork.value() - before) * dearWorkNs);
+                core.spend((root.dearWork.value() - before) * root.dearWorkNs);
             });
         }
     }
 
     private void enter(Runnable input) {
+        enter(backlog, input);
+    }
+
+    private void enter(Queue<Runnable> queue, Runnable input) {
         if (dead) {
             return;
         }
         if (paused) {
-            backlog.add(input);
+            queue.add(input);
         } else if (awaitsCore || core.aheadNs() > 0) {
-            backlog.add(input);
+            queue.add(input);
             awaitCore();
         } else {
             input.run();
@@ -252,7 +313,7 @@ public final class SimProcess implements Env {
             runBacklog(INPUTS_PER_TURN);
             behind = !backlog.isEmpty();
             tick();
-            if (!backlog.isEmpty()) {
+            if (!backlog.isEmpty() || !fromClients.isEmpty()) {
                 awaitCore();
             }
         }
@@ -261,6 +322,9 @@ public final class SimProcess implements Env {
     private void runBacklog(int most) {
         for (int i = 0; i < most && !backlog.isEmpty(); i++) {
             backlog.remove().run();
+        }
+        for (int i = 0; i < most && !fromClients.isEmpty(); i++) {
+            fromClients.remove().run();
         }
     }
 

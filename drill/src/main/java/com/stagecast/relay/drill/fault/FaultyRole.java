@@ -12,10 +12,12 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -37,7 +39,11 @@ final class FaultyRole implements Env, Machine {
     private final Map<String, long[]> audioSentNs = new HashMap<>();
     private @Nullable Machine machine;
     private @Nullable Flood flood;
-    private long linkFreeNs;
+
+    /** A role's threads share one link. */
+    private final AtomicLong linkFreeNs;
+
+    private final boolean isBranch;
 
     /** A sealed datagram does not show what it holds, but a role counts one with frames just before it sends it. */
     private final @Nullable Counter frameDatagrams;
@@ -45,6 +51,12 @@ final class FaultyRole implements Env, Machine {
     private long frameDatagramsSeen;
 
     FaultyRole(Harness harness, Role role, Env host) {
+        this(harness, role, host, null);
+    }
+
+    private FaultyRole(Harness harness, Role role, Env host, @Nullable FaultyRole root) {
+        isBranch = root != null;
+        linkFreeNs = root == null ? new AtomicLong() : root.linkFreeNs;
         this.harness = harness;
         this.role = role;
         this.host = host;
@@ -92,7 +104,7 @@ final class FaultyRole implements Env, Machine {
 
     @Override
     public long onTick() {
-        if (harness.conditions().flooding() != (flood != null)) {
+        if (!isBranch && harness.conditions().flooding() != (flood != null)) {
             flood = flood == null ? new Flood(harness.context(this), role, luck) : null;
         }
         long next = machine().onTick();
@@ -122,11 +134,11 @@ final class FaultyRole implements Env, Machine {
             return;
         }
         if (conditions.byteNs() > 0) {
-            if (linkFreeNs - nowNs() > LONGEST_QUEUE_NS) {
+            if (linkFreeNs.get() - nowNs() > LONGEST_QUEUE_NS) {
                 return;
             }
-            linkFreeNs = Math.max(linkFreeNs, nowNs()) + (length + UDP_AND_IP_BYTES) * conditions.byteNs();
-            delayNs += Math.max(0, linkFreeNs - nowNs());
+            long takesNs = (length + UDP_AND_IP_BYTES) * conditions.byteNs();
+            delayNs += Math.max(0, linkFreeNs.updateAndGet(freeNs -> Math.max(freeNs, nowNs()) + takesNs) - nowNs());
         }
         for (int copies = happens(conditions.duplicate()) ? 2 : 1; copies > 0; copies--) {
             if (delayNs == 0) {
@@ -179,6 +191,29 @@ final class FaultyRole implements Env, Machine {
     @Override
     public long behindNs() {
         return host.behindNs();
+    }
+
+    @Override
+    public long waitedNs() {
+        return host.waitedNs();
+    }
+
+    @Override
+    public void readNodesFirst() {
+        host.readNodesFirst();
+    }
+
+    @Override
+    public List<Branch> branch(int count) {
+        return host.branch(count).stream().map(this::wrap).toList();
+    }
+
+    private Branch wrap(Branch real) {
+        FaultyRole faulty = new FaultyRole(harness, role, real.env(), this);
+        return new Branch(faulty, itsMachine -> {
+            faulty.run(itsMachine);
+            real.start().accept(faulty);
+        });
     }
 
     @Override

@@ -1,7 +1,11 @@
 package com.stagecast.relay.host.linux;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Steering;
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A socket's file descriptor. Its methods are for one thread, but any thread may send on the descriptor. */
 public final class Socket implements AutoCloseable {
@@ -11,6 +15,8 @@ public final class Socket implements AutoCloseable {
     private static final int SO_RCVBUF = 8;
     private static final int SO_SNDBUFFORCE = 32;
     private static final int SO_RCVBUFFORCE = 33;
+    private static final int SO_REUSEPORT = 15;
+    private static final int SO_ATTACH_REUSEPORT_CBPF = 51;
     private static final int SO_MEMINFO = 55;
     private static final int MEMINFO_DROPS = 8;
     private static final int IPPROTO_IP = 0;
@@ -40,6 +46,10 @@ public final class Socket implements AutoCloseable {
 
     /** A UDP socket. One that is bound to {@code ::} serves IPv4 as well. A wildcard socket tells to which address each datagram came. */
     public static Socket udp(Address local) throws IOException {
+        return udp(local, false);
+    }
+
+    private static Socket udp(Address local, boolean shares) throws IOException {
         Socket socket = open(local.isIpv4() ? SockAddr.INET : SockAddr.INET6, SOCK_DGRAM, "a UDP socket");
         try {
             // Every datagram fits the smallest MTU of IPv6. One that is never fragmented needs no IP id, which is dear.
@@ -47,6 +57,7 @@ public final class Socket implements AutoCloseable {
             if (!local.isIpv4()) {
                 socket.set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
             }
+            socket.set(SOL_SOCKET, SO_REUSEPORT, shares ? 1 : 0);
             if (local.isWildcard()) {
                 PacketInfo.request(socket);
             }
@@ -58,6 +69,30 @@ public final class Socket implements AutoCloseable {
         } catch (IOException e) {
             socket.close();
             throw e;
+        }
+    }
+
+    /**
+     * Opens more sockets on this one's port, and has the kernel divide the datagrams among all as {@link Steering} says.
+     * This one was bound unshared, so a second copy of the node still finds its port taken.
+     */
+    public List<Socket> share(int others) throws IOException {
+        List<Socket> opened = new ArrayList<>();
+        Memory program = SteeringProgram.forSockets(others);
+        try {
+            Syscall.check(set(SOL_SOCKET, SO_REUSEPORT, 1), "share UDP port " + port);
+            while (opened.size() < others) {
+                opened.add(udp(localAddress(), true));
+            }
+            long result = Syscall.SETSOCKOPT.call(
+                    fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program.address(), SteeringProgram.HEAD_BYTES, 0);
+            Syscall.check(result, "divide UDP port " + port + " among its sockets");
+            return opened;
+        } catch (IOException e) {
+            opened.forEach(Socket::close);
+            throw e;
+        } finally {
+            Reference.reachabilityFence(program);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.protocol.env;
 
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -72,5 +73,20 @@ public interface Env {
         return 0;
     }
 
+    /** Gives clients a socket of their own on this port, so that what other nodes send never waits behind theirs. */
+    default void readNodesFirst() {}
+
+    /**
+     * Makes more threads for this role, each with a socket of its own on this port, and all with this clock and these
+     * counters. {@link com.stagecast.relay.protocol.wire.Steering} spreads the clients over them, so this machine is left
+     * with its links to other nodes. They end when it does. A machine calls this or {@link #readNodesFirst}, once.
+     */
+    default List<Branch> branch(int count) {
+        throw new UnsupportedOperationException("this host has only one thread");
+    }
+
     Counters counters();
+
+    /** One more thread of a role. Build a machine on its {@code env}, and hand that to {@code start}. */
+    record Branch(Env env, Consumer<Machine> start) {}
 }

@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Objects;
@@ -55,7 +56,9 @@ public final class Dialer {
         this.to = to;
         this.wanted = wanted;
         this.greeting = greeting;
-        id = env.random().nextLong();
+        id = greeting.caller() == Caller.NODE
+                ? Steering.idFor(Steering.NODES, env.random())
+                : Steering.clientId(env.random());
         startedNs = env.nowNs();
         message = new Writer()
                 .u8(Datagram.PROBE)

@@ -1,0 +1,68 @@
+package com.stagecast.relay.protocol.env;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries tasks to a machine's thread, in order. Unlike {@link Env#post} it never makes the sender wait, and wakes the
+ * thread once for a whole batch. Mailboxes take turns, so a full one does not hold up another. The sender bounds it, by
+ * its {@link #size}.
+ */
+public final class Mailbox {
+    /** For two parts that share a thread: a task runs at once. */
+    public static final Mailbox DIRECT = new Mailbox(null);
+
+    /** As many as the datagrams that a host reads in a turn. */
+    private static final int TASKS_PER_TURN = 256;
+
+    private final @Nullable Env receiver;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger size = new AtomicInteger();
+
+    private Mailbox(@Nullable Env receiver) {
+        this.receiver = receiver;
+    }
+
+    public static Mailbox to(Env receiver) {
+        return new Mailbox(receiver);
+    }
+
+    public boolean isDirect() {
+        return receiver == null;
+    }
+
+    /** For any thread. */
+    public void send(Runnable task) {
+        Env to = receiver;
+        if (to == null) {
+            task.run();
+            return;
+        }
+        tasks.add(task);
+        if (size.getAndIncrement() == 0) {
+            to.post(() -> drain(to));
+        }
+    }
+
+    /** How many tasks are waiting. */
+    public int size() {
+        return size.get();
+    }
+
+    private void drain(Env env) {
+        int batch = Math.min(size.get(), TASKS_PER_TURN);
+        int taken = 0;
+        try {
+            while (taken < batch) {
+                taken++;
+                tasks.remove().run();
+            }
+        } finally {
+            if (size.addAndGet(-taken) > 0) {
+                env.post(() -> drain(env));
+            }
+        }
+    }
+}
