@@ -76,7 +76,12 @@ public final class MachineLoop extends Loop implements Env {
     private MachineLoop(
             String name, @Nullable Counters shared, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
             throws IOException {
-        super(name, shared == null ? new Counters() : shared, shared == null ? "" : ":" + name, socket.fd(), extraSockets.fd());
+        super(
+                name,
+                shared == null ? new Counters() : shared,
+                shared == null ? "" : ":" + name,
+                socket.fd(),
+                extraSockets.fd());
         this.name = name;
         this.sending = sending;
         this.extraSockets = extraSockets;
@@ -170,7 +175,8 @@ public final class MachineLoop extends Loop implements Env {
             sockets.addAll(main.socket().share(count));
             for (; !sockets.isEmpty(); sockets.remove()) {
                 String itsName = name + "-" + (branches.size() + 1);
-                branches.add(new MachineLoop(itsName, counters(), sockets.element(), new Epoll(), sending, BUFFER_BYTES));
+                branches.add(
+                        new MachineLoop(itsName, counters(), sockets.element(), new Epoll(), sending, BUFFER_BYTES));
             }
         } catch (IOException e) {
             sockets.forEach(Socket::close);
@@ -184,9 +190,11 @@ public final class MachineLoop extends Loop implements Env {
         if (isFirst) {
             branch.post(branch::takePrecedence);
         }
-        var _ = branch.failure().thenAccept(cause -> post(() -> {
-            throw new AssertionError(branch.name + " has ended", cause); // an error, so that it ends this loop too
-        }));
+        var _ = branch.failure()
+                .thenAccept(cause -> post(() -> {
+                    throw new AssertionError(
+                            branch.name + " has ended", cause); // an error, so that it ends this loop too
+                }));
         return new Branch(branch, machine -> branch.start(_ -> machine));
     }
 

@@ -56,7 +56,8 @@ class BranchesTest {
     @Test
     void aNodesDatagramOvertakesThoseOfClients() throws Exception {
         Random random = new Random(1);
-        byte[] ofNode = new Writer().u8(4).u64(Steering.idFor(Steering.NODES, random)).toBytes();
+        byte[] ofNode =
+                new Writer().u8(4).u64(Steering.idFor(Steering.NODES, random)).toBytes();
         byte[] ofClient = new Writer().u8(4).u64(Steering.clientId(random)).toBytes();
         CompletableFuture<Void> allSent = new CompletableFuture<>();
         CompletableFuture<Void> stopped = new CompletableFuture<>();

@@ -13,6 +13,7 @@ import com.stagecast.relay.media.voice.credential.Receipts;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.FanOut;
 import com.stagecast.relay.media.voice.delivery.Wards;
+import com.stagecast.relay.media.voice.load.Headroom;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.media.voice.load.ThreadPace;
@@ -42,6 +43,7 @@ public final class VoiceServer implements Machine {
     private final Roster roster;
     private final Absences absences;
     private final Pace pace;
+    private final Headroom headroom;
     private final Panel panel;
     private final FanOut fanOut;
     private final ThreadPace threadPace;
@@ -68,6 +70,7 @@ public final class VoiceServer implements Machine {
         absences = new Absences(env, mesh, context.self().name());
         roster.standbys().setSuspects(absences::isGone);
         pace = new Pace(env.counters(), options.framesPerDatagram());
+        headroom = new Headroom(pace);
         panel = new Panel(env.random());
         fanOut = new FanOut(env, pace);
         threadPace = new ThreadPace(pace);
@@ -76,7 +79,7 @@ public final class VoiceServer implements Machine {
         seats = new Seats(env, audiences, roster, rules, new Credentials(context, mesh));
         round = new Round(env, seats, rules);
         deadAir = new DeadAir(env.counters(), audiences, roster.peers());
-        admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace);
+        admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace, headroom);
         door = new Door(context, mesh, roster.peers());
         remote = new RemoteListeners(env, mesh.catalog(), admission, seats, pace, panel, door);
         local = new LocalListeners(env, admission, seats, rules);
@@ -148,8 +151,8 @@ public final class VoiceServer implements Machine {
         double growth = 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated));
         pace.share.onOwed(seated / pace.framesPerDatagram());
         pace.onWait(absences.readDelayNs() - Broadcast.GRACE_NS);
-        pace.onSeats(seated, seats.table.count(Seat.State.JOINING));
-        pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), panel.sharedNs(), growth, nowNs);
+        pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), panel.sharedNs(), nowNs);
+        headroom.step(seated, seats.table.count(Seat.State.JOINING), growth, nowNs);
         admission.step(nowNs);
         deadAir.step(nowNs);
         round.step(nowNs);
@@ -162,8 +165,8 @@ public final class VoiceServer implements Machine {
         roster.setFeedAlive(fed);
         // One that is cut off loses its peers one by one, and would send all its listeners to shake hands with the
         // rest.
-        roster.peers().setRoom(pace.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested() || !fed);
-        roster.peers().setOverworked(pace.lacksTimeFor(growth));
+        roster.peers().setRoom(headroom.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested() || !fed);
+        roster.peers().setOverworked(headroom.lacksTimeFor(growth));
         boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
         absences.state(
                 hasListeners || roster.peers().anyListeners(),

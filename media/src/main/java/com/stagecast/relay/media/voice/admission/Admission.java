@@ -10,6 +10,7 @@ import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.credential.Receipts;
+import com.stagecast.relay.media.voice.load.Headroom;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.seat.Rules;
 import com.stagecast.relay.media.voice.seat.Seat;
@@ -46,6 +47,7 @@ public final class Admission {
     private final Rules rules;
     private final Seats seats;
     private final Pace pace;
+    private final Headroom headroom;
     private final Turns turns = new Turns();
     private final Repeats repeats = new Repeats();
     private List<Unfed> unfed = new ArrayList<>();
@@ -68,7 +70,15 @@ public final class Admission {
 
     private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
 
-    public Admission(NodeContext context, Catalog catalog, Roster roster, Rules rules, Seats seats, Pace pace) {
+    public Admission(
+            NodeContext context,
+            Catalog catalog,
+            Roster roster,
+            Rules rules,
+            Seats seats,
+            Pace pace,
+            Headroom headroom) {
+        this.headroom = headroom;
         this.env = context.env();
         this.catalog = catalog;
         this.roster = roster;
@@ -184,7 +194,7 @@ public final class Admission {
     }
 
     private boolean isFull() {
-        return seats.isFull() || pace.isFull();
+        return seats.isFull() || headroom.isFull();
     }
 
     private @Nullable Reason reserve(

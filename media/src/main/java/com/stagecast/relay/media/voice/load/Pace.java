@@ -2,17 +2,14 @@ package com.stagecast.relay.media.voice.load;
 
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
-import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
- * The server's one controller of load. Its state is a <i>step</i>, and each costs less of the CPU and the network than the
- * one before, whether datagrams or bytes are short. Steps 1 to 6 bundle that many frames. Steps 7 to 12 shed: they send
- * 6 frames in 7, then 6 in 8, and so on down to 2 in 8.
+ * Picks the one of the {@link Steps} at which a thread sends: how much it bundles, or sheds.
  *
  * <p>Its signal is how long audio waits, in this server or in the network that its listeners share. The step rises with
- * the wait and falls when the load would fit a step lower. Admission and the patience that the server asks for follow.
+ * the wait and falls when the load would fit a step lower. {@link Headroom} and the patience that the server asks for follow.
  *
  * <p>Only native listeners report the network's queue. Unless enough of the others bear them out, what is shed for it is
  * <i>confined</i> to them: an edge's listeners keep every frame, and newcomers are let in.
@@ -26,19 +23,10 @@ public final class Pace {
     /** Reached on load alone, before anything waits. */
     public static final int USUAL_FRAMES = 3;
 
-    /** Six frames hold audio back by 100 ms, which still leaves time to fail over. */
-    public static final int MOST_FRAMES = 6;
-
-    /** 160 ms between datagrams, so that two in a row may come too late within a gap of 500 ms. */
-    private static final int LONGEST_CYCLE = 8;
-
-    private static final int LAST_STEP = 12;
+    public static final int MOST_FRAMES = Steps.MOST_FRAMES;
 
     /** Opus has no frames under 2.5 ms. */
     private static final int MOST_AS_ONE = 8;
-
-    /** Long enough for a step to show, in the load and in the wait. */
-    private static final long ROUND_NS = 120 * Timing.MS;
 
     /** What a pass over a busy server's listeners takes, with a hiccup. */
     private static final long USUAL_WAIT_NS = 40 * Timing.MS;
@@ -50,38 +38,25 @@ public final class Pace {
     private static final double EASY_LOAD = 0.55;
     private static final double FULL_LOAD = 0.95;
 
-    /** Leaves time for the claims and handshakes that a lost neighbour brings with its listeners. */
-    private static final double ADMIT_BELOW_LOAD = 0.8;
-
-    /** Where no larger bundle is left, the rest of the core is for pings, refusals and its own changes of speed. */
-    private static final double LAST_RESORT_LOAD = 0.73;
-
     /** Above this, a backlog hardly drains. */
-    private static final double NO_SLACK_LOAD = (ADMIT_BELOW_LOAD + FULL_LOAD) / 2;
+    static final double NO_SLACK_LOAD = 0.875;
 
     /** Longer than a pause for breath, in which any server is idle. */
-    private static final long MEMORY_NS = 3 * Timing.SECOND;
+    static final long MEMORY_NS = 3 * Timing.SECOND;
 
     /** Long enough to try each step from six frames down to the usual three. */
-    private static final long NETWORK_MEMORY_NS = 4 * MEMORY_NS;
-
-    /** The size of a frame is averaged over this many datagrams. */
-    private static final double DATAGRAMS_AVERAGED = 256;
+    static final long NETWORK_MEMORY_NS = 4 * MEMORY_NS;
 
     public final AudioShare share = new AudioShare();
 
+    final LoadEstimate estimate;
+    final int usualStep;
+
     private final int leastStep;
-    private final int usualStep;
     private final Counter gauge;
     private final Counter overruns;
     private int step;
     private int overrunStep;
-    private double cpu;
-    private double load; // the same, smoothed
-    private double audioLoad; // the part of that which is not joins
-    private double measuredSeats;
-    private double unmeasured = 1; // the factor by which the listeners outnumber those
-    private double frameBytes;
     private boolean rush;
     private long waitNs;
     private long lastWaitNs;
@@ -95,14 +70,13 @@ public final class Pace {
     private long allOverrunNs = Long.MIN_VALUE / 2;
     private long behindNs = Long.MIN_VALUE / 2;
     private boolean confined;
-    private long fullUntilNs;
     private long nowNs;
 
     /** Takes a fixed number of frames for each datagram, or 0 to bundle by load. */
     public Pace(Counters counters, int fixedFrames) {
         leastStep = Math.max(1, fixedFrames);
         usualStep = fixedFrames == 0 ? USUAL_FRAMES : leastStep;
-        step = leastStep;
+        estimate = new LoadEstimate(share, leastStep);
         gauge = counters.get("frames_per_datagram");
         overruns = counters.get("network_overruns_total");
         setStep(leastStep);
@@ -120,12 +94,12 @@ public final class Pace {
 
     /** Of how many frames in a row {@link #kept} are sent. */
     public int cycle() {
-        return Math.min(step, LONGEST_CYCLE);
+        return Steps.cycle(step);
     }
 
     /** Leaving frames out of a datagram saves the network's bytes, and nothing of the CPU. */
     public int kept() {
-        return wasCongested() ? kept(step) : Math.max(kept(step), Math.min(cycle(), fit()));
+        return wasCongested() ? Steps.kept(step) : Math.max(Steps.kept(step), Math.min(cycle(), estimate.fit()));
     }
 
     public boolean sheds() {
@@ -144,7 +118,7 @@ public final class Pace {
 
     /** Whether work that can wait should. */
     public boolean isTight() {
-        return Math.max(cpu, load) > TIGHT_LOAD;
+        return Math.max(estimate.cpu(), estimate.load()) > TIGHT_LOAD;
     }
 
     /** Whether listeners should do without repairs. */
@@ -166,14 +140,9 @@ public final class Pace {
         return nowNs - overrunNs < MEMORY_NS;
     }
 
-    /** Whether a newcomer would harm those who are seated, now or after the loss of a machine. */
-    public boolean isFull() {
-        return nowNs < fullUntilNs;
-    }
-
-    /** Whether so many times the listeners would force a larger bundle than the usual one. */
-    public boolean lacksTimeFor(double growth) {
-        return loadAt(usualStep) * growth > NO_SLACK_LOAD;
+    /** Whether nothing is left to try but to shed. */
+    boolean isLastResort() {
+        return sheds() || (step == MOST_FRAMES && isCongested());
     }
 
     /** Whether audio is late just now, so that a join should wait its turn. */
@@ -187,8 +156,7 @@ public final class Pace {
     }
 
     public void onFramesSent(int bytesEach, int listeners) {
-        share.onAudio(listeners);
-        frameBytes += (bytesEach - frameBytes) * listeners / DATAGRAMS_AVERAGED;
+        estimate.onFramesSent(bytesEach, listeners);
     }
 
     /** More want to join than there is time for. Whatever a larger bundle saves is theirs. */
@@ -201,26 +169,23 @@ public final class Pace {
      *
      * @param newCpu the share of the last moments for which the busiest thread had work
      * @param queueNs how long audio waits in the network, for most listeners
-     * @param growth by what factor the loss of the worst machine would multiply the listeners
      */
-    public void adapt(double newCpu, long queueNs, double growth, long timeNs) {
-        long elapsedNs = Math.min(timeNs - nowNs, ROUND_NS);
+    public void adapt(double newCpu, long queueNs, long timeNs) {
+        long elapsedNs = Math.min(timeNs - nowNs, Steps.ROUND_NS);
         if (isLate(elapsedNs) && !roundWasHeldUp) {
             // The process stood still. Its round starts again, or the one backlog would count as two late rounds.
             roundWasHeldUp = true;
             roundNs = timeNs;
         }
         nowNs = timeNs;
-        cpu = newCpu;
-        load += (cpu - load) * (double) elapsedNs / (2 * ROUND_NS);
-        audioLoad += (cpu * share.next(elapsedNs) - audioLoad) * (double) elapsedNs / (2 * ROUND_NS);
+        estimate.measure(newCpu, elapsedNs);
         if (queueNs > USUAL_QUEUE_NS) {
             overruns.add(isCongested() ? 0 : 1);
             // Late reports of one queue say nothing against the steps that were taken to drain it.
             overrunStep = !isCongested() || loweredNs > overrunNs ? step : overrunStep;
             overrunNs = nowNs;
         }
-        int wanted = nowNs - raisedNs >= ROUND_NS ? wanted(queueNs) : step;
+        int wanted = nowNs - raisedNs >= Steps.ROUND_NS ? wanted(queueNs) : step;
         if (wanted > step) {
             raisedNs = nowNs;
             setStep(wanted);
@@ -230,15 +195,8 @@ public final class Pace {
             loweredNs = nowNs;
             setStep(step - 1);
         }
-        if (nowNs == raisedNs || nowNs - roundNs >= ROUND_NS) {
+        if (nowNs == raisedNs || nowNs - roundNs >= Steps.ROUND_NS) {
             endRound(queueNs);
-        }
-        boolean isLastResort = sheds() || (step == MOST_FRAMES && isCongested());
-        if ((isLastResort && !confined) || hasNoRoomFor(growth)) {
-            // It stays full for as long as it has been, so a rush's own cost is soon forgotten and the speech's is not.
-            // A calm network may only mean that a neighbour has shed for both.
-            long longestNs = wasCongested() ? NETWORK_MEMORY_NS : MEMORY_NS;
-            fullUntilNs = Math.min(nowNs + longestNs, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
         }
     }
 
@@ -249,38 +207,27 @@ public final class Pace {
         confined = !concernsAll && (wasCongested() || (confined && sheds()));
     }
 
-    /** Call it before each {@link #adapt}. A listener shows in the load some three rounds after it was seated. */
-    public void onSeats(int seated, int joining) {
-        measuredSeats += (seated - measuredSeats) * STEP_NS / (3.0 * ROUND_NS);
-        unmeasured = Math.clamp((seated + joining) / Math.max(1, measuredSeats), 1, 1 / ADMIT_BELOW_LOAD);
-    }
-
-    private boolean hasNoRoomFor(double growth) {
-        double leastLoad = audioLoad / Math.min(LONGEST_CYCLE, fit()) / cost(framesPerDatagram());
-        return loadAt(MOST_FRAMES) * growth > ADMIT_BELOW_LOAD || leastLoad * growth * unmeasured > LAST_RESORT_LOAD;
-    }
-
     private int wanted(long queueNs) {
         // What is draining needs no help. One long wait may be a hiccup, which a server with slack makes up.
         long queueExcessNs = queueNs < lastQueueNs ? 0 : queueNs - USUAL_QUEUE_NS;
-        boolean hasNoSlack = step >= USUAL_FRAMES && step < MOST_FRAMES && load > NO_SLACK_LOAD;
+        boolean hasNoSlack = step >= USUAL_FRAMES && step < MOST_FRAMES && estimate.load() > NO_SLACK_LOAD;
         long waitExcessNs = waitNs < lastWaitNs ? 0 : (hasNoSlack ? waitNs : lastWaitNs) - USUAL_WAIT_NS;
         if (step >= MOST_FRAMES) {
             // Loss alone sheds nothing: it may be this server's own fault, or that of every phone.
             boolean queued = queueExcessNs > 0 && queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS;
-            boolean behind = waitExcessNs > 0 && load > FULL_LOAD && audioLoad > EASY_LOAD;
+            boolean behind = waitExcessNs > 0 && estimate.load() > FULL_LOAD && estimate.audioLoad() > EASY_LOAD;
             behindNs = behind ? nowNs : behindNs;
-            return Math.min(LAST_STEP, step + (queued ? 1 + steps(queueExcessNs) : behind ? 1 : 0));
+            return Math.min(Steps.LAST, step + (queued ? 1 + steps(queueExcessNs) : behind ? 1 : 0));
         } else if (queueExcessNs > 0) {
             return MOST_FRAMES; // the network's queue is reported late, and has grown meanwhile
         } else if (waitExcessNs > 0) {
             return Math.min(MOST_FRAMES, step + steps(waitExcessNs));
         }
         // On a full core a lag never drains, however slight.
-        boolean isStuck = step >= USUAL_FRAMES && load > FULL_LOAD && waitNs >= lastWaitNs && lagNs() > 0;
+        boolean isStuck = step >= USUAL_FRAMES && estimate.load() > FULL_LOAD && waitNs >= lastWaitNs && lagNs() > 0;
         boolean isShort = isStuck
-                || (step < usualStep && cpu > TIGHT_LOAD)
-                || (usualStep >= USUAL_FRAMES && rush && cpu > EASY_LOAD);
+                || (step < usualStep && estimate.cpu() > TIGHT_LOAD)
+                || (usualStep >= USUAL_FRAMES && rush && estimate.cpu() > EASY_LOAD);
         return isShort ? step + 1 : step;
     }
 
@@ -291,39 +238,17 @@ public final class Pace {
     /** The distance between this bound and the one for rising stops the step from flapping. */
     private boolean wouldFitOneLower() {
         double bound = step <= usualStep ? EASY_LOAD : sheds() ? 1 : FULL_LOAD;
-        return step > leastStep && load * cost(step - 1) < bound * cost(step);
+        return step > leastStep && estimate.load() * estimate.cost(step - 1) < bound * estimate.cost(step);
     }
 
     /** The dearer a step is to listeners, the sooner it is left. Only trying shows whether the network has room again. */
     private long calmNeededNs() {
         boolean probes = step - 1 <= overrunStep && wasCongested();
-        return step <= usualStep || probes ? MEMORY_NS : (sheds() ? 2 : 4) * ROUND_NS;
+        return step <= usualStep || probes ? MEMORY_NS : (sheds() ? 2 : 4) * Steps.ROUND_NS;
     }
 
-    /** What the audio's load would be at a step that sheds nothing. */
-    private double loadAt(int at) {
-        return audioLoad * cost(at) / cost(framesPerDatagram());
-    }
-
-    /** Datagrams for each frame that is spoken, at a step. */
-    private double cost(int at) {
-        int fit = fit();
-        return at <= MOST_FRAMES
-                ? 1.0 / Math.min(at, fit)
-                : (double) Math.ceilDiv(kept(at), fit) / Math.min(at, LONGEST_CYCLE);
-    }
-
-    /** How many frames of the usual size a datagram holds. */
-    private int fit() {
-        return Math.max(1, (int) (AudioCipher.MAX_BODY_BYTES / Math.max(1, frameBytes)));
-    }
-
-    private boolean wasCongested() {
+    boolean wasCongested() {
         return nowNs - overrunNs < NETWORK_MEMORY_NS;
-    }
-
-    private static int kept(int at) {
-        return Math.min(at, MOST_FRAMES) - Math.max(0, at - LONGEST_CYCLE);
     }
 
     private void endRound(long queueNs) {
@@ -335,11 +260,8 @@ public final class Pace {
         roundNs = nowNs;
     }
 
-    /** The load is restated for the new step. Or a backlog from before it would count against it, and shed frames. */
     private void setStep(int next) {
-        double change = audioLoad * (cost(Math.min(next, MOST_FRAMES)) / cost(framesPerDatagram()) - 1);
-        load += change;
-        audioLoad += change;
+        estimate.setBundle(Math.min(next, MOST_FRAMES));
         step = next;
         calmSinceNs = nowNs;
         gauge.set(Math.min(step, MOST_FRAMES));

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class PaceTest {
     private final Pace pace = new Pace(new Counters(), 1);
+    private final Headroom headroom = new Headroom(pace);
     private long nowNs = Timing.SECOND;
     private boolean concernsAll = true;
 
@@ -39,10 +40,10 @@ class PaceTest {
 
         queue(8000, 0);
         assertThat(pace.sheds()).isFalse();
-        assertThat(pace.isFull()).isTrue();
+        assertThat(headroom.isFull()).isTrue();
 
         queue(10_000, 0);
-        assertThat(pace.isFull()).isFalse();
+        assertThat(headroom.isFull()).isFalse();
     }
 
     @Test
@@ -55,14 +56,14 @@ class PaceTest {
         for (int step = 0; step < 1000; step++) {
             assertThat(edge.kept()).isEqualTo(edge.cycle());
             assertThat(edge.isBusy()).isFalse();
-            assertThat(pace.isFull()).isFalse();
+            assertThat(headroom.isFull()).isFalse();
             queue(20, 0);
         }
 
         concernsAll = true;
         queue(2000, 200);
         assertThat(edge.kept()).isLessThan(edge.cycle());
-        assertThat(pace.isFull()).isTrue();
+        assertThat(headroom.isFull()).isTrue();
     }
 
     @Test
@@ -79,7 +80,8 @@ class PaceTest {
     private void queue(int forMs, int queueMs) {
         for (int ms = 0; ms < forMs; ms += 20) {
             nowNs += 20 * Timing.MS;
-            pace.adapt(0.1, queueMs * Timing.MS, 1, nowNs);
+            pace.adapt(0.1, queueMs * Timing.MS, nowNs);
+            headroom.step(0, 0, 1, nowNs);
             pace.onQueueOfAll(concernsAll ? queueMs * Timing.MS : 0);
         }
     }
@@ -88,7 +90,7 @@ class PaceTest {
         for (int i = 0; i < count; i++) {
             nowNs += apartMs * Timing.MS;
             pace.onWait(waitMs * Timing.MS);
-            pace.adapt(0.7, 0, 1, nowNs);
+            pace.adapt(0.7, 0, nowNs);
         }
     }
 }
