@@ -15,7 +15,9 @@ Lists took two seats of one device for a move, and showed only the newer. Two ap
 A seat that was left is gone within 10 s, so the older seat is now hidden only for that long after its leader learnt of the newer. Within those 10 s the list is still wrong.
 Hiding nothing would be right for these apps, but would list every mover twice.
 
-## Still open
+## Left open then
+
+This, and the first 10 s of the list, were closed by [making a restored app a new device](../../decisions/restored-app-is-a-new-device.md).
 
 A device has 50 to 100 generations, and then goes on in the next hundred. If it then shows a receipt from before that step, it is taken for an older device and its generation goes back (`SecondDeviceTest`).
 A receipt would have to name its device apart from its generation, and released clients check its signed form.

@@ -16,8 +16,11 @@ import java.security.NoSuchAlgorithmException;
  * A voice server's word that it had admitted a participant with a token, and still had them when it signed. For a
  * while it stands in for that token in any cell, and it always raises the generation of the next join. The participant
  * is signed but not carried, since the token beside it names them.
+ *
+ * @param isRestored whether its bearer has {@linkplain #restored marked} it
  */
-public record Receipt(long room, long generation, Stamp stamp, Certificate signer, byte[] signature) {
+public record Receipt(
+        long room, long generation, Stamp stamp, Certificate signer, byte[] signature, boolean isRestored) {
     /** Generations stay below this, so that they survive a JSON reader that has only doubles. */
     public static final long GENERATION_LIMIT = 1L << 53;
 
@@ -54,7 +57,15 @@ public record Receipt(long room, long generation, Stamp stamp, Certificate signe
 
     public static Receipt sign(Identity node, long room, String participant, long generation, Stamp stamp) {
         byte[] signature = node.key().sign(PURPOSE, body(room, participant, generation, stamp));
-        return new Receipt(room, generation, stamp, node.certificate(), signature);
+        return new Receipt(room, generation, stamp, node.certificate(), signature, false);
+    }
+
+    /**
+     * A saved receipt, as an app that has started afresh shows it. Whatever is saved may be restored twice, or late, so that app is a
+     * new device. Only the listener that was given a receipt goes on from it as the same one.
+     */
+    public static byte[] restored(byte[] saved) {
+        return saved.length == 0 ? saved : new Writer().raw(saved).bool(true).toBytes();
     }
 
     public String cell() {
@@ -81,7 +92,8 @@ public record Receipt(long room, long generation, Stamp stamp, Certificate signe
                 in.varint(),
                 new Stamp(in.u64(), in.varint()),
                 Certificate.read(in),
-                in.raw(SigningKey.SIGNATURE_BYTES));
+                in.raw(SigningKey.SIGNATURE_BYTES),
+                in.remaining() > 0 && in.bool());
     }
 
     private static byte[] body(long room, String participant, long generation, Stamp stamp) {

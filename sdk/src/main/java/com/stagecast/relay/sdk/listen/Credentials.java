@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Reply;
@@ -18,6 +19,7 @@ final class Credentials {
     private final Env env;
     private byte[] receipt;
     private @Nullable Ticket ticket;
+    private boolean hasJoined;
     private long dueNs;
     private long dueWallMs; // the monotonic clock stops while the device sleeps
     private long quietUntilNs;
@@ -32,12 +34,18 @@ final class Credentials {
         return receipt.clone();
     }
 
+    /** What a join shows. Until the first is acknowledged, that is the receipt which the app had saved. */
+    byte[] receiptToShow() {
+        return hasJoined ? receipt : Receipt.restored(receipt);
+    }
+
     @Nullable
     Ticket ticket() {
         return ticket;
     }
 
     void onJoined(Reply.Joined joined) {
+        hasJoined = true;
         keep(joined.receipt(), joined.ticket(), 0);
     }
 

@@ -316,7 +316,7 @@ final class Search implements Locator.Events {
         Ticket ticket = credentials.ticket();
         return withTicket && ticket != null
                 ? Dialer.Greeting.withTicket(ticket, new Writer().text(server).toBytes())
-                : Dialer.Greeting.withToken(new JoinRequest(token, credentials.receipt()).toBytes());
+                : Dialer.Greeting.withToken(new JoinRequest(token, credentials.receiptToShow()).toBytes());
     }
 
     private long giveUpNs(Line dialled) {

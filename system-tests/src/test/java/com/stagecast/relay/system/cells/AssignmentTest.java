@@ -64,7 +64,7 @@ class AssignmentTest {
                 restarted.phone.kill();
                 fans.add(
                         withReceipts && restarted.seat() != null
-                                ? restarted.restart(restarted.machine.receipt())
+                                ? restarted.restart(restarted.receiptOfTheSameDevice())
                                 : show.join(restarted.name, ListenerOptions.DEFAULT.preferring(ONE)));
             }
             show.runFor(random.nextLong(8 * MS));

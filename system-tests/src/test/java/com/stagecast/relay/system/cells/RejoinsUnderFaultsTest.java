@@ -114,7 +114,7 @@ class RejoinsUnderFaultsTest {
         }
         int draw = random.nextInt(20);
         if (draw < 9) {
-            Fan restarted = fan.restart(fan.machine.receipt());
+            Fan restarted = fan.restart(fan.receiptOfTheSameDevice());
             fans.set(fans.indexOf(fan), restarted);
             if (older.contains(fan)) {
                 older.add(restarted);

@@ -69,7 +69,7 @@ class SeatsInMemoryTest {
     @Test
     void anAppThatSavedAnEarlierReceiptStillGoesAboveItsLastSession() {
         Fan fan = fans.removeLast();
-        byte[] saved = fan.machine.receipt();
+        byte[] saved = fan.receiptOfTheSameDevice();
         for (int restarts = 0; restarts < 3; restarts++) {
             long before = fan.seat().generation();
             fan.leave();
@@ -168,7 +168,7 @@ class SeatsInMemoryTest {
     }
 
     private static Fan restart(Fan fan) {
-        return fan.restart(fan.machine.receipt());
+        return fan.restart(fan.receiptOfTheSameDevice());
     }
 
     private void impose(Conditions conditions) {

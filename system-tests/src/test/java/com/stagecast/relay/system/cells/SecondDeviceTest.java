@@ -16,7 +16,6 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -153,7 +152,7 @@ class SecondDeviceTest {
     @Test
     void twoAppsThatShareAReceiptAndHearInTwoCellsAreBothListed() {
         Fan first = show.seat(1, ONE).getFirst();
-        Fan second = first.startAnotherApp(first.machine.receipt(), TWO);
+        Fan second = first.startAnotherApp(first.receiptOfTheSameDevice(), TWO);
         show.runFor(20 * SECOND);
 
         assertThat(List.of(first, second)).allMatch(Fan::hears);
@@ -161,7 +160,6 @@ class SecondDeviceTest {
     }
 
     @Test
-    @KnownIssue("seats listed for two apps")
     void twoAppsThatShareAReceiptAreBothListedFromTheStart() {
         Fan first = show.seat(1, ONE).getFirst();
         first.startAnotherApp(first.machine.receipt(), TWO);
@@ -173,12 +171,24 @@ class SecondDeviceTest {
     }
 
     @Test
+    void oneSavedReceiptRestoredInEachCellInTurnGivesRisingGenerations() {
+        Fan fan = show.seat(1, ONE).getFirst();
+        byte[] saved = fan.machine.receipt();
+        for (String cell : List.of(ONE, ONE, TWO, ONE, TWO)) {
+            long before = fan.seat().generation();
+            fan.phone.kill();
+            fan = fan.startAnotherApp(saved, cell);
+            show.runFor(SECOND);
+            assertThat(fan.seat().generation()).isGreaterThan(before);
+        }
+    }
+
+    @Test
     void aDevicesGenerationsRiseBeyondItsHundred() {
         restartOverAHundredTimes(true);
     }
 
     @Test
-    @KnownIssue("the generation after a restart")
     void aDevicesGenerationsRiseBeyondItsHundredEvenFromAnEarlierReceipt() {
         restartOverAHundredTimes(false);
     }
@@ -190,7 +200,7 @@ class SecondDeviceTest {
             long before = fan.seat().generation();
             fan.leave();
             show.runFor(SECOND / 2);
-            fan = fan.restart(savesEach ? fan.machine.receipt() : saved);
+            fan = fan.restart(savesEach ? fan.receiptOfTheSameDevice() : saved);
             show.runFor(SECOND / 4);
 
             assertThat(fan.hears())

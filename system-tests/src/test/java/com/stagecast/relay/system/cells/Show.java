@@ -23,6 +23,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
@@ -110,6 +111,11 @@ final class Show {
         Fan restart(byte[] receipt) {
             phone.kill();
             return startAnotherApp(receipt, seat().cell());
+        }
+
+        /** Its receipt, in a form that no restart marks as restored. A browser that reconnects shows it so, as the SDK of 0.3.0 does. */
+        byte[] receiptOfTheSameDevice() {
+            return new Writer().raw(machine.receipt()).bool(false).toBytes();
         }
 
         Fan startAnotherApp(byte[] receipt, String preferredCell) {

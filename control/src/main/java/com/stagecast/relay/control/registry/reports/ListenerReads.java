@@ -33,7 +33,7 @@ final class ListenerReads {
 
         /**
          * A cell has one seat for a participant, and a device that has just moved has left its older one. An older seat that lasts is
-         * that of another app, with the same receipt.
+         * that of another app, which has shown the same receipt without marking it as restored.
          */
         boolean supersedes(Found older) {
             return cell.equals(older.cell)

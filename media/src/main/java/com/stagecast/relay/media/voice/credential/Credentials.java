@@ -83,11 +83,12 @@ public final class Credentials {
 
     /**
      * The generation under which a device goes on from its receipt, or 0 if it counts as a new device. It does with another token,
-     * with a lapsed receipt, and after it was replaced: then its user has chosen to listen here again.
+     * with a restored or lapsed receipt, and after it was replaced: then its user has chosen to listen here again.
      */
     public long generationAfter(Receipt receipt, Pass joining) {
         Seat seat = joining.assignment().seat();
-        if (receipt.stamp().token() != joining.token()
+        if (receipt.isRestored()
+                || receipt.stamp().token() != joining.token()
                 || receipt.stamp().hasLapsed(clock.nowMs())
                 || replacements.contains(seat.at(receipt.generation()))) {
             return 0;
