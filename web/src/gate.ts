@@ -1,8 +1,14 @@
 import type { ServerClock } from "./server-clock.js";
 
+import { TwinProgress } from "./twin-progress.js";
+
 export const MAX_AGE_MS = 400;
 
 const HEADER_BYTES = 28;
+
+/** In the word of the duration: the frame's place on the timeline of its RTP twins follows the header. */
+const HAS_PLACE = 2 ** 31;
+const PLACE_BYTES = 8;
 
 export interface Frame {
   grant: bigint;
@@ -10,6 +16,8 @@ export interface Frame {
   /** On the server's clock. */
   captureMs: number;
   durationUs: number;
+  /** Where it stands on its timeline, if it comes from RTP twins. */
+  placeUs: number | undefined;
   payload: Uint8Array;
 }
 
@@ -17,21 +25,26 @@ export interface Frame {
 export class Gate {
   #grant = 0n;
   #sequence = 0n;
+  readonly #twins = new TwinProgress();
 
   admit(message: ArrayBuffer, clock: ServerClock): Frame | undefined {
     if (message.byteLength <= HEADER_BYTES) return undefined;
     const header = new DataView(message);
+    const hasPlace = header.getUint32(24) >= HAS_PLACE;
+    const headerBytes = HEADER_BYTES + (hasPlace ? PLACE_BYTES : 0);
+    if (message.byteLength <= headerBytes) return undefined;
     const frame = {
       grant: header.getBigUint64(0),
       sequence: header.getBigUint64(8),
       captureMs: Number(header.getBigInt64(16)) / 1000,
-      durationUs: header.getUint32(24),
-      payload: new Uint8Array(message, HEADER_BYTES),
+      durationUs: header.getUint32(24) % HAS_PLACE,
+      placeUs: hasPlace ? Number(header.getBigUint64(HEADER_BYTES)) : undefined,
+      payload: new Uint8Array(message, headerBytes),
     };
     const isNew = frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence);
     if (!isNew || clock.ageMs(frame.captureMs) >= MAX_AGE_MS) return undefined;
     this.#grant = frame.grant;
     this.#sequence = frame.sequence;
-    return frame;
+    return this.#twins.advancesTo(frame) ? frame : undefined;
   }
 }

@@ -106,7 +106,7 @@ export class Listener extends Keeper {
       const frame = this.#gate.admit(message, clock);
       if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));
     };
-    return new SocketPair(link, new URL("listen", base), token, onAudio, this.#urls).ready;
+    return new SocketPair(link, new URL("listen?places", base), token, onAudio, this.#urls).ready;
   }
 
   protected override onStatus(link: Link, status: Status): void {

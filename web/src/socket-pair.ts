@@ -74,7 +74,7 @@ export class SocketPair {
       },
       standsBy,
     );
-    this.#urls.set(line, url.href.replace(/\/v1\/\w+$/, ""));
+    this.#urls.set(line, url.href.replace(/\/v1\/[^/]+$/, ""));
     return line;
   }
 
@@ -125,7 +125,7 @@ export class SocketPair {
       if (!this.#named) return;
       const choices = this.#choices(this.#named.url);
       const url = choices[this.#turn++ % choices.length];
-      if (url) this.#dialled = this.#open(new URL(`${url}/v1/standby`), this.#named.ticket, true);
+      if (url) this.#dialled = this.#open(new URL(`${url}/v1/standby?places`), this.#named.ticket, true);
     }, Math.random() * withinMs);
   }
 

@@ -67,10 +67,33 @@ test("a speaker's capture time is never restated as later than it was", () => {
   assert.ok(errorMs <= 0 && errorMs > -31, `${errorMs}`);
 });
 
-test("known issue: audio that a second server sends again under higher sequences passes once", () => {
-  roundTrip(10, 10);
-  assert.equal(admits(5, 9, 0), true);
+function admitsOfTwins(base: number, packet: number, timelineUs = 0): boolean {
+  const message = new DataView(new ArrayBuffer(37));
+  message.setBigUint64(0, 5n);
+  message.setBigUint64(8, BigInt(base + packet));
+  message.setBigUint64(16, BigInt(1000 * (wallMs + SERVER_AHEAD_MS)));
+  message.setUint32(24, 2 ** 31 + 20_000);
+  message.setBigUint64(28, BigInt(2 ** 41 + timelineUs + 20_000 * packet));
+  return gate.admit(message.buffer, clock) !== undefined;
+}
 
-  const expected = () => assert.ok(!admits(5, 2 ** 25 + 9, 0), "it passed twice");
-  assert.throws(expected, /it passed twice/, "this is fixed: remove its mark, and its row in the known issues");
+test("audio of RTP twins that a second server sends again under higher sequences passes once", () => {
+  roundTrip(10, 10);
+  assert.equal(admitsOfTwins(0, 9), true);
+
+  const passed = [8, 9, 10].filter((packet) => admitsOfTwins(2 ** 25, packet));
+  assert.deepEqual(passed, [10]);
+});
+
+test("a restarted encoder of RTP twins passes, and what it sent before does not pass again", () => {
+  roundTrip(10, 10);
+  const verdicts = [admitsOfTwins(0, 9, 5e8), admitsOfTwins(2 ** 16, 3), admitsOfTwins(2 ** 25, 9, 5e8)];
+  assert.deepEqual(verdicts, [true, true, false]);
+});
+
+test("a clip that RTP twins are sent again later passes", () => {
+  roundTrip(10, 10);
+  assert.equal(admitsOfTwins(0, 9), true);
+  pass(1500);
+  assert.equal(admitsOfTwins(2 ** 25, 9), true);
 });

@@ -27,7 +27,7 @@ test("a newer ticket is shown on the standby's socket, which stays", async (t) =
   standby.accept("b");
   server.tell({ type: "standby", url: "https://b.example", ticket: "second" });
 
-  assert.equal(standby.url, "wss://b.example/v1/standby");
+  assert.equal(standby.url, "wss://b.example/v1/standby?places");
   assert.equal(standby.said[0], "first");
   assert.deepEqual(standby.orders(), ["!show second"]);
   assert.equal(Socket.opened.length, 2);
@@ -97,13 +97,13 @@ async function behindAProxy(t: TestContext, given: string[]): Promise<Socket> {
 
 test("a listener that cannot reach the named standby finds one at its own URLs", async (t) => {
   const server = await behindAProxy(t, ["https://a.example", "https://b.example/"]);
-  assert.equal(newest().url, "wss://10.0.0.8:7400/v1/standby");
+  assert.equal(newest().url, "wss://10.0.0.8:7400/v1/standby?places");
   newest().onclose?.();
   await sleep(1);
   const standby = newest().accept("b");
   server.tell({ type: "yield" });
 
-  assert.equal(standby.url, "wss://b.example/v1/standby");
+  assert.equal(standby.url, "wss://b.example/v1/standby?places");
   assert.deepEqual(standby.orders(), []);
 
   server.onclose?.();
@@ -120,6 +120,6 @@ test("under a path prefix, a listener calls no address of the network behind the
 
   assert.deepEqual(
     Socket.opened.map((socket) => socket.url.replace("wss://example.com", "")),
-    ["/a/v1/listen", "/b/v1/standby", "/a/v1/standby", "/b/v1/standby"],
+    ["/a/v1/listen", "/b/v1/standby?places", "/a/v1/standby?places", "/b/v1/standby?places"],
   );
 });

@@ -181,6 +181,10 @@ public final class RtpPort implements Machine {
         });
     }
 
+    static boolean isOfTwins(long source) {
+        return source >>> 32 == TWINS;
+    }
+
     /** Twins have one source at every node. Any other registration's is this run's own, and its repeats share it. */
     private long sourceOf(int ssrc, boolean twin) {
         return ((twin ? TWINS : run) << 32) | Integer.toUnsignedLong(ssrc);

@@ -6,6 +6,7 @@ import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.TwinProgress;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -98,7 +99,7 @@ public final class Source implements Session, SpeakerEvents {
             boolean waited = stream.isWaiting();
             boolean wasUnheard = isUnheard();
             expectPacket();
-            stream.offer(packet, speaker.aired(), speaker.missedNs(), this::send);
+            stream.offer(packet, aired(), speaker.missedNs(), this::send);
             if (speaker.grant() == 0) {
                 stream.forgetCounts();
             }
@@ -129,7 +130,7 @@ public final class Source implements Session, SpeakerEvents {
 
     /** See {@link RtpStream#turnsTo}. */
     boolean turnsTo(RtpPacket packet) {
-        return stream.turnsTo(packet, speaker.aired());
+        return stream.turnsTo(packet, aired());
     }
 
     void onNewEncoder() {
@@ -145,9 +146,13 @@ public final class Source implements Session, SpeakerEvents {
         return has;
     }
 
+    /** Its time is the encoder's own. */
     @Nullable
     Aired aired() {
-        return speaker.aired();
+        Aired aired = speaker.aired();
+        return aired == null
+                ? null
+                : new Aired(aired.count(), aired.mediaUs() % TwinProgress.START_US, aired.stillNs());
     }
 
     long nowNs() {
@@ -164,7 +169,8 @@ public final class Source implements Session, SpeakerEvents {
             speaker.startTake();
         }
         RtpPacket packet = place.packet();
-        count(speaker.send(place.count(), place.mediaUs(), packet.payload(), packet.durationUs(), place.captureNs()));
+        long mediaUs = place.mediaUs() + (RtpPort.isOfTwins(twins) ? TwinProgress.START_US : 0);
+        count(speaker.send(place.count(), mediaUs, packet.payload(), packet.durationUs(), place.captureNs()));
     }
 
     @Override

@@ -75,6 +75,7 @@ final class Section {
 
         private final Shortcut line;
         private final String behind;
+        private final boolean withPlaces;
         private volatile byte @Nullable [] status;
         private int turn;
         private boolean listed;
@@ -84,7 +85,8 @@ final class Section {
         private long next;
         private long wroteNs;
 
-        private Member(Channel channel, String behind) {
+        private Member(Channel channel, String behind, boolean withPlaces) {
+            this.withPlaces = withPlaces;
             line = new Shortcut(channel);
             this.behind = behind;
         }
@@ -116,8 +118,8 @@ final class Section {
     }
 
     /** It gets nothing until it is seated or covered, or the server that it is behind is absent. */
-    Member add(Channel channel, String behind) {
-        Member member = new Member(channel, behind);
+    Member add(Channel channel, String behind, boolean withPlaces) {
+        Member member = new Member(channel, behind, withPlaces);
         thread.execute(() -> members.add(member));
         return member;
     }
@@ -277,7 +279,7 @@ final class Section {
 
     private void send(Member member, long nowNs) {
         long owed = reel.end() - member.next;
-        Reel.Bundle bundle = reel.from(member.next, nowNs);
+        Reel.Bundle bundle = reel.from(member.next, member.withPlaces, nowNs);
         if (!member.write(bundle.bytes())) {
             stalled.add(owed);
         } else {

@@ -26,6 +26,7 @@ final class SocketListener implements SeatEvents, Session {
     private final Channel channel;
     private final Client client;
     private final String behind;
+    private final boolean withPlaces;
     private LocalListeners.@Nullable PairedHandle handle;
     private @Nullable Place place;
     private @Nullable Node standby;
@@ -38,7 +39,8 @@ final class SocketListener implements SeatEvents, Session {
     private record Place(SocketListeners.Crowd crowd, Section section, Section.Member member) {}
 
     /** {@code behind} names the server that this one stands by for, if any. */
-    SocketListener(SocketListeners listeners, Channel channel, Client client, String behind) {
+    SocketListener(SocketListeners listeners, Channel channel, Client client, String behind, boolean withPlaces) {
+        this.withPlaces = withPlaces;
         this.listeners = listeners;
         this.channel = channel;
         this.client = client;
@@ -185,7 +187,7 @@ final class SocketListener implements SeatEvents, Session {
     private Place enter(long room) {
         SocketListeners.Crowd crowd = listeners.enter(room);
         Section section = crowd.sectionOf(channel);
-        place = new Place(crowd, section, section.add(channel, behind));
+        place = new Place(crowd, section, section.add(channel, behind, withPlaces));
         return place;
     }
 

@@ -26,19 +26,19 @@ final class SocketListeners implements Absences.Watcher {
         sockets.voice.absences().watch(this);
     }
 
-    void seat(String shown, Channel channel, Client client) {
+    void seat(String shown, boolean withPlaces, Channel channel, Client client) {
         Credential credential = Credential.parse(shown);
-        new SocketListener(this, channel, client, "")
+        new SocketListener(this, channel, client, "", withPlaces)
                 .apply(events -> sockets.voice.local().seat(credential.token(), credential.receipt(), events));
     }
 
-    void standBy(String shown, Channel channel, Client client) {
+    void standBy(String shown, boolean withPlaces, Channel channel, Client client) {
         StandbyTicket ticket = StandbyTicket.parse(shown);
         if (ticket.server().equals(sockets.self.name())) { // a proxy has led it back, and it would unseat itself
             client.onEnded(Reason.WRONG_SERVER, 0);
             return;
         }
-        new SocketListener(this, channel, client, ticket.server())
+        new SocketListener(this, channel, client, ticket.server(), withPlaces)
                 .apply(events -> sockets.voice.local().standBy(ticket.bytes(), events));
     }
 

@@ -51,8 +51,17 @@ public final class Sockets {
 
     public void addTo(Routes routes, Doorman doorman, Speaking speaker, Resources resources, Address ownVoice) {
         SocketListeners listeners = new SocketListeners(this);
-        routes.webSocket("/v1/listen", request -> showingAToken(doorman, request, listeners::seat));
-        routes.webSocket("/v1/standby", _ -> new BrowserSocket(this, listeners::standBy));
+        routes.webSocket(
+                "/v1/listen",
+                request -> showingAToken(
+                        doorman,
+                        request,
+                        (token, channel, client) -> listeners.seat(token, wantsPlaces(request), channel, client)));
+        routes.webSocket(
+                "/v1/standby",
+                request -> new BrowserSocket(
+                        this,
+                        (ticket, channel, client) -> listeners.standBy(ticket, wantsPlaces(request), channel, client)));
         routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
@@ -62,6 +71,10 @@ public final class Sockets {
                         this,
                         CompletableFuture.supplyAsync(() -> destination(request.param("to"), ownVoice), env::post),
                         farEnd -> greeting(request, farEnd)));
+    }
+
+    private static boolean wantsPlaces(Request request) {
+        return request.query("places") != null;
     }
 
     private BrowserSocket speaking(Doorman doorman, Speaking speaker, Request request) {

@@ -16,7 +16,7 @@ final class Marks {
     /** A mark goes out this soon after its packet, so that a standby which takes over seldom repeats one. */
     private static final long SPACING_NS = 5 * Timing.MS;
 
-    private static final int MAX_MARK_BYTES = 8 + 1 + 7 * 9;
+    private static final int MAX_MARK_BYTES = 8 + 9 + 1 + Timeline.MAX_BYTES;
 
     private final Mesh mesh;
     private final Map<String, Set<OwnedCohort>> movedByStandby = new LinkedHashMap<>();

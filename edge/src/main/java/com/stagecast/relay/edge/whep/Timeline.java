@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.protocol.listen.TwinProgress;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -12,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Writer;
  *
  * @param step how many packets on from the one before, so that a player can tell a loss from a silence
  * @param afterSilence whether it starts a talk spurt, which RTP marks
+ * @param twins by which a server knows packets that the other has sent under lower sequences
  */
 record Timeline(
         long grant,
@@ -21,9 +23,12 @@ record Timeline(
         long captureNs,
         long positionUs,
         long step,
-        boolean afterSilence) {
+        boolean afterSilence,
+        TwinProgress twins) {
 
-    static final Timeline EMPTY = new Timeline(0, 0, 0, 0, 0, 0, 0, false);
+    static final Timeline EMPTY = new Timeline(0, 0, 0, 0, 0, 0, 0, false, TwinProgress.NONE);
+
+    static final int MAX_BYTES = 6 * 9 + TwinProgress.MAX_BYTES;
 
     private static final long MAX_STEP = 100;
     private static final long SHORTEST_PACKET_US = 2500;
@@ -32,18 +37,21 @@ record Timeline(
     private static final long MAX_SKEW_US = Timing.SECOND / 1000;
 
     boolean isBefore(Frame frame) {
-        return frame.isAfter(grant, sequence);
+        return frame.isAfter(grant, sequence) && !twins.hasPassed(frame);
     }
 
     Timeline then(Frame frame) {
         long elapsedUs = grant == 0 ? 0 : (frame.captureNs() - captureNs) / 1000;
         long mediaStepUs = frame.mediaUs() - mediaUs;
         long frames = frame.sequence() - sequence;
+        // Both servers must give a twin's packet one timestamp, whichever twin each got it from.
+        boolean fromOtherTwin = frames > Short.MAX_VALUE && twins.isContinuedBy(frame);
+        frames = fromOtherTwin ? (short) frames : frames;
         boolean sameTake = frame.grant() == grant
-                && !frame.startsTake()
+                && (fromOtherTwin || !frame.startsTake())
                 && frames <= MAX_STEP
                 && mediaStepUs > 0
-                && Math.abs(mediaStepUs - elapsedUs) < MAX_SKEW_US;
+                && (fromOtherTwin || Math.abs(mediaStepUs - elapsedUs) < MAX_SKEW_US);
         long advanceUs = sameTake ? mediaStepUs : Math.max(durationUs, elapsedUs - elapsedUs % SHORTEST_PACKET_US);
         return new Timeline(
                 frame.grant(),
@@ -53,7 +61,8 @@ record Timeline(
                 frame.captureNs(),
                 positionUs + advanceUs,
                 sameTake ? frames : 1,
-                !sameTake || advanceUs >= frames * durationUs + SHORTEST_PACKET_US);
+                !sameTake || advanceUs >= frames * durationUs + SHORTEST_PACKET_US,
+                twins.then(frame));
     }
 
     Timeline later(Timeline other) {
@@ -72,10 +81,19 @@ record Timeline(
     void write(Writer out, long nowNs) {
         out.varint(grant).varint(sequence).varint(mediaUs).varint(durationUs);
         out.varint(Math.max(0, nowNs - captureNs) / 1000).varint(positionUs);
+        twins.write(out, nowNs);
     }
 
     static Timeline read(Reader in, long nowNs) {
         return new Timeline(
-                in.varint(), in.varint(), in.varint(), in.varint(), nowNs - in.varint() * 1000, in.varint(), 0, false);
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                nowNs - in.varint() * 1000,
+                in.varint(),
+                0,
+                false,
+                TwinProgress.read(in, nowNs));
     }
 }

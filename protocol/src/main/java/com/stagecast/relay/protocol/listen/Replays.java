@@ -1,17 +1,17 @@
 package com.stagecast.relay.protocol.listen;
 
 import com.stagecast.relay.protocol.wire.FrameHead;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.zip.CRC32;
 
 /**
  * Finds audio that comes again under higher sequences. That happens when a room passes from one node to another that gets
  * the same RTP packets later, and the two have counted them apart. A listener looks too, for it may hear two servers
  * that each saw only one of the two runs.
+ *
+ * <p>Declared twins are judged by {@link TwinProgress}. Other nodes may have separate encoders, so of theirs only a packet
+ * with the very time and bytes of one that was played is dropped.
  */
 final class Replays {
-    /** Twins may be a second apart, and either may date a packet up to a frame's life early. */
-    private static final long TWINS_APART_NS = Timing.SECOND + Timing.MAX_AGE_NS;
 
     /** Over a second of 20 ms frames. */
     private static final int REMEMBERED = 64;
@@ -21,6 +21,7 @@ final class Replays {
 
     private final int[] fingerprints = new int[REMEMBERED];
     private final CRC32 sum = new CRC32();
+    private TwinProgress twins = TwinProgress.NONE;
     private long played;
     private int suspectFrames;
     private long lastGrant;
@@ -29,7 +30,11 @@ final class Replays {
 
     /** Takes a room's frames in their order, and says whether to play each. */
     boolean admit(FrameHead frame) {
-        if (frame.captureNs() - lastCaptureNs > TWINS_APART_NS) {
+        if (twins.hasPassed(frame)) {
+            return false;
+        }
+        twins = twins.then(frame);
+        if (frame.captureNs() - lastCaptureNs > TwinProgress.APART_NS) {
             played = 0; // no twin is this far behind, so whatever comes again was sent again
         }
         sum.reset();

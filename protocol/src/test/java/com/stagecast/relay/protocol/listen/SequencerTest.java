@@ -108,6 +108,23 @@ class SequencerTest {
         assertThat(released).containsExactly(102L, 103L, 201L, 204L);
     }
 
+    @Test
+    void aServerThatMissedATwinsPacketsDoesNotPlayThemAfterLaterOnes() {
+        for (int packet = 2; packet < 4; packet++) {
+            offer(twinsPacket(2L << 24, packet, packet == 2), 0);
+        }
+        for (int packet = 0; packet < 5; packet++) {
+            offer(twinsPacket(5L << 24, packet, packet == 0), 0);
+        }
+
+        assertThat(released).containsExactly((2L << 24) + 2, (2L << 24) + 3, (5L << 24) + 4);
+    }
+
+    private static Frame twinsPacket(long base, int packet, boolean startsTake) {
+        long mediaUs = TwinProgress.START_US + packet * 20_000L;
+        return new Frame(1, base + packet, startsTake, mediaUs, 20_000, 0, Lane.A, 1, new byte[1]);
+    }
+
     private static Frame rtpPacket(long base, int packet, boolean startsTake) {
         return new Frame(1, base + packet, startsTake, (1000 + packet) * 20_000L, 20_000, 0, Lane.A, 1, new byte[1]);
     }

@@ -46,7 +46,11 @@ public final class SimSockets {
 
     public Line listen(String server, String token, Events events) {
         SocketListeners edge = edgeOf(cluster.node(server));
-        return new Line(server, new BrowserSocket(edge.sockets, edge::seat), token, events);
+        return new Line(
+                server,
+                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.seat(text, false, channel, client)),
+                token,
+                events);
     }
 
     /** For a source that is open already. */
@@ -57,7 +61,11 @@ public final class SimSockets {
 
     Line standBy(String server, String ticket, Events events) {
         SocketListeners edge = edgeOf(cluster.node(server));
-        return new Line(server, new BrowserSocket(edge.sockets, edge::standBy), ticket, events);
+        return new Line(
+                server,
+                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.standBy(text, false, channel, client)),
+                ticket,
+                events);
     }
 
     private SocketListeners edgeOf(SimNode node) {
