@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
  * A frame's 80 bytes: its room and number, the time at which it was due, and filler that depends on all three. It starts
  * as one 20 ms frame of Opus does, so that WHEP packs it.
  */
-final class Payload {
+public final class Payload {
     static final int BYTES = 80;
 
     private static final int FILLER = 16;
@@ -14,7 +14,7 @@ final class Payload {
 
     private Payload() {}
 
-    static byte[] of(int room, int number, long dueNs) {
+    public static byte[] of(int room, int number, long dueNs) {
         ByteBuffer bytes = ByteBuffer.allocate(BYTES)
                 .putInt(OPUS_TOC | room)
                 .putInt(number)
@@ -25,7 +25,7 @@ final class Payload {
         return bytes.array();
     }
 
-    static boolean isIntact(ByteBuffer bytes, int room) {
+    public static boolean isIntact(ByteBuffer bytes, int room) {
         boolean intact = bytes.capacity() == BYTES && bytes.getInt(0) == (OPUS_TOC | room);
         for (int at = FILLER; intact && at < BYTES; at += Long.BYTES) {
             intact = bytes.getLong(at) == filler(bytes, at);
@@ -33,11 +33,11 @@ final class Payload {
         return intact;
     }
 
-    static int number(ByteBuffer bytes) {
+    public static int number(ByteBuffer bytes) {
         return bytes.getInt(4);
     }
 
-    static long dueNs(ByteBuffer bytes) {
+    public static long dueNs(ByteBuffer bytes) {
         return bytes.getLong(8);
     }
 

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             StartCommand.class,
             SdkCommand.class,
             DirectoryBench.class,
-            ApiBench.class
+            ApiBench.class,
+            HandoffsCommand.class
         })
 public final class BenchCommand {}

@@ -1,0 +1,122 @@
+package com.stagecast.relay.drill.bench.handoffs;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Offers hand-offs in some rooms at a rate that does not depend on the answers. A few rooms get far more
+ * than the rest. A call's time counts from when it was due. It is for the thread of its {@link Connections}.
+ */
+final class Backend {
+    /** A hand-off that has found no room ready for this long is given up, and counts as unsent. */
+    private static final long PATIENCE_NS = Timing.SECOND;
+
+    /** Of the calls that were due while it measured, and succeeded. */
+    final Histogram tookMs = new Histogram(3);
+
+    final Map<Problem, Long> problems = new EnumMap<>(Problem.class);
+
+    long unsent;
+
+    private final Connections connections;
+    private final List<Turns> rooms;
+    private final double rate;
+    private final Window window;
+    private final Random random = new Random();
+    private final BitSet busy = new BitSet();
+    private final Queue<Long> dueNs = new ArrayDeque<>();
+    private long offered;
+    private long nextNs;
+
+    /** The rate rises through the first three quarters of the time until the measurement. */
+    record Window(long startNs, long fromNs, long untilNs) {
+        boolean has(long timeNs) {
+            return timeNs >= fromNs && timeNs < untilNs;
+        }
+
+        /** When as much has been offered as in so many seconds at the full rate. */
+        long timeOf(double fullSeconds) {
+            double rampS = 0.75 * (fromNs - startNs) / Timing.SECOND;
+            double s = fullSeconds < rampS / 2 ? Math.sqrt(2 * rampS * fullSeconds) : fullSeconds + rampS / 2;
+            return startNs + (long) (s * Timing.SECOND);
+        }
+    }
+
+    Backend(Connections connections, List<Turns> rooms, double rate, Window window) {
+        this.connections = connections;
+        this.rooms = rooms;
+        this.rate = rate;
+        this.window = window;
+        nextNs = window.startNs();
+    }
+
+    void onTick(long nowNs) {
+        while (nextNs < Math.min(nowNs, window.untilNs())) {
+            dueNs.add(nextNs);
+            nextNs = window.timeOf((++offered + random.nextDouble() / 2) / rate);
+        }
+        while (!dueNs.isEmpty() && nowNs - dueNs.element() > PATIENCE_NS) {
+            unsent += window.has(dueNs.remove()) ? 1 : 0;
+        }
+        while (!dueNs.isEmpty()) {
+            int room = pickRoom();
+            if (room < 0) {
+                return;
+            }
+            handOff(room, dueNs.remove());
+        }
+    }
+
+    /** The calls that are waiting for a room or for their answer. */
+    int open() {
+        return busy.cardinality() + dueNs.size();
+    }
+
+    long refused() {
+        return problems.getOrDefault(Problem.OVERLOADED, 0L);
+    }
+
+    /** Those that neither succeeded nor were refused for overload. */
+    long failed() {
+        return problems.values().stream().mapToLong(Long::longValue).sum() - refused() + open();
+    }
+
+    /** Draws a rank by Zipf's law, and takes the first room from there on that is ready. */
+    private int pickRoom() {
+        int room = firstReady((int) Math.pow(rooms.size() + 1, random.nextDouble()) - 1);
+        return room < 0 ? firstReady(0) : room;
+    }
+
+    private int firstReady(int from) {
+        for (int room = busy.nextClearBit(from); room < rooms.size(); room = busy.nextClearBit(room + 1)) {
+            if (rooms.get(room).isReady()) {
+                return room;
+            }
+        }
+        return -1;
+    }
+
+    private void handOff(int room, long askedNs) {
+        Turns turns = rooms.get(room);
+        busy.set(room);
+        connections.call(turns.nextKey(), turns.nextGrant(), answer -> {
+            long nowNs = System.nanoTime();
+            busy.clear(room);
+            turns.onAnswer(answer);
+            if (window.has(askedNs) && answer instanceof Answer.Failed<?> failed) {
+                problems.merge(failed.problem(), 1L, Long::sum);
+            } else if (window.has(askedNs)) {
+                tookMs.recordValue((nowNs - askedNs) / Timing.MS);
+            }
+        });
+    }
+}

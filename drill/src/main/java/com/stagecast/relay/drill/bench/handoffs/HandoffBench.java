@@ -1,0 +1,240 @@
+package com.stagecast.relay.drill.bench.handoffs;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.bench.handoffs.Backend.Window;
+import com.stagecast.relay.drill.swarm.Swarm;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.node.BoringSsl;
+import com.stagecast.relay.server.node.NodeMain;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Measures hand-offs in many talking rooms, and beside them in one final, and checks every answer. */
+public final class HandoffBench {
+    private static final String FINAL = "final";
+    private static final int FINALS_LISTENERS = 30;
+    private static final double FINALS_RATE = 0.5;
+
+    /** The busiest room's. The n-th has an n-th of that, and of the rest one in this many has two. */
+    private static final int MOST_LISTENERS = 50;
+
+    private static final int ROOMS_CONNECTING_AT_ONCE = 200;
+    private static final long PATIENCE_NS = 60 * Timing.SECOND;
+    private static final long LAST_ANSWERS_NS = 10 * Timing.SECOND;
+    private static final int P99_LIMIT_MS = 900;
+
+    /** A room is silent for a moment in each hand-off. With fewer frames than this, the load was lighter than it claims. */
+    private static final double LEAST_FRAMES_ADMITTED = 0.8;
+
+    private final Workload workload;
+    private final Venue venue;
+    private final Findings findings = new Findings();
+
+    /** Totals since the cluster started. */
+    private record Reading(
+            long atNs, List<Double> entriesByMember, double frames, long registryCpuNs, long brokerCpuNs) {}
+
+    private HandoffBench(Workload workload, Venue venue) {
+        this.workload = workload;
+        this.venue = venue;
+    }
+
+    /** Runs it in a process that is fit for the load, and returns that one's status. */
+    public static int run(Workload workload) throws IOException {
+        return Jvm.LOADED
+                .with("-Xms1g", "-XX:SoftMaxHeapSize=3g", "-Xmx6g")
+                .running(HandoffBench.class)
+                .under(workload.otherCpus().pin())
+                .owned()
+                .run(new ObjectMapper().writeValueAsString(workload));
+    }
+
+    public static void main(String[] args) {
+        NodeMain.exitWithOwner();
+        BoringSsl.install();
+        int status = 1;
+        try {
+            Workload workload = new ObjectMapper().readValue(args[0], Workload.class);
+            Venue venue = new Venue(workload);
+            Runtime.getRuntime().addShutdownHook(new Thread(venue::close));
+            status = new HandoffBench(workload, venue).play() ? 0 : 1;
+        } catch (IOException | UncheckedIOException e) {
+            System.err.println("stagecast bench: " + e.getMessage());
+        }
+        System.exit(status);
+    }
+
+    /** Returns whether every answer was right. */
+    private boolean play() throws IOException {
+        System.err.println("Starting the cluster...");
+        venue.start();
+        System.err.println("Opening " + workload.rooms() + " rooms...");
+        venue.callEach(
+                workload.rooms() + 1,
+                number -> new Write.CreateRoom(nameOf(number), number == 0 ? Tier.MAIN : Tier.STANDARD));
+        System.err.println("Connecting the speakers of " + workload.talking() + " rooms...");
+        List<Turns> rooms = goOnAir();
+
+        System.err.println("Warming up...");
+        EventLoop thread = new MultiThreadIoEventLoopGroup(
+                        1, new DefaultThreadFactory("backend", true), NioIoHandler.newFactory())
+                .next();
+        Connections connections = new Connections(thread, venue.dir(), venue.token("backend", "", Claims.Access.ADMIN));
+        long startNs = System.nanoTime();
+        long fromNs = startNs + workload.warmUpS() * Timing.SECOND;
+        Window window = new Window(startNs, fromNs, fromNs + workload.seconds() * Timing.SECOND);
+        Backend ofFinal = new Backend(connections, rooms.subList(0, 1), FINALS_RATE, window);
+        Backend ofRest = new Backend(connections, rooms.subList(1, rooms.size()), workload.rate(), window);
+        for (Backend backend : List.of(ofFinal, ofRest)) {
+            var _ = thread.scheduleWithFixedDelay(() -> backend.onTick(System.nanoTime()), 0, 1, TimeUnit.MILLISECONDS);
+        }
+
+        awaitUntil(window.fromNs(), () -> false);
+        System.err.println("Measuring...");
+        Reading before = read();
+        awaitUntil(window.untilNs(), () -> false);
+        Reading after = read();
+        awaitUntil(
+                window.untilNs() + LAST_ANSWERS_NS,
+                () -> on(
+                        thread,
+                        () -> ofFinal.open() + ofRest.open() == 0
+                                && rooms.stream().allMatch(Turns::isReady)));
+        Map<String, Floor> floors = venue.floors();
+        System.out.print(on(thread, () -> {
+            IntStream.range(0, rooms.size()).forEach(number -> rooms.get(number).check(floors.get(nameOf(number))));
+            return report(ofFinal, ofRest, before, after);
+        }));
+        return findings.wrong() == 0;
+    }
+
+    /** The final comes first, and then the other talking rooms from the busiest down. */
+    private List<Turns> goOnAir() throws IOException {
+        List<RoomInfo> granted = venue.callEach(
+                workload.talking() + 1, number -> new Write.GrantFloor(nameOf(number), TalkRoom.speakerOf(0)));
+        Relay relay = Relay.resolve(venue.dir().relayUrl());
+        List<Swarm> swarms = new ArrayList<>();
+        while (swarms.size() < workload.swarms()) {
+            swarms.add(Swarm.onLoopback("speakers-" + swarms.size()));
+        }
+        List<Turns> rooms = new ArrayList<>();
+        for (RoomInfo info : granted) {
+            int number = rooms.size();
+            if (number >= ROOMS_CONNECTING_AT_ONCE) {
+                requireOnAir(rooms.get(number - ROOMS_CONNECTING_AT_ONCE));
+            }
+            TalkRoom room = new TalkRoom(number, info.name(), findings);
+            room.connect(venue, relay, swarms.get(number % swarms.size()), workload.frameMs(), listenersOf(number));
+            rooms.add(new Turns(room, info.floor().grant(), findings));
+        }
+        for (Turns room : rooms) {
+            requireOnAir(room);
+        }
+        return rooms;
+    }
+
+    private Reading read() {
+        return new Reading(
+                System.nanoTime(),
+                venue.metric(Role.REGISTRY, "registry_log_entries_total"),
+                venue.metric(Role.BROKER, "frames_admitted_total").stream().reduce(0.0, Double::sum),
+                venue.cpuNs(Role.REGISTRY),
+                venue.cpuNs(Role.BROKER));
+    }
+
+    private String report(Backend ofFinal, Backend ofRest, Reading before, Reading after) {
+        double spanNs = (double) (after.atNs() - before.atNs());
+        double framesPerS = (after.frames() - before.frames()) / Lane.values().length * Timing.SECOND / spanNs;
+        long leaders = IntStream.range(0, after.entriesByMember().size())
+                .filter(member -> after.entriesByMember().get(member)
+                        > before.entriesByMember().get(member))
+                .count();
+        long p99Ms = ofRest.tookMs.getValueAtPercentile(99);
+        long finalMissed = ofFinal.refused() + ofFinal.failed() + ofFinal.unsent;
+        boolean held = findings.wrong() + finalMissed + ofRest.refused() + ofRest.failed() + ofRest.unsent == 0
+                && p99Ms < P99_LIMIT_MS
+                && leaders == 1
+                && framesPerS >= LEAST_FRAMES_ADMITTED * workload.framesPerSecond();
+        return String.format(
+                Locale.ROOT,
+                "final_p50_ms=%d final_max_ms=%d final_missed=%d frames_admitted_per_s=%.0f frames_checked=%d"
+                        + " registry_cores=%.2f broker_cores=%.2f%n"
+                        + "rooms=%d talking=%d offered_per_s=%d held=%s completed_per_s=%d p50_ms=%d p99_ms=%d max_ms=%d"
+                        + " refused=%d failed=%d unsent=%d wrong=%d leaders=%d%n",
+                ofFinal.tookMs.getValueAtPercentile(50),
+                ofFinal.tookMs.getMaxValue(),
+                finalMissed,
+                framesPerS,
+                findings.played(),
+                (after.registryCpuNs() - before.registryCpuNs()) / spanNs,
+                (after.brokerCpuNs() - before.brokerCpuNs()) / spanNs,
+                workload.rooms(),
+                workload.talking(),
+                workload.rate(),
+                held,
+                Math.round((double) ofRest.tookMs.getTotalCount() / workload.seconds()),
+                ofRest.tookMs.getValueAtPercentile(50),
+                p99Ms,
+                ofRest.tookMs.getMaxValue(),
+                ofRest.refused(),
+                ofRest.failed(),
+                ofRest.unsent,
+                findings.wrong(),
+                leaders);
+    }
+
+    private static String nameOf(int number) {
+        return number == 0 ? FINAL : "room-" + Integer.toHexString(number * 0x9E3779B1);
+    }
+
+    private static int listenersOf(int number) {
+        if (number == 0) {
+            return FINALS_LISTENERS;
+        }
+        return number % MOST_LISTENERS == 0 ? 2 : MOST_LISTENERS / number;
+    }
+
+    private static void requireOnAir(Turns room) throws IOException {
+        if (!awaitUntil(System.nanoTime() + PATIENCE_NS, room::isReady)) {
+            throw new IOException(
+                    "the clients of " + room.nextGrant().room() + " did not get in. Try fewer --talking rooms");
+        }
+    }
+
+    private static boolean awaitUntil(long deadlineNs, BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() >= deadlineNs) {
+                return false;
+            }
+            LockSupport.parkNanos(5 * Timing.MS);
+        }
+        return true;
+    }
+
+    private static <T> T on(EventLoop thread, Supplier<T> question) {
+        return CompletableFuture.supplyAsync(question, thread).join();
+    }
+}

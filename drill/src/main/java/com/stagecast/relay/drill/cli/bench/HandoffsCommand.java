@@ -1,0 +1,60 @@
+package com.stagecast.relay.drill.cli.bench;
+
+import com.stagecast.relay.drill.bench.handoffs.HandoffBench;
+import com.stagecast.relay.drill.bench.handoffs.Workload;
+import com.stagecast.relay.drill.isolation.Cpus;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "handoffs",
+        description = "Moves the floors of talking rooms through the HTTPS API, on a cluster of real processes.",
+        sortOptions = false)
+final class HandoffsCommand implements Callable<Integer> {
+    @Option(names = "--rooms", paramLabel = "N", description = "Open rooms (default: ${DEFAULT-VALUE}).")
+    private int rooms = 1000;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Hand-offs to offer a second (default: ${DEFAULT-VALUE}).")
+    private int rate = 500;
+
+    @Option(
+            names = "--talking",
+            paramLabel = "N",
+            description = "How many of the rooms have speakers and hand-offs (default: as many as --rate, or all).")
+    private int talking;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "How long to measure (default: ${DEFAULT-VALUE}).")
+    private int seconds = 20;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "S",
+            description = "For how long the rate rises before that (default: ${DEFAULT-VALUE}).")
+    private int warmUpS = 20;
+
+    @Option(names = "--frame-ms", paramLabel = "MS", description = "A frame's length (default: ${DEFAULT-VALUE}).")
+    private int frameMs = 20;
+
+    @Option(
+            names = "--registry-cpus",
+            paramLabel = "LIST",
+            description = "Cores for the registry's three members alone, such as 0-2 (default: all share every core).")
+    private String registryCpus = "";
+
+    @Override
+    public Integer call() throws IOException {
+        Cpus all = Cpus.allowed();
+        Cpus registry = registryCpus.isEmpty() ? all : Cpus.parse(registryCpus);
+        Cpus others = registryCpus.isEmpty() ? all : all.without(registry);
+        if (others.count() == 0 || registry.without(all).count() > 0) {
+            throw new IllegalArgumentException("--registry-cpus must name some of the cores " + all + ", but not all");
+        }
+        int inUse = talking == 0 ? Math.min(rooms, rate) : talking;
+        return HandoffBench.run(new Workload(rooms, inUse, rate, warmUpS, seconds, frameMs, registry, others));
+    }
+}
