@@ -27,6 +27,7 @@ final class Line implements Failover.Standby {
     /** While the server's audio arrives, a ping without an answer was lost, and a burst must not outlast the lease. */
     private static final long PING_THROUGH_LOSS_NS = 100 * Timing.MS;
 
+    private static final long ANSWERED_LATELY_NS = 700 * Timing.MS;
     private static final int QUICK_READINGS = 16;
 
     final long id;
@@ -148,6 +149,11 @@ final class Line implements Failover.Standby {
 
     long heardNs() {
         return heardNs;
+    }
+
+    /** Whether anything has come on this session lately, be it audio or an answer. */
+    boolean answers(long nowNs) {
+        return hasSaidHello() && nowNs - heardNs < ANSWERED_LATELY_NS;
     }
 
     /** Whether a ping has been answered, so that the round trip is known apart from the handshake's work. */
