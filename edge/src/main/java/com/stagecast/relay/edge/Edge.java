@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Edge implements Signalling.Openers {
     private final NodeContext context;
-    private final VoiceServer voice;
-    private final EdgeConfig config;
+
+    private final Routes routes = new Routes();
     private final WebRtcPort webRtc;
     private final Playback playback;
     private final Ingest ingest;
@@ -52,17 +52,18 @@ public final class Edge implements Signalling.Openers {
     private final SessionRequests sessionRequests;
     private final @Nullable Registrations rtp;
 
+    /** @param httpCounters those of the HTTP server's threads */
     public Edge(
             NodeContext context,
             VoiceServer voice,
             EdgeConfig config,
             DtlsIdentity identity,
             Ports ports,
-            Ledger.Store store)
+            Ledger.Store store,
+            Counters httpCounters)
             throws IOException {
         this.context = context;
-        this.voice = voice;
-        this.config = config;
+
         Env env = context.env();
         resources = new Resources(env, context.self().name());
         Timers timers = new Timers(env);
@@ -95,11 +96,15 @@ public final class Edge implements Signalling.Openers {
             rtpSocket.start().accept(port);
             rtp = new Registrations(rtpSocket.env(), port, resources, timers, store);
         }
+        addRoutes(voice, config, httpCounters);
     }
 
-    /** What the node's HTTP server is to serve. The counters are those of that server's thread. */
-    public Routes routes(Counters httpCounters) {
-        Routes routes = new Routes();
+    /** What the node's HTTP server is to serve. Any thread may take them. */
+    public Routes routes() {
+        return routes;
+    }
+
+    private void addRoutes(VoiceServer voice, EdgeConfig config, Counters httpCounters) {
         Signposts signposts = new Signposts(context.self(), voice, config);
         Doorman doorman = new Doorman(context.env());
         new Signalling(this, context.env()::post, doorman, resources, signposts).addTo(new AnyOrigin(routes));
@@ -107,7 +112,6 @@ public final class Edge implements Signalling.Openers {
         RoomPage.addTo(routes);
         new Sockets(context, voice, signposts, httpCounters)
                 .addTo(routes, doorman, this::speak, resources, config.ownVoice());
-        return routes;
     }
 
     /** The sessions that requests can name. */

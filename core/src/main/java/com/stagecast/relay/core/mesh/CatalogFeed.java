@@ -21,7 +21,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +67,7 @@ public final class CatalogFeed {
     private final KeptRemovals keptRemovals;
     private final UrgentRemovals urgentRemovals;
 
-    /** An edge adds its watcher from the thread that starts the node, perhaps while a change is being told. */
-    private final List<Consumer<Change>> watchers = new CopyOnWriteArrayList<>();
+    private final List<Consumer<Change>> watchers = new ArrayList<>();
 
     private final List<byte[]> sealedEntries = new ArrayList<>(); // the newest, up to the catalog's version
     private final NavigableMap<Long, Runnable> early = new TreeMap<>(); // overtook the entries up to their key

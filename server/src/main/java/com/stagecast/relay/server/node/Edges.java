@@ -10,6 +10,7 @@ import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -21,7 +22,13 @@ final class Edges {
     private Edges() {}
 
     static Edge start(
-            NodeConfig config, Path data, EdgeUrls urls, MachineLoop loop, NodeContext context, VoiceServer voice)
+            NodeConfig config,
+            Path data,
+            EdgeUrls urls,
+            MachineLoop loop,
+            NodeContext context,
+            VoiceServer voice,
+            Counters httpCounters)
             throws IOException {
         Address bound = config.bindOf(Role.VOICE);
         EdgeSettings settings = config.edge();
@@ -39,6 +46,6 @@ final class Edges {
         // Made here, since the voice thread is already dialling its cell.
         DtlsIdentity identity = new DtlsIdentity();
         LedgerFile ledger = new LedgerFile(data.resolve("rtp-registrations"));
-        return LoopCalls.call(loop, () -> new Edge(context, voice, edge, identity, ports, ledger));
+        return LoopCalls.call(loop, () -> new Edge(context, voice, edge, identity, ports, ledger, httpCounters));
     }
 }

@@ -236,8 +236,9 @@ public final class RunningNode implements AutoCloseable {
 
     private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
         Counters counters = health.counters("edge");
-        Routes routes = Edges.start(config, dir.data(config.name()), edgeUrls, loop, voice.context(), voice.machine())
-                .routes(counters);
+        Routes routes = Edges.start(
+                        config, dir.data(config.name()), edgeUrls, loop, voice.context(), voice.machine(), counters)
+                .routes();
         if (config.edge().demoBackend()) {
             keep(new DemoBackend(dir, credentials, loop, voice.machine().mesh(), routes));
         }

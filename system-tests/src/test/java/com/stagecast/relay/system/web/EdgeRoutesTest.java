@@ -13,7 +13,6 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
-import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -121,7 +120,7 @@ class EdgeRoutesTest {
         SimCluster cluster = SimCluster.start(Scale.of(1, 2, 10), 1);
         Edge any = new SimEdges(cluster).on(cluster.nodes(Role.VOICE).getFirst().node());
 
-        assertThat(any.routes(new Counters()).list())
+        assertThat(any.routes().list())
                 .filteredOn(route -> !route.matches(OPEN))
                 .containsExactlyInAnyOrderElementsOf(Stream.of(FOR_LISTENERS, FOR_SPEAKERS, BY_SECRET_NAME)
                         .flatMap(List::stream)

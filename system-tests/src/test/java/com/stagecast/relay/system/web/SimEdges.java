@@ -67,7 +67,8 @@ final class SimEdges {
                         config,
                         new DtlsIdentity(),
                         port -> open(node, port),
-                        disks.computeIfAbsent(node.node().name(), _ -> new Disk())));
+                        disks.computeIfAbsent(node.node().name(), _ -> new Disk()),
+                        new Counters()));
     }
 
     Edge on(Node node) {
