@@ -18,16 +18,20 @@ final class Caster implements Machine {
 
     private static final long FRAME_NS = Timing.SECOND / FRAMES_PER_SECOND;
 
+    private static final long SKIP_AFTER_NS = Timing.MAX_AGE_NS / 2;
+
     private final Env env;
     private final SpeakerMachine speaker;
     private final int room;
     private long dueNs;
     private int number;
 
-    Caster(Env env, Relay relay, String token, int room) {
+    Caster(Env env, Relay relay, String token, int room) { this(env, new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {}), room); }
+
+Caster(Env env, SpeakerMachine speaker, int room) {
         this.env = env;
         this.room = room;
-        speaker = new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {});
+        this.speaker = speaker;
         dueNs = (env.nowNs() + env.random().nextLong(FRAME_NS)) / Timing.MS * Timing.MS;
     }
 
@@ -35,7 +39,7 @@ final class Caster implements Machine {
         swarm.post(() -> {
             SwarmClient client = swarm.open();
             client.start(new Caster(client, relay, token, room));
-        });
+});
     }
 
     @Override
@@ -45,8 +49,11 @@ final class Caster implements Machine {
 
     @Override
     public long onTick() {
-        for (; dueNs <= env.nowNs(); dueNs += FRAME_NS) {
-            speaker.send(Payload.of(room, number++, dueNs), (int) (FRAME_NS / 1000), dueNs);
+        for (; dueNs <= env.nowNs(); dueNs += FRAME_NS, number++) {
+            // A thread that has fallen behind would never catch up if it sent all that it owes.
+            if (env.nowNs() - dueNs < SKIP_AFTER_NS) {
+                speaker.send(Payload.of(room, number, dueNs), (int) (FRAME_NS / 1000), dueNs);
+            }
         }
         return Math.min(dueNs, speaker.onTick());
     }

@@ -15,7 +15,7 @@ final class Crowd implements AutoCloseable {
     private static final int MAX_JOINING = 100;
 
     static final double HELD_SHARE = 0.999;
-    private static final double HELD_P99_MS = 100;
+    static final double HELD_P99_MS = 100;
     private static final long STALLED_AFTER_NS = 15 * Timing.SECOND;
 
     /**

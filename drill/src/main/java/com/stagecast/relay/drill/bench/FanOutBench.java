@@ -1,7 +1,6 @@
 package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -34,12 +33,16 @@ final class FanOutBench {
     }
 
     String play() throws IOException {
-        try (Swarm casters = testbed.network().swarm("casters", trial.socketEach());
+        try (Casters casters = new Casters(
+                        testbed.network(),
+                        trial.socketEach(),
+                        trial.rooms(),
+                        trial.loadCpus(),
+                        testbed.relay(),
+                        room -> testbed.token("caster", room, Claims.Access.SPEAKER));
                 Crowd crowd = RelayEntrance.crowd(testbed, "seated", trial.listenerThreads(), trial.socketEach());
                 Crowd wave = RelayEntrance.crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
-            for (int room = 0; room < trial.rooms(); room++) {
-                cast(casters, room);
-            }
+            casters.connect(trial.rooms(), true);
             System.err.println("Seating " + trial.allListeners() + " listeners...");
             if (trial.memory()) {
                 return measureMemory(crowd);
@@ -91,11 +94,6 @@ final class FanOutBench {
         Testbed.sleepUntil(startNs);
         int joined = wave.join(trial.wave(), trial.rooms(), 1_000_000);
         return String.format(Locale.ROOT, "wave_joined=%d wave_s=%.1f%n", joined, (System.nanoTime() - startNs) / 1e9);
-    }
-
-    private void cast(Swarm casters, int room) {
-        String token = testbed.token("caster", room, Claims.Access.SPEAKER);
-        Caster.start(casters, testbed.relay(), token, room);
     }
 
     private String measure(Crowd crowd) throws IOException {

@@ -80,14 +80,14 @@ final class Testbed implements AutoCloseable {
         nodes.awaitReady(READY_WITHIN);
         String admin = mint(minter, "bench", "", Claims.Access.ADMIN);
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
-            IntStream.range(0, trial.rooms())
-                    .parallel()
-                    .mapToObj(Testbed::roomName)
-                    .forEach(room -> {
-                        write(api, new Write.CreateRoom(room));
-                        write(api, new Write.GrantFloor(room, "caster"));
-                    });
+            IntStream.range(0, trial.rooms()).parallel().forEach(room -> openRoom(api, room));
         }
+    }
+
+    /** Makes a room whose floor is held by "caster", and returns its id. */
+    static long openRoom(ApiClient api, int room) {
+        write(api, new Write.CreateRoom(roomName(room)));
+        return write(api, new Write.GrantFloor(roomName(room), "caster")).id();
     }
 
     void startServer() throws IOException {
@@ -166,10 +166,12 @@ final class Testbed implements AutoCloseable {
         return "room-" + room;
     }
 
-    private static void write(ApiClient api, Write<?> write) {
-        if (api.call(write) instanceof Answer.Failed<?> failed) {
-            throw new UncheckedIOException(new IOException(write + " failed: " + failed.message()));
-        }
+    private static <A> A write(ApiClient api, Write<A> write) {
+        return switch (api.call(write)) {
+            case Answer.Ok<A> ok -> ok.value();
+            case Answer.Failed<A> failed ->
+                throw new UncheckedIOException(new IOException(write + " failed: " + failed.message()));
+        };
     }
 
     private static ClusterFile layOut(Trial trial, Network network) throws IOException {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
         description = "Measure what the relay costs on this machine.",
         subcommands = {
             FanOutCommand.class,
+            RoomsCommand.class,
             IdleBench.class,
             JoinsCommand.class,
             StartCommand.class,
