@@ -671,6 +671,7 @@ components:
               epoch: { type: integer }
               deposed: { type: string, description: "The last holder, while it may still be heard. After a restore, `?` if that is not known." }
               rooms: { type: integer }
+              tier: { type: string, enum: [standard, main], description: A main slot carries only main rooms. }
         nodes:
           type: array
           items:

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.ops;
 
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -45,7 +46,7 @@ public record ClusterInfo(
             List<String> voters) {}
 
     /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
-    public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms) {}
+    public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms, Tier tier) {}
 
     /** {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty unless it is heard. */
     public record NodeInfo(

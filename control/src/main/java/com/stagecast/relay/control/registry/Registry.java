@@ -25,6 +25,7 @@ import com.stagecast.relay.control.registry.fencing.Leases;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.placement.Coverage;
 import com.stagecast.relay.control.registry.placement.Placer;
+import com.stagecast.relay.control.registry.placement.Promotions;
 import com.stagecast.relay.control.registry.placement.Warden;
 import com.stagecast.relay.control.registry.recovery.Denials;
 import com.stagecast.relay.control.registry.recovery.Enrolment;
@@ -173,6 +174,7 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.CHECKPOINTS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
+        mesh.on(Topic.LARGE_ROOM, new Promotions(state, proposer)::onMessage);
         mesh.on(Topic.PROPOSAL, this::onProposal);
         mesh.on(Topic.FOUNDING, (from, _) -> {
             if (leading) {

@@ -28,7 +28,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case Cell cell when cell.history().start() > 0 -> cell.writeWithHistory(out.u8(27));
             case Cell cell when cell.hasSeconds() -> cell.writeWithSeconds(out.u8(21));
             case Cell cell -> cell.write(out.u8(2));
-            case Slot slot -> slot.write(out.u8(3));
+            case Slot slot -> slot.write(out.u8(slot.isMain() ? 41 : 3));
             case Room room -> writeRoom(room.isMain() ? out.u8(40) : out, room);
             case RemovedParticipant removed
             when removed.seal() != 0 -> removed.write(out.u8(25).u64(removed.seal()));
@@ -56,7 +56,8 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
         return switch (tag) {
             case 1 -> Node.read(in);
             case 2 -> Cell.read(in);
-            case 3 -> Slot.read(in);
+            case 3 -> Slot.read(in, Tier.STANDARD);
+            case 41 -> Slot.read(in, Tier.MAIN);
             case 4, 20 -> readRoom(tag, in);
             case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);

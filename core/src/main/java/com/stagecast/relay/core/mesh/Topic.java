@@ -34,6 +34,8 @@ public enum Topic {
     CENSUS,
     /** A directory's question whether it may begin with no records, and the registry's yes. Neither has a body. */
     FOUNDING,
+    /** The id of a standard room that has grown large, from its broker to the registry. */
+    LARGE_ROOM,
     /** A bridge's roll call of its cell's voice servers. */
     ROLL
 }

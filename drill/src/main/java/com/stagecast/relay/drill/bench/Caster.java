@@ -26,9 +26,11 @@ final class Caster implements Machine {
     private long dueNs;
     private int number;
 
-    Caster(Env env, Relay relay, String token, int room) { this(env, new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {}), room); }
+    Caster(Env env, Relay relay, String token, int room) {
+        this(env, new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {}), room);
+    }
 
-Caster(Env env, SpeakerMachine speaker, int room) {
+    Caster(Env env, SpeakerMachine speaker, int room) {
         this.env = env;
         this.room = room;
         this.speaker = speaker;
@@ -39,7 +41,7 @@ Caster(Env env, SpeakerMachine speaker, int room) {
         swarm.post(() -> {
             SwarmClient client = swarm.open();
             client.start(new Caster(client, relay, token, room));
-});
+        });
     }
 
     @Override

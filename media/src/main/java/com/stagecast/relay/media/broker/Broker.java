@@ -58,15 +58,10 @@ public final class Broker implements Machine {
         witness = new Witness(env, mesh.catalog(), airtime, holds);
         filing = new Filing(mesh, self);
         CellCopies cells = new CellCopies(context, mesh);
+        RoomSizes sizes = new RoomSizes(env, mesh);
         bridges = new Publisher(
-                env,
-                mesh.catalog(),
-                cells.bookmarks,
-                LONGEST_QUIET_NS,
-                this::liveSlots,
-                lease::askedNs,
-                Publisher.Demand.IGNORED);
-        Triage triage = new Triage(env, mesh.catalog(), airtime, bridges);
+                env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
+        Triage triage = new Triage(env, mesh.catalog(), airtime, sizes);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
         speakers = new Speakers(context, mesh, lease, airtime, microphones, triage, bridges.homecoming(), this::admit);
         census = new CensusTaker(mesh, airtime, microphones);

@@ -2,7 +2,6 @@ package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -27,11 +26,11 @@ final class Triage {
     private final Env env;
     private final Catalog catalog;
     private final Airtime airtime;
-    private final Publisher rooms;
+    private final RoomSizes rooms;
     private final Counter shed;
     private int dropsWithoutFloor;
 
-    Triage(Env env, Catalog catalog, Airtime airtime, Publisher rooms) {
+    Triage(Env env, Catalog catalog, Airtime airtime, RoomSizes rooms) {
         this.env = env;
         this.catalog = catalog;
         this.airtime = airtime;
@@ -63,7 +62,10 @@ final class Triage {
     }
 
     private boolean isSpared(long room, long waitedNs) {
-        int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rooms.listeners(room));
-        return room == rooms.largestRoom() || waitedNs <= WITH_FLOOR_NS + doublings * FOR_EACH_DOUBLING_NS;
+        int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rooms.sessions(room));
+        Room known = catalog.room(room);
+        return (known != null && known.isMain())
+                || rooms.isLargest(room)
+                || waitedNs <= WITH_FLOOR_NS + doublings * FOR_EACH_DOUBLING_NS;
     }
 }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
@@ -64,13 +65,13 @@ public final class Publisher {
     private long flushAtNs = Long.MAX_VALUE;
     private long pulseAtNs;
     private long sweepAtNs;
-    private long largestRoom;
 
     /** Told when a room gains its first subscriber and loses its last. */
     public interface Demand {
-        Demand IGNORED = (_, _) -> {};
-
         void onDemand(long room, boolean wanted);
+
+        /** A subscription has been renewed, and this is the sum of all that the room has. */
+        default void onCount(Room room, int listeners) {}
     }
 
     private static final class Outlet {
@@ -145,13 +146,14 @@ public final class Publisher {
             long room = in.varint();
             int digest = in.u16();
             int listeners = in.count();
-            if (catalog.room(room) == null) {
+            Room known = catalog.room(room);
+            if (known == null) {
                 env.counters().dropped("unknown_room").increment();
             } else {
                 Lease lease = lease(room, outlet);
                 lease.untilNs = now + LEASE_NS;
                 lease.listeners = listeners;
-                largestRoom = listeners(room) > listeners(largestRoom) ? room : largestRoom;
+                demand.onCount(known, listeners(room));
                 if (digest != bookmarks.of(room).digest()) {
                     sendBookmark(from, room);
                 }
@@ -175,10 +177,6 @@ public final class Publisher {
 
     public Homecoming homecoming() {
         return homecoming;
-    }
-
-    public long largestRoom() {
-        return largestRoom;
     }
 
     /** Queues a frame for the room's subscribers. It leaves with the next tick. */

@@ -19,6 +19,7 @@ class BenchCommandsTest {
     @CsvSource(delimiter = '|', textBlock = """
             directory --servers 2 --listeners 200         | round=rejoin_by_receipt .* listed=200
             fanout --listeners 10 --seconds 1 --warm-up 0 | (?s)served=10 .* wrong=0
+            rooms --rooms 20 --seconds 1 --warm-up 3 --takeover | (?s)taken_over=20 .* wrong=0
             joins --rates 50 --seconds 1                  | joins_per_s=[1-9]
             idle --seconds 1                              | nodes=7 .* resident_mib=[1-9]
             api --rooms 100 --calls 1                     | rooms=100 call=hand_off callers=64

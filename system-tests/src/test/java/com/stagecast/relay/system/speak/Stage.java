@@ -84,7 +84,11 @@ final class Stage {
     }
 
     Stage(long seed) {
-        cluster = SimCluster.start(Scale.of(2, 2, 100), seed);
+        this(seed, Scale.of(2, 2, 100));
+    }
+
+    Stage(long seed, Scale scale) {
+        cluster = SimCluster.start(scale, seed);
         cluster.world().setNetwork((from, to, _, arrive) -> {
             if (!lost.test(from, to)) {
                 arrive.accept(delayNs.applyAsLong(from, to));

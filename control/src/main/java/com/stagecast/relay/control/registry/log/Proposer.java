@@ -95,7 +95,7 @@ public final class Proposer {
             return command;
         }
         return switch (call.write()) {
-            case Write.CreateRoom create -> placer.place(call, create.region());
+            case Write.CreateRoom create -> placer.place(call, create);
             case Write.PutNode _ -> new Command.ChangeNodes(call, false);
             case Write.RemoveNode(String name) ->
                 removal(call, node -> node.name().equals(name), log.fellows().lacks(name));

@@ -1,10 +1,12 @@
 package com.stagecast.relay.control.registry.placement;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Placement;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.protocol.wire.Lane;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Comparator;
@@ -25,7 +27,8 @@ public final class Placer {
     /** By slot: the rooms that have been placed, and that the log has yet to apply. */
     private final Int2IntOpenHashMap inFlight = new Int2IntOpenHashMap();
 
-    private record Choice(Slot slot, @Nullable Node broker, int rooms) {
+    /** @param misfit 1 if the slot is of another tier than the room, or else 0 */
+    private record Choice(Slot slot, @Nullable Node broker, int misfit, int rooms) {
         boolean isIn(String region) {
             return broker != null && broker.region().equals(region);
         }
@@ -47,14 +50,16 @@ public final class Placer {
     }
 
     /** The room counts against its slots until the command is {@linkplain #settle settled}. */
-    public Command place(Command.Call call, String region) {
+    public Command place(Command.Call call, Write.CreateRoom room) {
+        String region = room.region();
         Comparator<Pair> order = Comparator.comparingInt(Pair::vacancies)
                 .thenComparing(pair -> pair.shares(Node::machine))
                 .thenComparing(pair -> pair.shares(Node::region))
                 .thenComparing(pair -> !region.isEmpty() && !pair.a.isIn(region) && !pair.b.isIn(region))
+                .thenComparingInt(pair -> pair.a.misfit + pair.b.misfit)
                 .thenComparingInt(pair -> pair.a.rooms + pair.b.rooms);
-        List<Choice> laneB = choices(Lane.B).toList();
-        return leastUsedOfEachRegion(Lane.A)
+        List<Choice> laneB = choices(Lane.B, room.tier()).toList();
+        return leastUsedOfEachRegion(Lane.A, room.tier())
                 .flatMap(a -> laneB.stream().map(b -> new Pair(a, b)))
                 .min(order)
                 .<Command>map(pair -> count(new Command.Place(call, pair.a.slot.id(), pair.b.slot.id()), 1))
@@ -74,20 +79,24 @@ public final class Placer {
     }
 
     /** Weighing every pair would cost the square of the slots for each room. */
-    private Stream<Choice> leastUsedOfEachRegion(Lane lane) {
+    private Stream<Choice> leastUsedOfEachRegion(Lane lane, Tier tier) {
         Map<Optional<String>, Choice> byRegion = new LinkedHashMap<>();
-        choices(lane)
+        choices(lane, tier)
                 .forEach(choice -> byRegion.merge(
                         Optional.ofNullable(choice.broker).map(Node::region),
                         choice,
-                        BinaryOperator.minBy(Comparator.comparingInt(Choice::rooms))));
+                        BinaryOperator.minBy(
+                                Comparator.comparingInt(Choice::misfit).thenComparingInt(Choice::rooms))));
         return byRegion.values().stream();
     }
 
-    private Stream<Choice> choices(Lane lane) {
+    private Stream<Choice> choices(Lane lane, Tier tier) {
         return catalog.slots().stream()
-                .filter(slot -> slot.lane() == lane)
-                .map(slot ->
-                        new Choice(slot, catalog.node(slot.broker()), placement.rooms(slot) + inFlight.get(slot.id())));
+                .filter(slot -> slot.lane() == lane && (tier == Tier.MAIN || !slot.isMain()))
+                .map(slot -> new Choice(
+                        slot,
+                        catalog.node(slot.broker()),
+                        slot.tier() == tier ? 0 : 1,
+                        placement.rooms(slot) + inFlight.get(slot.id())));
     }
 }

@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Takes rooms whose lanes share a region to another slot, where moving their whole slot would only do the same to its other
- * rooms. Both slots' brokers are deposed, the rooms change slots as the two barriers pass, and each broker gets its slot back.
+ * Takes some of a slot's rooms to another slot: main rooms away from standard ones, or rooms whose lanes share a region where moving
+ * their whole slot would only do the same to its other rooms. Both slots' brokers are deposed, the rooms change slots as the two
+ * barriers pass, and each broker gets its slot back.
  *
  * <p>Only the leader knows of it. If that changes meanwhile, the barriers pass one by one and the new leader starts over.
  */
@@ -26,18 +28,22 @@ final class Regrouping {
 
     final Slot from;
     final Slot to;
-    private final List<Integer> twins;
+    private final Supplier<Stream<Long>> movers;
     private final Catalog catalog;
     private final Map<Integer, Long> passedFences = new HashMap<>();
 
-    private Regrouping(Catalog catalog, Slot from, Slot to, List<Slot> twins) {
+    private Regrouping(Catalog catalog, Slot from, Slot to, Supplier<Stream<Long>> movers) {
         this.catalog = catalog;
         this.from = from;
         this.to = to;
-        this.twins = twins.stream().map(Slot::id).toList();
+        this.movers = movers;
     }
 
-    static Optional<Regrouping> find(Catalog catalog, Placement placement) {
+    static Regrouping ofMainRooms(Catalog catalog, Placement placement, Slot from, Slot to) {
+        return new Regrouping(catalog, from, to, () -> placement.mainRooms(from).stream());
+    }
+
+    static Optional<Regrouping> acrossRegions(Catalog catalog, Placement placement) {
         return catalog.slots().stream()
                 .flatMap(from -> outOf(from, catalog, placement).stream())
                 .findFirst();
@@ -53,12 +59,21 @@ final class Regrouping {
                 .filter(to -> {
                     Node other = catalog.node(to.broker());
                     return to.lane() == from.lane()
+                            && to.tier() == from.tier()
                             && other != null
                             && other.drainByMs() == 0
                             && !other.region().equals(holder.region());
                 })
                 .min(Comparator.comparingInt(placement::rooms))
-                .map(to -> new Regrouping(catalog, from, to, twins));
+                .map(to -> new Regrouping(catalog, from, to, () -> roomsOf(catalog, from, twins)));
+    }
+
+    private static Stream<Long> roomsOf(Catalog catalog, Slot slot, List<Slot> twins) {
+        List<Integer> twinIds = twins.stream().map(Slot::id).toList();
+        return catalog.rooms().values().stream()
+                .filter(room -> room.slot(slot.lane()) == slot.id()
+                        && twinIds.contains(room.slot(slot.lane().other())))
+                .map(Room::id);
     }
 
     /** The broker that is to get this slot back, if the slot is deposed for this regrouping. */
@@ -77,12 +92,7 @@ final class Regrouping {
         if (fromFence == null || toFence == null) {
             return Optional.empty();
         }
-        List<Long> rooms = catalog.rooms().values().stream()
-                .filter(room -> room.slot(from.lane()) == from.id()
-                        && twins.contains(room.slot(from.lane().other())))
-                .limit(MAX_ROOMS)
-                .map(Room::id)
-                .toList();
+        List<Long> rooms = movers.get().limit(MAX_ROOMS).toList();
         return Optional.of(new Command.Regroup(fromFence, toFence, rooms));
     }
 

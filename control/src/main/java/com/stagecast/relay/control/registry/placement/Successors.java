@@ -40,7 +40,7 @@ final class Successors {
 
     /**
      * One that reaches a cell. Prefers, in this order: not draining, on no machine of the other lane, in no region of its
-     * rooms' other lanes, steady, not the one just deposed, idle, and where the last holder was.
+     * rooms' other lanes, steady, not the one just deposed, idle but for main rooms, wholly idle, and where the last holder was.
      */
     Optional<Node> of(Slot slot, long steadyNs) {
         return catalog.nodes(Role.BROKER).stream()
@@ -51,6 +51,7 @@ final class Successors {
                         .thenComparingInt(node -> roomsInOneRegion(slot, node))
                         .thenComparing(node -> brokers.steadyNs(node.name()) < STEADY_NS)
                         .thenComparing(node -> node.name().equals(slot.deposed()))
+                        .thenComparingLong(this::standardSlotsOf)
                         .thenComparingLong(this::slotsOf)
                         .thenComparing(node -> !node.region().equals(lastRegions.get(slot.id()))));
     }
@@ -67,6 +68,16 @@ final class Successors {
                 .sorted(Comparator.comparingLong(Move::successorsSlots))
                 .map(Move::slot)
                 .toList();
+    }
+
+    /** A spare to take the main rooms of a slot. It is in the same region, so their lanes stay as far apart as they were. */
+    Optional<Node> spareBeside(Node holder) {
+        return catalog.nodes(Role.BROKER).stream()
+                .filter(node -> node.lane() == holder.lane() && node.region().equals(holder.region()))
+                .filter(node -> standardSlotsOf(node) == 0 && node.drainByMs() == 0 && !sharesMachine(node))
+                .filter(node ->
+                        brokers.steadyNs(node.name()) >= STEADY_NS && coverage.standsIn(node, holder, STEADY_NS))
+                .max(Comparator.comparingLong(this::slotsOf));
     }
 
     /** Whether the brokers that could take a slot are in more than one region. */
@@ -109,6 +120,12 @@ final class Successors {
                 .filter(slot -> slot.lane() != broker.lane())
                 .map(slot -> catalog.node(slot.broker()))
                 .anyMatch(other -> other != null && other.machine().equals(broker.machine()));
+    }
+
+    private long standardSlotsOf(Node broker) {
+        return catalog.slots().stream()
+                .filter(slot -> !slot.isMain() && slot.broker().equals(broker.name()))
+                .count();
     }
 
     private long slotsOf(Node broker) {

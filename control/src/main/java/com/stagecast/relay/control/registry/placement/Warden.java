@@ -10,10 +10,12 @@ import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.control.registry.watch.Voters;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -204,17 +206,52 @@ public final class Warden {
 
     private void planMove() {
         List<Slot> wanted = successors.toMove();
-        wanted.stream().filter(this::mayMove).findFirst().ifPresent(slot -> proposer.propose(deposal(slot)));
-        if (wanted.isEmpty() && successors.spanRegions()) {
-            regrouping = Regrouping.find(catalog, placement).filter(each -> mayMove(each.from) && mayMove(each.to));
-            regrouping.ifPresent(each -> List.of(each.from, each.to).forEach(slot -> proposer.propose(deposal(slot))));
+        Optional<Slot> whole = wanted.stream().filter(this::mayMove).findFirst();
+        if (whole.isPresent()) {
+            proposer.propose(deposal(whole.get()));
+            return;
         }
+        regrouping = catalog.slots().stream()
+                .filter(placement::isMixed)
+                .flatMap(slot -> separateMainRooms(slot).stream())
+                .findFirst();
+        if (regrouping.isEmpty() && wanted.isEmpty() && successors.spanRegions()) {
+            regrouping =
+                    Regrouping.acrossRegions(catalog, placement).filter(each -> mayMove(each.from) && mayMove(each.to));
+        }
+        regrouping.ifPresent(each -> List.of(each.from, each.to).forEach(slot -> proposer.propose(deposal(slot))));
+    }
+
+    /**
+     * Plans the move of a slot's main rooms to a spare, which is first given a main slot. Among thousands of small rooms some speaker
+     * always reaches one broker only, so only a main room's speaker can hold this move up.
+     */
+    private Optional<Regrouping> separateMainRooms(Slot from) {
+        Optional<Node> spare = Optional.ofNullable(catalog.node(from.broker())).flatMap(successors::spareBeside);
+        if (spare.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Slot> mainSlots = catalog.slots().stream()
+                .filter(slot -> slot.isMain() && slot.lane() == from.lane())
+                .toList();
+        Optional<Slot> its = mainSlots.stream()
+                .filter(slot -> slot.isHeldBy(spare.get().name()))
+                .findFirst();
+        // Slots are never removed. One that is doubled up on another broker comes to the spare by a planned move.
+        long regions =
+                catalog.nodes(Role.BROKER).stream().map(Node::region).distinct().count();
+        if (its.isEmpty() && mainSlots.size() < regions) {
+            proposer.propose(new Command.AddMainSlot(
+                    catalog.slots().size() + 1, spare.get().name()));
+        }
+        return its.filter(to -> mayMove(to) && !rolls.hasHolderToItself(from, Room::isMain) && mayDepose(from))
+                .map(to -> Regrouping.ofMainRooms(catalog, placement, from, to));
     }
 
     /** A speaker who reaches no other broker holds a move up, or until the deadline if it is for a drain. */
     private boolean mayMove(Slot slot) {
         boolean isOverdue = isHeldBy(slot, holder -> holder.drainByMs() != 0 && clock.nowMs() >= holder.drainByMs());
-        return (isOverdue || !rolls.hasHolderToItself(slot)) && mayDepose(slot);
+        return (isOverdue || !rolls.hasHolderToItself(slot, _ -> true)) && mayDepose(slot);
     }
 
     private Tenure tenure(Slot slot) {

@@ -74,7 +74,8 @@ public final class ClusterView {
                                 slot.broker(),
                                 slot.epoch(),
                                 slot.deposed(),
-                                state.placement().rooms(slot)))
+                                state.placement().rooms(slot),
+                                slot.tier()))
                         .toList(),
                 nodes);
     }

@@ -98,6 +98,12 @@ public sealed interface Command {
     /** The barriers of two slots of one lane have passed, and these rooms go from the first slot to the second. */
     record Regroup(long fromFence, long toFence, List<Long> rooms) implements Command {}
 
+    /** Adds the slot with this id, for main rooms alone, and gives it to a broker. */
+    record AddMainSlot(int slot, String broker) implements Command {}
+
+    /** A room has grown large. It becomes a main room, unless there are this many already. */
+    record Promote(long room, int mostMainRooms) implements Command {}
+
     /** Makes a bridge its cell's voter in its lane. */
     record Enlist(String bridge) implements Command {}
 
@@ -208,6 +214,9 @@ public sealed interface Command {
             }
             case Regroup(long fromFence, long toFence, List<Long> rooms) ->
                 out.u8(122).varint(fromFence).varint(toFence).list(rooms, Writer::varint);
+            case AddMainSlot(int slot, String broker) ->
+                out.u8(123).varint(slot).text(broker);
+            case Promote(long room, int most) -> out.u8(124).varint(room).varint(most);
             case Enlist(String bridge) -> out.u8(7).text(bridge);
             case Appoint(String cell, Lane lane, List<String> seconds) ->
                 out.u8(70).text(cell).choice(lane).list(seconds, Writer::text);
@@ -278,6 +287,8 @@ public sealed interface Command {
             case 120 -> new Nominate(in.count(), in.varint(), in.text());
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
+            case 123 -> new AddMainSlot(in.count(), in.text());
+            case 124 -> new Promote(in.varint(), in.count());
             case 100 -> new ChangeNodes(readInnerCall(in), in.bool());
             case 101 -> new Deny(Denial.read(in));
             default -> OldLog.read(tag, in);

@@ -65,6 +65,8 @@ final class CommandRules {
             case Command.Nominate(int slot, long epoch, String broker) -> state.slots.nominate(slot, epoch, broker);
             case Command.Place place -> answer(place.call(), command);
             case Command.Regroup regroup -> regroup(regroup);
+            case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
+            case Command.Promote(long room, int most) -> state.rooms.promote(room, most);
             case Command.Enlist(String bridge) -> state.cluster.enlist(bridge);
             case Command.Appoint(String cell, Lane lane, List<String> seconds) ->
                 state.cluster.appoint(cell, lane, seconds);

@@ -8,10 +8,13 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.protocol.wire.Lane;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +27,29 @@ public final class Placement {
     /** For each slot, its rooms by their slot in the other lane. */
     private final Map<Integer, Int2IntOpenHashMap> roomsBySlots = new HashMap<>();
 
+    private final Map<Integer, Set<Long>> mainRoomsBySlot = new HashMap<>();
+
     Placement(Catalog catalog) {
         this.catalog = catalog;
     }
 
     public int rooms(Slot slot) {
         return byTwin(slot).values().intStream().sum();
+    }
+
+    /** The ids of a slot's main rooms. */
+    public Set<Long> mainRooms(Slot slot) {
+        return Collections.unmodifiableSet(mainRoomsBySlot.getOrDefault(slot.id(), Set.of()));
+    }
+
+    public int mainRooms() {
+        return mainRoomsBySlot.values().stream().mapToInt(Set::size).sum() / Lane.values().length;
+    }
+
+    /** Whether a slot carries both main and standard rooms. */
+    public boolean isMixed(Slot slot) {
+        int main = mainRooms(slot).size();
+        return main > 0 && main < rooms(slot);
     }
 
     /** The slots of the other lane that a slot's rooms use. */
@@ -79,10 +99,21 @@ public final class Placement {
         roomsBySlots
                 .computeIfAbsent(room.slotB(), _ -> new Int2IntOpenHashMap())
                 .addTo(room.slotA(), change);
+        if (room.isMain()) {
+            for (Lane lane : Lane.values()) {
+                Set<Long> main = mainRoomsBySlot.computeIfAbsent(room.slot(lane), _ -> new TreeSet<>());
+                if (change > 0) {
+                    main.add(room.id());
+                } else {
+                    main.remove(room.id());
+                }
+            }
+        }
     }
 
     void recount() {
         roomsBySlots.clear();
+        mainRoomsBySlot.clear();
         catalog.rooms().values().forEach(room -> count(room, 1));
     }
 

@@ -12,6 +12,7 @@ import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.StrayRemovals;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -108,11 +109,21 @@ public final class RoomRules {
         if (old != null) {
             int a = old.slotA() == from ? to : old.slotA();
             int b = old.slotB() == from ? to : old.slotB();
-            Room room = old.withSlots(a, b);
-            placement.count(old, -1);
-            placement.count(room, 1);
-            feed.publish(room);
+            replace(old, old.withSlots(a, b));
         }
+    }
+
+    void promote(long id, int mostMainRooms) {
+        Room old = catalog.room(id);
+        if (old != null && !old.isMain() && placement.mainRooms() < mostMainRooms) {
+            replace(old, old.with(Tier.MAIN));
+        }
+    }
+
+    private void replace(Room old, Room room) {
+        placement.count(old, -1);
+        placement.count(room, 1);
+        feed.publish(room);
     }
 
     boolean isAssignedSince(Room room, long version) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -25,17 +26,24 @@ final class SlotRules {
         feed.publish(new Slot(catalog.slots().size() + 1, lane, "", catalog.version() + 1, ""));
     }
 
+    void addMain(int id, String broker) {
+        Node node = catalog.node(broker);
+        if (id == catalog.slots().size() + 1 && node != null && node.has(Role.BROKER)) {
+            feed.publish(new Slot(id, node.lane(), broker, catalog.version() + 1, "", Tier.MAIN));
+        }
+    }
+
     void depose(int id, long epoch) {
         Slot slot = catalog.slot(id);
         if (slot == null || slot.epoch() != epoch || slot.broker().isEmpty()) {
             return;
         }
         if (!slot.deposed().isEmpty()) {
-            feed.publish(new Slot(id, slot.lane(), "", epoch, slot.deposed())); // a nominee has forwarded nothing
+            feed.publish(slot.with("", epoch, slot.deposed())); // a nominee has forwarded nothing
         } else {
             long version = catalog.version() + 1;
             fences.add(new Fence(version, 0, "", List.of(id), false));
-            feed.publish(new Slot(id, slot.lane(), "", version, slot.broker()));
+            feed.publish(slot.with("", version, slot.broker()));
         }
     }
 
@@ -50,21 +58,21 @@ final class SlotRules {
         Slot slot = catalog.slot(fence.slots().getFirst());
         if (slot != null) {
             long epoch = slot.broker().isEmpty() ? slot.epoch() : catalog.version() + 1;
-            feed.publish(new Slot(slot.id(), slot.lane(), slot.broker(), epoch, ""));
+            feed.publish(slot.with(slot.broker(), epoch, ""));
         }
     }
 
     void nominate(int id, long epoch, String broker) {
         Slot slot = openTo(broker, id, epoch);
         if (slot != null && !slot.deposed().isEmpty()) {
-            feed.publish(new Slot(id, slot.lane(), broker, epoch, slot.deposed()));
+            feed.publish(slot.with(broker, epoch, slot.deposed()));
         }
     }
 
     void fill(int id, long epoch, String broker) {
         Slot slot = openTo(broker, id, epoch);
         if (slot != null && slot.deposed().isEmpty()) {
-            feed.publish(new Slot(id, slot.lane(), broker, catalog.version() + 1, ""));
+            feed.publish(slot.with(broker, catalog.version() + 1, ""));
         }
     }
 

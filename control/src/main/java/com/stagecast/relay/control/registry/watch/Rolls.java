@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,13 +123,14 @@ public final class Rolls {
     }
 
     /** Whether the holder of one of a slot's rooms has had the time to reach both brokers, and has reached only this one. */
-    public boolean hasHolderToItself(Slot slot) {
+    public boolean hasHolderToItself(Slot slot, Predicate<Room> counts) {
         return holdersByBroker.getOrDefault(slot.broker(), Map.of()).entrySet().stream()
                 .filter(each ->
                         each.getValue().untilNs() > after(each.getValue().sinceNs(), 2))
                 .map(each -> catalog.room(each.getKey()))
                 .anyMatch(room -> room != null
                         && room.slot(slot.lane()) == slot.id()
+                        && counts.test(room)
                         && !Stream.of(Lane.values()).allMatch(lane -> hasHolder(catalog.broker(room, lane), room)));
     }
 

@@ -1,0 +1,31 @@
+# Main rooms get the spares
+
+## The problem
+
+A final shared its brokers with whatever small rooms had been placed there. `Triage` spared the largest room when the broker's thread was short of time, but nothing inside a broker can help
+when its socket or its network link overflows. In the simulation, 20 small rooms on a link of 500 datagrams a second were enough to cost the largest room its audio.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Shed by the link's capacity, inside the broker | The broker would have to estimate a queue that it cannot see, and could do nothing about the inbound direction |
+| Brokers that the operator marks as main | It protects nothing by default |
+| Empty a working broker for the main rooms | It would cut the small rooms' capacity by itself, at the busiest moment |
+| **Give a spare a slot for main rooms** | Chosen. A main room costs a broker 50 frames a second whatever its audience, so the spare stays nearly idle and can still take over a dead broker's slot |
+
+For the move itself I weighed a fence for one room's change of slot. It would spare the other rooms of the slot half a second on one lane. But every later floor fence would have to wait for the former slot too,
+frames would need an epoch for each room, and the models would need extending. `Regrouping` already moves rooms between two deposed slots, for regions, so main rooms use that and fencing is unchanged.
+
+A room moves only to a spare in its broker's region. The catalog does not keep the region that a room was created with, and this rule keeps both that and the separation of the lanes.
+
+## Details that mattered
+
+- A planned move waits while any holder reaches only the moving broker. With thousands of rooms that is nearly always so, and any speaker could arrange it. For this move only main rooms' holders count.
+- A main room that has its slot to itself does not move.
+- Brokers already learn each room's audience from the cells' subscriptions, so they report large rooms. Counting at the registry would page through every room of every cell.
+
+## Checks
+
+`MainRoomTest` grows a room to 600 listeners while it and 20 small rooms talk. Both lanes move, and no room loses a frame. With the full link, the large room then plays every frame.
+The former known issue used a standard room of 101 listeners. That is not a large room, and it still shares a full link's losses.
