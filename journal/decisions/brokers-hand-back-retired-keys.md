@@ -12,7 +12,17 @@ Only the last was built.
 - **Carry the keys in the broker's pings,** 16 at a time, and count the broker's word only once the member has them all. A restore waits for every broker's word, and an acknowledgement needs one, so no new wait is needed.
   Alone, this would make every start wait a ping of 200 ms for each 16 keys, so the ping also has a digest, and equal lists are not sent again.
 
-## What is left
+## What was left at first
 
 - A token is checked when its call arrives. A call that reaches the restored member before any broker's keys do is still served.
 - Removed nodes are not handed back. The restored catalog lists them again, perhaps as members of the registry itself, and denying them unasked could cost it its majority. The operator removes them again.
+
+## Closing those two
+
+- **Brokers report the whole list,** removed nodes and lifted removals included. The fear for the majority is met by one exception: a member ignores the removal of a node that its own cluster file names as a member, since the operator wrote that file at the restore.
+  A node that comes back this way is listed again, but has no link. Removing it unasked was rejected: it may be a directory's member, and then only the operator knows the right steps.
+- **A restored member serves no read until a broker has vouched for it.** The API makes one read before it trusts its first token, so this closes writes too.
+  A read of its own for that purpose was built first. It was the only operation with no endpoint, and refusing all reads is simpler.
+- Waiting for *every* broker gains nothing: `cluster fence` must then be served, and a retired key could end the wait with it.
+
+So the list survives as long as a member or the first broker to answer has kept its disk. Both fixes' tests were seen to fail without them.

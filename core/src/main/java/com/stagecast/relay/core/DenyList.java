@@ -1,10 +1,13 @@
 package com.stagecast.relay.core;
 
 import com.stagecast.relay.core.catalog.Denial;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * The removed nodes and the retired token keys that this node has ever heard of. A catalog only adds to it, so it outlives a
@@ -12,8 +15,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 public final class DenyList {
     private final Map<String, Denial> latest = new ConcurrentHashMap<>();
-    private final List<Denial> tokenKeys = new CopyOnWriteArrayList<>();
+    private volatile History history = new History(List.of(), 0);
+    private final AtomicInteger tokenKeys = new AtomicInteger();
     private volatile Runnable onChange = () -> {};
+
+    /**
+     * Every entry so far, for handing on.
+     *
+     * @param denials in the order in which this run learnt of them, so each keeps its place
+     * @param digest of the latest entry for each name, and the same in any order
+     */
+    public record History(List<Denial> denials, long digest) {}
 
     public boolean deniesNode(String name) {
         return denies(Denial.Kind.NODE, name);
@@ -24,12 +36,11 @@ public final class DenyList {
     }
 
     public int tokenKeyCount() {
-        return tokenKeys.size();
+        return tokenKeys.get();
     }
 
-    /** In the order in which this run learnt of them, so a key keeps its place. */
-    public List<Denial> tokenKeys() {
-        return List.copyOf(tokenKeys);
+    public History history() {
+        return history;
     }
 
     public List<Denial> all() {
@@ -42,12 +53,22 @@ public final class DenyList {
     }
 
     public synchronized void add(Denial denial) {
-        if (denial.supersedes(latest.get(denial.key()))) {
-            if (latest.put(denial.key(), denial) == null && denial.kind() == Denial.Kind.TOKEN_KEY) {
-                tokenKeys.add(denial);
+        Denial before = latest.get(denial.key());
+        if (denial.supersedes(before)) {
+            latest.put(denial.key(), denial);
+            if (before == null && denial.kind() == Denial.Kind.TOKEN_KEY) {
+                tokenKeys.incrementAndGet();
             }
+            history = new History(
+                    Stream.concat(history.denials.stream(), Stream.of(denial)).toList(),
+                    history.digest + hash(denial) - (before == null ? 0 : hash(before)));
             onChange.run();
         }
+    }
+
+    private static long hash(Denial denial) {
+        byte[] text = (denial.key() + "/" + denial.atMs()).getBytes(StandardCharsets.UTF_8);
+        return UUID.nameUUIDFromBytes(text).getLeastSignificantBits();
     }
 
     private boolean denies(Denial.Kind kind, String name) {

@@ -271,6 +271,7 @@ public final class Registry implements Machine, Operations {
             keys.tend(now, leading, proposer);
             if (state.restoreBarrier().isUp()) {
                 if (leading) {
+                    denials.republishLost(proposer); // ahead of the brokers' answers, which came with them
                     restoreWatch.tend(now, proposer);
                     foundings.tend(proposer);
                 }
@@ -306,6 +307,7 @@ public final class Registry implements Machine, Operations {
             return;
         }
         try {
+            denials.requireWhole(lineage.isFollowedByABroker());
             reads.answer(
                     read,
                     takenNs,

@@ -48,7 +48,7 @@ public final class Link {
     private PeerClock clock = new PeerClock();
     private WallCredit wall = new WallCredit(clock);
     private final ClockHistory history = new ClockHistory();
-    private RetiredKeyReport retiredKeys = new RetiredKeyReport();
+    private DenyListReport denials = new DenyListReport();
     private long creditNs;
     private long heardNs;
     private long catalogVersion = UNCLAIMED;
@@ -148,14 +148,14 @@ public final class Link {
 
     /**
      * Whether the other end is there, and has said in this session that it never had a catalog beyond this version. A broker must
-     * also have handed over its retired token keys.
+     * also have handed over its deny-list.
      */
     public boolean vouchesFor(long version) {
-        return isUp() && rememberedVersion != UNCLAIMED && highestVersion() <= version && retiredKeys.isComplete();
+        return isUp() && rememberedVersion != UNCLAIMED && highestVersion() <= version && denials.isComplete();
     }
 
-    RetiredKeyReport retiredKeys() {
-        return retiredKeys;
+    DenyListReport denials() {
+        return denials;
     }
 
     /** Whether the other end has this catalog version, and will know after a restart that it has had it. */
@@ -250,7 +250,7 @@ public final class Link {
         session = newSession;
         clock = new PeerClock();
         wall = new WallCredit(clock);
-        retiredKeys = new RetiredKeyReport();
+        denials = new DenyListReport();
         creditNs = 0;
         catalogVersion = UNCLAIMED;
         rememberedVersion = UNCLAIMED;

@@ -421,7 +421,7 @@ public final class Mesh implements Machine {
                 .varint(context.syncedVersion().getAsLong())
                 .varint(histories.own() + 1)
                 .choice(feed.touch());
-        link.send(link.retiredKeys().write(role, link.role(), context.keys().denyList(), out));
+        link.send(link.denials().write(role, link.role(), context.keys().denyList(), out));
     }
 
     private void onPing(Link link, Reader in) {
@@ -436,7 +436,7 @@ public final class Mesh implements Machine {
         link.remembers(in.varint());
         histories.onClaim(link, in.varint() - 1);
         link.claimsTouch(in.choice(Currency.Touch.values()));
-        link.retiredKeys().read(link.role(), role, context.keys().denyList(), in);
+        link.denials().read(link.role(), role, context.keys().denyList(), context.seeds(), in);
     }
 
     private void onPong(Link link, Reader in) {

@@ -75,6 +75,7 @@ final class Vetting {
     /** The nodes of a removed cell must go on trusting each other, or none could tell the rest that it has been added again. */
     private void adopt(Denial denial, Catalog catalog) {
         if (denial.kind() == Denial.Kind.TOKEN_KEY
+                || !denial.inForce()
                 || (catalog.node(self) != null && !denial.name().equals(self))) {
             keyring.denyList().add(denial);
         }

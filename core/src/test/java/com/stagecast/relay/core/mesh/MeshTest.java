@@ -5,6 +5,7 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.DenyList;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -21,6 +22,7 @@ import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -110,6 +112,32 @@ class MeshTest {
         world.runFor(2 * SECOND);
 
         assertThat(keyrings.get(REGISTRY).denyList().all()).isEmpty();
+    }
+
+    @Test
+    void aBrokerHandsARemovedNodeBackToARegistryThatHasLostIt() {
+        keyrings.get(BROKER).denyList().add(new Denial(Denial.Kind.NODE, DIRECTORY.name(), 1, true));
+        world.runFor(2 * SECOND);
+
+        assertThat(meshes.get(REGISTRY).links(Role.DIRECTORY)).noneMatch(Link::isUp);
+
+        keyrings.get(BROKER).denyList().add(new Denial(Denial.Kind.NODE, DIRECTORY.name(), 2, false));
+        world.runFor(10 * SECOND);
+
+        assertThat(meshes.get(REGISTRY).links(Role.DIRECTORY)).anyMatch(Link::isUp);
+    }
+
+    @Test
+    void noBrokerCanTakeFromTheRegistryAMemberThatItsClusterFileNames() {
+        DenyList ofBroker = new DenyList();
+        ofBroker.add(new Denial(Denial.Kind.NODE, REGISTRY.name(), 1, true));
+        ofBroker.add(new Denial(Denial.Kind.NODE, VOICE.name(), 1, true));
+        DenyList ofMember = new DenyList();
+
+        Writer ping = new DenyListReport().write(Role.BROKER, Role.REGISTRY, ofBroker, new Writer());
+        new DenyListReport().read(Role.BROKER, Role.REGISTRY, ofMember, NODES, new Reader(ping.toBytes()));
+
+        assertThat(ofMember.all()).extracting(Denial::name).containsExactly(VOICE.name());
     }
 
     private void retireKeys(Node node, int count) {

@@ -97,10 +97,17 @@ class RunningNodeTest {
 
     @BeforeEach
     void describe() throws IOException {
+        describe(folder, List.of(Role.values()));
+    }
+
+    private void describe(Path folder, List<Role> rolesOfOne) throws IOException {
         InetAddress advertised = InetAddress.ofLiteral("127.0.0.77");
-        Layout layout = new Layout(FreePorts.forNodes(2), 10)
-                .add("one", advertised, "west", Lane.A, false, List.of(Role.values()))
+        Layout layout = new Layout(FreePorts.forNodes(3), 10)
+                .add("one", advertised, "west", Lane.A, false, rolesOfOne)
                 .add("two", advertised, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER));
+        if (!rolesOfOne.contains(Role.BROKER)) {
+            layout.add("three", advertised, "west", Lane.A, false, List.of(Role.BROKER));
+        }
         InetAddress any = InetAddress.ofLiteral("0.0.0.0");
         dir = ClusterDir.create(
                 folder,
@@ -348,18 +355,50 @@ class RunningNodeTest {
         dir.tokenKeys().rotate();
         start("one", "two");
         admin(new Write.RetireTokenKey(dir.tokenKeys().replacedThumbprints().getFirst()));
+        loseTheRegistryAndRestoreItEmpty();
+
+        startUnfounded("one", "two");
+        await(() -> running.stream().allMatch(node -> node.whyNotReady().isEmpty()));
+
+        assertThat(isAccepted(old)).as("a retired key's token after a restore").isFalse();
+    }
+
+    @Test
+    void aRegistryThatIsRestoredOnNewDisksServesNoTokenBeforeItHasABrokersDenyList() throws Exception {
+        describe(folder.resolve("apart"), List.of(Role.REGISTRY, Role.DIRECTORY, Role.BRIDGE, Role.VOICE));
+        String old = token("", Claims.Access.ADMIN);
+        dir.tokenKeys().rotate();
+        start("one", "two", "three");
+        admin(new Write.RetireTokenKey(dir.tokenKeys().replacedThumbprints().getFirst()));
+        loseTheRegistryAndRestoreItEmpty();
+
+        startUnfounded("one");
+        await(() -> running.getFirst().whyNotReady().toString().contains("grants no floor until"));
+
+        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> old, dir.authorityFile())) {
+            assertThat(api.call(new Read.ListWebhooks()))
+                    .isInstanceOfSatisfying(
+                            Answer.Failed.class,
+                            failed -> assertThat(failed.message()).contains("accepts no token", "two"));
+        }
+        startUnfounded("two", "three");
+        await(() -> running.stream().allMatch(node -> node.whyNotReady().isEmpty()));
+        assertThat(isAccepted(old)).isFalse();
+        assertThat(isAccepted(token("", Claims.Access.ADMIN))).isTrue();
+    }
+
+    private void loseTheRegistryAndRestoreItEmpty() throws Exception {
         await(() -> Files.exists(dir.data("two").resolve("deny-list")));
         stop();
         Files.move(dir.data("one"), dir.path().resolve("lost"));
         Group registry = new Group(Role.REGISTRY, "");
         Reseed.restore(dir.records("one", Role.REGISTRY), registry, Archive.empty(registry.name()));
+    }
 
-        for (String name : List.of("one", "two")) {
+    private void startUnfounded(String... names) throws Exception {
+        for (String name : names) {
             running.add(RunningNode.start(dir, name, Hooks.NONE));
         }
-        await(() -> running.stream().allMatch(node -> node.whyNotReady().isEmpty()));
-
-        assertThat(isAccepted(old)).as("a retired key's token after a restore").isFalse();
     }
 
     @Test

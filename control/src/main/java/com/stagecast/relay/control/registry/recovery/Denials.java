@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.recovery;
 
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
@@ -7,7 +9,7 @@ import com.stagecast.relay.core.DenyList;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.protocol.wire.Timing;
 
-/** The leader's part in the deny-list. */
+/** The registry's part in the deny-list. */
 public final class Denials {
     private static final long COMPARE_EVERY_NS = Timing.SECOND;
 
@@ -35,6 +37,17 @@ public final class Denials {
         }
     }
 
+    /** A restored member has only its backup's list until a broker has handed back the rest. */
+    public void requireWhole(boolean hasHeardABroker) {
+        if (!hasHeardABroker && !state.restoreBarrier().awaited().isEmpty()) {
+            throw new RefusedException(
+                    Problem.UNAVAILABLE,
+                    "the restored registry accepts no token until a broker has told it which keys are retired. Start or reconnect one of "
+                            + String.join(", ", state.restoreBarrier().awaited())
+                            + ". If all are gone for good, start a new one");
+        }
+    }
+
     /** Whether a barrier may need a removed node's word, as a deposed broker or as a bridge's second. */
     private boolean isAwaited(String node) {
         return catalog.slots().stream().anyMatch(slot -> slot.lastHolder().equals(node))
@@ -44,7 +57,7 @@ public final class Denials {
     }
 
     /** A restored catalog lacks what came after its backup, and new nodes have no other way to learn that. */
-    private void republishLost(Proposer proposer) {
+    public void republishLost(Proposer proposer) {
         own.all().stream()
                 .filter(denial -> !state.isBlank() && denial.supersedes(catalog.denial(denial.kind(), denial.name())))
                 .map(Command.Deny::new)
