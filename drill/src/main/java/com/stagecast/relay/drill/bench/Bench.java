@@ -45,7 +45,8 @@ public final class Bench {
     }
 
     private static void runHere(Trial trial, int startCrowd) throws IOException {
-        try (Network network = trial.veth() ? Network.veth(trial.serverCpus().count()) : Network.loopback()) {
+        try (Network network =
+                trial.veth() ? Network.veth(trial.servers(), 2 * trial.cpusOf(0).count()) : Network.loopback()) {
             System.out.print(
                     trial.peer().isEmpty()
                             ? runOurs(trial, network, startCrowd)

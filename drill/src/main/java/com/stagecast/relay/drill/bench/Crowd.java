@@ -5,8 +5,10 @@ import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
 /** Real listeners on a few threads. */
@@ -92,6 +94,35 @@ final class Crowd implements AutoCloseable {
             progressNs = hearing > before ? System.nanoTime() : progressNs;
         }
         return hearing;
+    }
+
+    int size() {
+        return started;
+    }
+
+    int onMeasuredServer() {
+        return each(section ->
+                        section.ears().stream().filter(Ear::isOnMeasuredServer).count())
+                .stream()
+                .mapToInt(Long::intValue)
+                .sum();
+    }
+
+    /** Has those who now sit on the measured server report what they do from now on. */
+    Victims watch(Victims victims) {
+        each(section -> {
+            section.ears().forEach(ear -> ear.watch(victims));
+            return victims;
+        });
+        return victims;
+    }
+
+    long worstGapNs(Predicate<Ear> whose) {
+        return Collections.max(each(section -> section.ears().stream()
+                .filter(whose)
+                .mapToLong(Ear::worstGapNs)
+                .max()
+                .orElse(0)));
     }
 
     void count(long fromNs, long untilNs) {

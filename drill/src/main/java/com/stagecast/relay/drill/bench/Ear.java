@@ -1,9 +1,11 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.Seating;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every frame that one listener plays. */
 final class Ear implements ListenerEvents {
@@ -12,6 +14,9 @@ final class Ear implements ListenerEvents {
     private boolean onMeasuredServer;
     private int lastNumber = -1;
     private int played;
+    private long playedNs;
+    private long worstGapNs;
+    private @Nullable Victims victims;
 
     Ear(Tally tally, int room) {
         this.tally = tally;
@@ -22,9 +27,40 @@ final class Ear implements ListenerEvents {
         return played;
     }
 
+    boolean isOnMeasuredServer() {
+        return onMeasuredServer;
+    }
+
+    /** The longest wait for a frame since the window opened, even if it has not ended. */
+    long worstGapNs() {
+        return Math.max(worstGapNs, tally.untilNs - Math.max(playedNs, tally.fromNs));
+    }
+
+    /** Counts it among the victims, if it sits on the measured server. */
+    void watch(Victims all) {
+        if (onMeasuredServer) {
+            victims = all;
+            all.add();
+        }
+    }
+
+    boolean isWatched() {
+        return victims != null;
+    }
+
+    void onSent(Address to) {
+        if (victims != null) {
+            victims.onSent(to);
+        }
+    }
+
     @Override
     public void onSeated(Seating seating) {
+        boolean was = onMeasuredServer;
         onMeasuredServer = seating.server().equals(Testbed.SERVER);
+        if (victims != null && was && !onMeasuredServer) {
+            victims.onMoved();
+        }
     }
 
     @Override
@@ -48,10 +84,15 @@ final class Ear implements ListenerEvents {
         }
         tally.hearing += lastNumber < 0 ? 1 : 0;
         lastNumber = Payload.number(payload);
+        long nowNs = System.nanoTime();
+        if (nowNs >= tally.fromNs && playedNs < tally.untilNs) {
+            worstGapNs = Math.max(worstGapNs, nowNs - Math.max(playedNs, tally.fromNs));
+        }
+        playedNs = nowNs;
         if (tally.isInWindow(Payload.dueNs(payload))) {
             played++;
             if (onMeasuredServer) {
-                tally.record(System.nanoTime() - Payload.dueNs(payload));
+                tally.record(nowNs - Payload.dueNs(payload));
             }
         }
     }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -33,6 +34,7 @@ final class FanOutBench {
     }
 
     String play() throws IOException {
+        CrowdPlan plan = trial.crowd();
         try (Casters casters = new Casters(
                         testbed.network(),
                         trial.socketEach(),
@@ -41,7 +43,8 @@ final class FanOutBench {
                         testbed.relay(),
                         room -> testbed.token("caster", room, Claims.Access.SPEAKER));
                 Crowd crowd = RelayEntrance.crowd(testbed, "seated", trial.listenerThreads(), trial.socketEach());
-                Crowd wave = RelayEntrance.crowd(testbed, "wave", Math.min(1, trial.wave()), false)) {
+                Crowd wave = RelayEntrance.crowd(testbed, "wave", Math.min(1, trial.wave()), false);
+                DeafCrowd deaf = plan == null ? null : new DeafCrowd(trial, testbed)) {
             casters.connect(trial.rooms(), true);
             System.err.println("Seating " + trial.allListeners() + " listeners...");
             if (trial.memory()) {
@@ -52,14 +55,33 @@ final class FanOutBench {
             if (bystanders != null && bystanders.inputReader().readLine() == null) {
                 throw new IOException("the process of the other server's listeners failed");
             }
+            if (plan != null && deaf != null) {
+                completeSample(crowd, Math.min(trial.listeners(), plan.sample() + plan.sample() / 20));
+                deaf.fill();
+            }
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
             testbed.scrape(Testbed.SERVER);
             Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
+            if (plan != null && deaf != null && plan.fault() != CrowdPlan.Fault.NONE) {
+                String report = new FailoverBench(trial, testbed, crowd, deaf).measure(plan);
+                testbed.killServer(); // a paused one would not answer a request to stop
+                return report;
+            }
             CompletableFuture<String> waved = CompletableFuture.supplyAsync(() -> joinInAWave(wave));
             String report = measure(crowd);
             report = waved.join() + report;
             return trial.sendOnly() ? measureSendingAlone(crowd) + report : report;
+        }
+    }
+
+    /** The doors choose each real listener's server, so the measured one may have got less than its share. A few may leave it yet. */
+    private void completeSample(Crowd crowd, int sample) {
+        while (crowd.onMeasuredServer() < sample && crowd.size() < 2 * trial.allListeners()) {
+            int size = crowd.size() + sample - crowd.onMeasuredServer();
+            if (crowd.join(size, trial.rooms(), trial.joinsPerSecond()) < size) {
+                return;
+            }
         }
     }
 
@@ -98,23 +120,37 @@ final class FanOutBench {
 
     private String measure(Crowd crowd) throws IOException {
         Scrape before = testbed.scrape(Testbed.SERVER);
+        Network.Count droppedBefore = testbed.network().droppedAudio();
         long fromNs = System.nanoTime() + Timing.SECOND / 2;
         long untilNs = fromNs + trial.seconds() * Timing.SECOND;
         crowd.count(fromNs, untilNs);
         Reading spent = spentBetween(fromNs, untilNs);
         Testbed.sleepUntil(untilNs + Timing.MAX_AGE_NS);
         Scrape after = testbed.scrape(Testbed.SERVER);
-        return report(crowd.heard(), spent, before, after);
+        double dropped = testbed.network().droppedAudio().perSecondSince(droppedBefore) * trial.seconds();
+        return report(
+                crowd, dropped == 0 ? 0 : Math.round(dropped * framesInEach(before, after)), spent, before, after);
     }
 
-    private String report(Crowd.Heard heard, Reading spent, Scrape before, Scrape after) {
+    /** A crowd's datagrams are counted where they are dropped, but only the server knows how many frames they held. */
+    private static double framesInEach(Scrape before, Scrape after) {
+        return perSecond("deliveries_total", before, after)
+                / (perSecond("audio_datagrams_total", before, after) + perSecond("beacons_total", before, after));
+    }
+
+    private String report(Crowd crowd, long toTheDeaf, Reading spent, Scrape before, Scrape after) {
+        Crowd.Heard heard = crowd.heard();
         double frames = (double) trial.seconds() * Caster.FRAMES_PER_SECOND;
-        long deliveries = heard.latencyUs().getTotalCount();
-        double delivered = heard.played() / (frames * trial.allListeners());
+        long deliveries = heard.latencyUs().getTotalCount() + toTheDeaf;
+        double delivered = heard.played() / (frames * Math.max(crowd.size(), trial.allListeners()));
         double served = deliveries / frames;
         double bundle = framesPerDatagram(deliveries, before, after);
         boolean bundledAsAsked = trial.framesPerDatagram() == VoiceTuning.AUTO
                 || bundle <= MOST_EXTRA_FRAMES * trial.framesPerDatagram();
+        boolean servesAll = trial.crowd() == null
+                ? served >= Crowd.HELD_SHARE * trial.listeners()
+                : after.sum("listeners") >= Crowd.HELD_SHARE * trial.listeners()
+                        && deliveries >= (frames - bundle) * trial.listeners(); // the count may cut a round short
         double coresBusyNs = (double) trial.serverCpus().count() * spent.timeNs() - spent.serverIdleNs();
         return String.format(
                         Locale.ROOT,
@@ -149,7 +185,7 @@ final class FanOutBench {
                 + String.format(
                         Locale.ROOT,
                         "held=%b p99_ms=%.1f frames_per_datagram=%.2f cpu_us_per_delivery=%.3f bytes_per_frame=%.1f%n",
-                        heard.holds(delivered) && bundledAsAsked && served >= Crowd.HELD_SHARE * trial.listeners(),
+                        heard.holds(delivered) && bundledAsAsked && servesAll,
                         heard.p99Ms(),
                         bundle,
                         spent.serverNs() / 1e3 / deliveries,

@@ -38,6 +38,7 @@ final class RelayEntrance implements Crowd.Entrance {
         String token = testbed.token(name + "-" + number, room, Claims.Access.LISTENER);
         swarm.post(() -> {
             SwarmClient client = swarm.open();
+            client.tap(ear::onSent);
             if (web == null) {
                 ear.onCalling(true);
                 client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));

@@ -7,7 +7,9 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.isolation.Network;
+import com.stagecast.relay.drill.rig.real.Signal;
 import com.stagecast.relay.drill.web.WebStack;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.Relay;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** A real one-cell cluster in a temporary folder, with one voice server on cores of its own. */
 final class Testbed implements AutoCloseable {
     static final String SERVER = "voice";
+    static final String OTHER_SERVER = "other-voice";
     static final String BROKER = "broker-a";
     static final String BRIDGE = "bridge-a";
 
@@ -49,6 +52,7 @@ final class Testbed implements AutoCloseable {
     private final LocalCluster nodes;
     private final Minter minter;
     private final Relay relay;
+    private final Address measuredHost;
     private @Nullable Process server;
 
     Testbed(Trial trial, Network network) throws IOException {
@@ -60,6 +64,7 @@ final class Testbed implements AutoCloseable {
         nodes = new LocalCluster(dir);
         minter = dir.minter();
         relay = Relay.resolve(dir.relayUrl());
+        measuredHost = file.node(SERVER).node().addressOf(Role.VOICE).host();
     }
 
     static void sleepUntil(long timeNs) {
@@ -71,8 +76,11 @@ final class Testbed implements AutoCloseable {
     /** Starts the nodes, and makes the rooms, each with a holder of the floor named "caster". */
     void start() throws IOException {
         startServer();
+        for (int i = 1; i < trial.servers(); i++) {
+            startServer(i);
+        }
         for (String name : file.names()) {
-            if (!name.equals(SERVER)) {
+            if (!name.startsWith(SERVER)) {
                 nodes.start(name, Jvm.LOADED.owned());
             }
         }
@@ -91,16 +99,34 @@ final class Testbed implements AutoCloseable {
     }
 
     void startServer() throws IOException {
+        server = startServer(0);
+    }
+
+    private Process startServer(int index) throws IOException {
         Jvm measured = Jvm.LOADED.with(trial.serverOptions().toArray(String[]::new));
-        server = nodes.start(
-                SERVER,
-                measured.under(network.enterServer())
-                        .under(trial.serverCpus().pin())
+        return nodes.start(
+                serverName(index),
+                measured.under(network.enterServer(index))
+                        .under(trial.cpusOf(index).pin())
                         .owned());
     }
 
     void killServer() {
         Objects.requireNonNull(server).destroyForcibly().onExit().join();
+    }
+
+    void harmServer(CrowdPlan.Fault fault) throws IOException {
+        switch (fault) {
+            case KILL -> Signal.KILL.send(Objects.requireNonNull(server));
+            case PAUSE -> Signal.STOP.send(Objects.requireNonNull(server));
+            case CUT -> network.cutServerOff();
+            case NONE -> {}
+        }
+    }
+
+    /** Whether an address is the measured server's. It needs a veth pair, since on loopback all are. */
+    boolean isMeasured(Address address) {
+        return address.host().equals(measuredHost);
     }
 
     Network network() {
@@ -162,6 +188,10 @@ final class Testbed implements AutoCloseable {
         return minter.mint(FreshClaims.of(participant, room, access, Duration.ofDays(1)));
     }
 
+    private static String serverName(int index) {
+        return index == 0 ? SERVER : SERVER + "-" + (index + 1);
+    }
+
     private static String roomName(int room) {
         return "room-" + room;
     }
@@ -183,13 +213,16 @@ final class Testbed implements AutoCloseable {
                 .add("broker-b", ip, "", Lane.B, false, List.of(Role.BROKER))
                 .add(BRIDGE, ip, CELL, Lane.A, false, List.of(Role.BRIDGE))
                 .add("bridge-b", ip, CELL, Lane.B, false, List.of(Role.BRIDGE));
+        for (int i = 1; i < trial.servers(); i++) {
+            layout.add(serverName(i), network.serverIp(i), CELL, Lane.A, false, List.of(Role.VOICE));
+        }
         if (trial.standbys()) {
-            layout.add("other-voice", ip, CELL, Lane.A, false, List.of(Role.VOICE));
+            layout.withSeats(trial.otherSeats()).add(OTHER_SERVER, ip, CELL, Lane.A, false, List.of(Role.VOICE));
         }
         // The other server only supplies standbys, and bundles so as to leave the load's cores to the listeners.
         VoiceTuning cheapest = new VoiceTuning(trial.hasBystanders() ? 4 : 3, VoiceTuning.AUTO, "");
         return new ClusterFile(layout.nodes().stream()
-                .map(node -> NodeConfig.of(node).with(node.name().equals(SERVER) ? trial.tuning() : cheapest))
+                .map(node -> NodeConfig.of(node).with(node.name().startsWith(SERVER) ? trial.tuning() : cheapest))
                 .map(node -> node.withMetricsAt(node.addressOf(NodeConfig.Service.METRICS)))
                 .toList());
     }

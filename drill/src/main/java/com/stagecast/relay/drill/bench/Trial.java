@@ -5,6 +5,7 @@ import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.VoiceTuning;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a benchmark of one voice server.
@@ -17,6 +18,7 @@ import java.util.List;
  * @param peer what to measure in place of a voice server, or empty
  * @param serverOptions for the measured server's JVM
  * @param joinRates the joins a second to offer in turn, or empty to measure the fan-out
+ * @param crowd null if every listener is a real one
  */
 public record Trial(
         Client client,
@@ -36,7 +38,8 @@ public record Trial(
         boolean memory,
         String peer,
         List<String> serverOptions,
-        List<Integer> joinRates) {
+        List<Integer> joinRates,
+        @Nullable CrowdPlan crowd) {
 
     public static Trial ofJoins(List<Integer> rates, int seconds, Cpus server, Cpus load) {
         return new Trial(
@@ -57,7 +60,8 @@ public record Trial(
                 false,
                 "",
                 List.of(),
-                rates);
+                rates,
+                null);
     }
 
     /** How the listeners come in. */
@@ -72,9 +76,29 @@ public record Trial(
         return standbys && client == Client.WEBSOCKET && !memory;
     }
 
-    /** Those of this process. */
+    /** The real ones of this process. */
     int allListeners() {
+        if (crowd != null) {
+            return crowd.sample() * crowd.servers();
+        }
         return standbys && !hasBystanders() ? 2 * listeners : listeners;
+    }
+
+    /** Of the server that supplies standbys. A crowd only passes through it: see {@link DeafCrowd#fill}. */
+    int otherSeats() {
+        return crowd == null
+                ? listeners + wave
+                : Math.min(listeners, crowd.sample() + 2 * DeafCrowd.MAX_JOINING * serverCpus.count());
+    }
+
+    /** How many servers have cores of their own. */
+    int servers() {
+        return crowd == null ? 1 : crowd.servers();
+    }
+
+    Cpus cpusOf(int server) {
+        int each = serverCpus.count() / servers();
+        return new Cpus(serverCpus.numbers().subList(server * each, (server + 1) * each));
     }
 
     /** TLS handshakes on a cold server would otherwise leave its compiler no time. */

@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.isolation;
 
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,10 +10,11 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What lies between the measured servers and everything else: loopback, or a veth pair to a namespace of their
@@ -21,22 +23,36 @@ import org.jspecify.annotations.Nullable;
 public final class Network implements AutoCloseable {
     public static final String SERVER_INTERFACE = "server0";
 
-    private static final String SERVER = "192.0.2.1";
-    private static final String LISTENERS = "192.0.2.2";
-    private static final String NODES = "192.0.2.3";
+    private static final String LISTENERS = subnet(0) + 2;
+    private static final String NODES = subnet(0) + 3;
     private static final int FIRST_SPARE_HOST = 4;
 
-    /** Keeps the server's namespace alive until its input closes, which this process's end also does. */
-    private final @Nullable Process holder;
+    /** Each swarm has a part of 10.0.0.0/8 to itself. The upper half is for those whose audio is dropped. */
+    private static final int FIRST_HEARING_IP = 0x0a000001;
 
-    private int nextHost = FIRST_SPARE_HOST;
+    private static final int FIRST_DEAF_IP = 0x0a800001;
+    private static final String DEAF_RANGE = "10.128.0.0/9";
+    private static final int IPS_PER_SWARM = 1 << 17;
+    private static final Pattern PACKETS = Pattern.compile("packets ([0-9]+)");
 
-    private Network(@Nullable Process holder) {
-        this.holder = holder;
+    /** A count of packets, and when it was read. */
+    public record Count(long packets, long timeNs) {
+        public double perSecondSince(Count earlier) {
+            return 1e9 * (packets - earlier.packets) / (timeNs - earlier.timeNs);
+        }
     }
 
+    /** Each keeps a server's namespace alive until its input closes, which this process's end also does. */
+    private final List<Process> holders = new ArrayList<>();
+
+    private int nextHost = FIRST_SPARE_HOST;
+    private int hearingSwarms;
+    private int deafSwarms;
+
+    private Network() {}
+
     public static Network loopback() {
-        return new Network(null);
+        return new Network();
     }
 
     /** A command that runs the rest of its line in a fresh namespace, as {@link #veth} needs. */
@@ -46,33 +62,57 @@ public final class Network implements AutoCloseable {
     }
 
     public static Network veth(int queues) throws IOException {
+        return veth(1, queues);
+    }
+
+    /** Gives each of several servers a namespace and a pair of its own. This process's namespace routes between them. */
+    public static Network veth(int servers, int queues) throws IOException {
+        Network network = new Network();
+        for (int server = 0; server < servers; server++) {
+            network.addPair(server, queues);
+        }
+        if (servers > 1) {
+            Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
+        }
+        return network;
+    }
+
+    private void addPair(int server, int queues) throws IOException {
         Process holder = new ProcessBuilder("unshare", "--net", "cat").start();
         Path own = Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
         while (Files.readSymbolicLink(Path.of("/proc/" + holder.pid() + "/ns/net"))
                 .equals(own)) {
             LockSupport.parkNanos(1_000_000);
         }
-        Network network = new Network(holder);
+        holders.add(holder);
         String sizes = "numtxqueues " + queues + " numrxqueues " + queues;
+        String near = "load" + server;
         ip(
                 List.of(),
                 "link set lo up",
-                "link add load0 " + sizes + " type veth peer name " + SERVER_INTERFACE + " " + sizes + " netns "
+                "link add " + near + " " + sizes + " type veth peer name " + SERVER_INTERFACE + " " + sizes + " netns "
                         + holder.pid(),
-                "address add " + NODES + "/24 dev load0",
-                "address add " + LISTENERS + "/24 dev load0",
-                "link set load0 up");
+                "address add " + subnet(server) + "3/24 dev " + near,
+                "address add " + subnet(server) + "2/24 dev " + near,
+                "link set " + near + " up");
         ip(
-                network.enterServer(),
+                enterServer(server),
                 "link set lo up",
-                "address add " + SERVER + "/24 dev " + SERVER_INTERFACE,
+                "address add " + subnet(server) + "1/24 dev " + SERVER_INTERFACE,
                 "link set " + SERVER_INTERFACE + " up",
-                "route add default via " + LISTENERS);
-        return network;
+                "route add default via " + subnet(server) + 2);
+    }
+
+    private static String subnet(int server) {
+        return server == 0 ? "192.0.2." : "198.18." + server + ".";
     }
 
     public InetAddress serverIp() {
-        return ip(SERVER);
+        return serverIp(0);
+    }
+
+    public InetAddress serverIp(int server) {
+        return ip(subnet(server) + 1);
     }
 
     public InetAddress nodesIp() {
@@ -80,12 +120,12 @@ public final class Network implements AutoCloseable {
     }
 
     public boolean isVeth() {
-        return holder != null;
+        return !holders.isEmpty();
     }
 
     /** Gives one end of the pair a further address. */
     public InetAddress addIp(boolean atServer) throws IOException {
-        String address = "192.0.2." + nextHost++;
+        String address = subnet(0) + nextHost++;
         ip(
                 atServer ? enterServer() : List.of(),
                 "address add " + address + "/24 dev " + (atServer ? SERVER_INTERFACE : "load0"));
@@ -94,19 +134,58 @@ public final class Network implements AutoCloseable {
 
     /** A command that runs the rest of its line where the server is. */
     public List<String> enterServer() {
-        return holder == null ? List.of() : List.of("nsenter", "--net", "--target", String.valueOf(holder.pid()));
+        return enterServer(0);
+    }
+
+    public List<String> enterServer(int server) {
+        return isVeth()
+                ? List.of(
+                        "nsenter",
+                        "--net",
+                        "--target",
+                        String.valueOf(holders.get(server).pid()))
+                : List.of();
     }
 
     public Swarm swarm(String name, boolean socketEach) throws IOException {
         if (socketEach) {
             return Swarm.onPorts(name, Address.of(new InetSocketAddress(ip(LISTENERS), 0)));
         }
-        if (holder == null) {
-            return Swarm.onLoopback(name);
+        return isVeth() ? swarmFrom(name, FIRST_HEARING_IP + hearingSwarms++ * IPS_PER_SWARM) : Swarm.onLoopback(name);
+    }
+
+    /** A swarm whose native audio is dropped as it comes out of a veth pair, so that no server pays for its delivery. */
+    public Swarm deafSwarm(String name) throws IOException {
+        for (int server = 0; server < holders.size() && deafSwarms == 0; server++) {
+            drop(
+                    List.of(),
+                    "deaf" + server,
+                    "load" + server,
+                    "ip daddr " + DEAF_RANGE + " @nh,224,8 " + Datagram.AUDIO);
         }
+        return swarmFrom(name, FIRST_DEAF_IP + deafSwarms++ * IPS_PER_SWARM);
+    }
+
+    /** The first server's datagrams that have been dropped on their way to deaf swarms. */
+    public Count droppedAudio() throws IOException {
+        return new Count(deafSwarms == 0 ? 0 : dropped("deaf0"), System.nanoTime());
+    }
+
+    /** Drops all packets to and from the first server. They are dropped on arrival, since AF_XDP passes by the sender's rules. */
+    public void cutServerOff() throws IOException {
+        drop(List.of(), "cut", "load0", "");
+        drop(enterServer(), "cut", SERVER_INTERFACE, "");
+    }
+
+    /** How many of the server's packets the cut has dropped. */
+    public long droppedByCut() throws IOException {
+        return dropped("cut");
+    }
+
+    private static Swarm swarmFrom(String name, int firstIp) throws IOException {
         // Only now: such a route makes the kernel check the source of every datagram that the namespace receives.
         ip(List.of(), "route replace local 10.0.0.0/8 dev lo");
-        return Swarm.onRange(name, Address.ipv4(0x0a000001, 0));
+        return Swarm.onRange(name, Address.ipv4(firstIp, 0));
     }
 
     /** From now on the far end of the pair drops what the server sends to listeners, as not being for this host. */
@@ -116,26 +195,44 @@ public final class Network implements AutoCloseable {
 
     @Override
     public void close() {
-        if (holder != null) {
-            holder.destroy();
-        }
+        holders.forEach(Process::destroy);
     }
 
     private InetAddress ip(String onVeth) {
-        return holder == null ? InetAddress.getLoopbackAddress() : InetAddress.ofLiteral(onVeth);
+        return isVeth() ? InetAddress.ofLiteral(onVeth) : InetAddress.getLoopbackAddress();
+    }
+
+    private static void drop(List<String> where, String table, String device, String match) throws IOException {
+        run(
+                where,
+                List.of("nft", "-f", "-"),
+                "table netdev " + table + " { chain arrivals { type filter hook ingress device " + device
+                        + " priority 0; " + match + " counter drop; }; }");
+    }
+
+    private static long dropped(String table) throws IOException {
+        return PACKETS.matcher(run(List.of(), List.of("nft", "-f", "-"), "list table netdev " + table))
+                .results()
+                .mapToLong(count -> Long.parseLong(count.group(1)))
+                .sum();
     }
 
     private static void ip(List<String> where, String... commands) throws IOException {
-        Process ip = new ProcessBuilder(Stream.concat(where.stream(), Stream.of("ip", "-batch", "-"))
-                        .toList())
+        run(where, List.of("ip", "-batch", "-"), String.join("\n", commands));
+    }
+
+    private static String run(List<String> where, List<String> program, String script) throws IOException {
+        Process process = new ProcessBuilder(
+                        Stream.concat(where.stream(), program.stream()).toList())
                 .redirectErrorStream(true)
                 .start();
-        try (var input = ip.outputWriter()) {
-            input.write(String.join("\n", commands) + "\n");
+        try (var input = process.outputWriter()) {
+            input.write(script + "\n");
         }
-        String output = new String(ip.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (ip.onExit().join().exitValue() != 0) {
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
             throw new IOException("cannot set up the veth pair: " + output.strip());
         }
+        return output;
     }
 }

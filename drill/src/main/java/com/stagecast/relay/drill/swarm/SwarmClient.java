@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The world of one simulated client. Its randomness is fast and unfit for real secrets; its counters are shared. */
@@ -16,6 +17,7 @@ public final class SwarmClient implements Env {
     private final Swarm swarm;
     private Wire.Place place;
     private @Nullable Machine machine;
+    private @Nullable Consumer<Address> tap;
     private boolean closed;
 
     SwarmClient(Swarm swarm) {
@@ -31,6 +33,11 @@ public final class SwarmClient implements Env {
     /** Has the machine ticked soon. Call it after calling the machine directly. */
     public void wake() {
         swarm.timers().schedule(this, 0);
+    }
+
+    /** Is told where each of its datagrams goes. */
+    public void tap(Consumer<Address> onSent) {
+        tap = onSent;
     }
 
     public Address address() {
@@ -94,6 +101,9 @@ public final class SwarmClient implements Env {
     public void send(Address to, byte[] datagram, int length) {
         if (!closed) {
             swarm.send(place, to, datagram, length);
+            if (tap != null) {
+                tap.accept(to);
+            }
         }
     }
 

@@ -16,7 +16,7 @@ public final class Layout {
     private final List<Node> nodes = new ArrayList<>();
     private final Map<InetAddress, Integer> nodesOnHost = new HashMap<>();
     private final int firstPort;
-    private final int seats;
+    private int seats;
 
     public Layout(int firstPort, int seats) {
         this.firstPort = firstPort;
@@ -73,6 +73,12 @@ public final class Layout {
 
     public static Lane lane(int index) {
         return index % 2 == 0 ? Lane.A : Lane.B;
+    }
+
+    /** Sets the seats of the voice servers that are added from now on. */
+    public Layout withSeats(int newSeats) {
+        seats = newSeats;
+        return this;
     }
 
     /** On loopback each node counts as a machine of its own, so that it can be another's standby. */

@@ -20,6 +20,8 @@ class BenchCommandsTest {
             directory --servers 2 --listeners 200         | round=rejoin_by_receipt .* listed=200
             fanout --listeners 10 --seconds 1 --warm-up 0 | (?s)served=10 .* wrong=0
             rooms --rooms 20 --seconds 1 --warm-up 3 --takeover | (?s)taken_over=20 .* wrong=0
+            fanout --crowd --listeners 600 --sample 10 --standbys --seconds 1 --warm-up 0 | (?s)served=[1-9][0-9]{2} .* wrong=0
+            fanout --crowd --listeners 60 --sample 10 --servers 2 --fault cut --seconds 3 --warm-up 1 --transport xdp | (?s)listeners=120 .* wrong=0
             joins --rates 50 --seconds 1                  | joins_per_s=[1-9]
             idle --seconds 1                              | nodes=7 .* resident_mib=[1-9]
             api --rooms 100 --calls 1                     | rooms=100 call=hand_off callers=64

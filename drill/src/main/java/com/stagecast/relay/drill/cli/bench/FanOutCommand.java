@@ -1,12 +1,14 @@
 package com.stagecast.relay.drill.cli.bench;
 
 import com.stagecast.relay.drill.bench.Bench;
+import com.stagecast.relay.drill.bench.CrowdPlan;
 import com.stagecast.relay.drill.bench.Trial;
 import com.stagecast.relay.drill.isolation.Cpus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,6 +61,31 @@ final class FanOutCommand implements Callable<Integer> {
     @Option(names = "--send-only", description = "Also measure with the far end dropping everything. Implies --veth.")
     private boolean sendOnly;
 
+    @Option(
+            names = "--crowd",
+            description = "Most listeners join, ping and keep standbys, but their audio is dropped past the veth pair."
+                    + " Implies --veth, and needs nft.")
+    private boolean crowd;
+
+    @Option(
+            names = "--sample",
+            paramLabel = "N",
+            description = "With --crowd: each server's real listeners (default: 200, or 2000 with --fault).")
+    private int sample;
+
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description =
+                    "With --crowd: fill this many servers with --listeners each. They share --server-cpus equally.")
+    private int servers = 1;
+
+    @Option(
+            names = "--fault",
+            paramLabel = "kill|pause|cut",
+            description = "With --servers: do this to the first after a second, and measure the gaps instead.")
+    private CrowdPlan.Fault fault = CrowdPlan.Fault.NONE;
+
     @Option(names = "--memory", description = "Measure the server's live heap for each listener instead. Needs a JDK.")
     private boolean memory;
 
@@ -87,13 +114,19 @@ final class FanOutCommand implements Callable<Integer> {
                 seconds >= 1 && warmUpS >= 0 && wave >= 0,
                 "--seconds must be at least 1, and --warm-up and --wave at least 0");
         require(
-                sharedSockets || client == Trial.Client.WEBSOCKET || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
+                crowd
+                        || sharedSockets
+                        || client == Trial.Client.WEBSOCKET
+                        || listeners <= MAX_SOCKETS / (standbys ? 2 : 1),
                 "over " + MAX_SOCKETS + " listeners in all need --shared-sockets");
         require(
-                peer.isEmpty() || !(standbys || sharedSockets || memory || sending.isXdp() || rooms > 1 || wave > 0),
+                peer.isEmpty()
+                        || !(crowd || standbys || sharedSockets || memory || sending.isXdp() || rooms > 1 || wave > 0),
                 "a peer has one room of listeners with a socket each, over UDP");
         Cpus allowed = Cpus.allowed();
-        Cpus server = serverCpus.isEmpty() ? new Cpus(allowed.numbers().subList(0, 1)) : Cpus.parse(serverCpus);
+        Cpus server = serverCpus.isEmpty()
+                ? new Cpus(allowed.numbers().subList(0, Math.clamp(servers, 1, allowed.count())))
+                : Cpus.parse(serverCpus);
         Cpus load = loadCpus.isEmpty() ? allowed.without(server) : Cpus.parse(loadCpus);
         require(server.count() > 0 && load.count() > 0, "the server and the load each need a core");
         return Bench.run(new Trial(
@@ -107,14 +140,33 @@ final class FanOutCommand implements Callable<Integer> {
                 load,
                 sending.framesPerDatagram(),
                 sending.isXdp(),
-                veth || sendOnly || sending.isXdp(),
+                veth || crowd || sendOnly || sending.isXdp(),
                 standbys,
-                !sharedSockets && client != Trial.Client.WEBSOCKET,
+                !crowd && !sharedSockets && client != Trial.Client.WEBSOCKET,
                 sendOnly,
                 memory,
                 peer,
                 serverOptions,
-                List.of()));
+                List.of(),
+                crowdPlan(server)));
+    }
+
+    private @Nullable CrowdPlan crowdPlan(Cpus serverCores) {
+        boolean harms = fault != CrowdPlan.Fault.NONE;
+        if (!crowd) {
+            require(sample == 0 && servers == 1 && !harms, "--sample, --servers and --fault need --crowd");
+            return null;
+        }
+        require(
+                client == Trial.Client.SDK && rooms == 1 && !sendOnly && !memory,
+                "--crowd is one room of native listeners: leave out --client, --rooms, --send-only and --memory");
+        require(
+                servers >= 1 && servers <= serverCores.count(),
+                "--servers must be from 1 to the number of --server-cpus");
+        require(servers == 1 || !standbys, "several --servers stand by for each other: leave out --standbys");
+        require(!harms || (servers > 1 && seconds > 2), "--fault needs at least 2 --servers and 3 --seconds");
+        require(sample >= 0 && sample <= listeners, "--sample must be from 1 to --listeners");
+        return new CrowdPlan(sample > 0 ? sample : Math.min(listeners, harms ? 2000 : 200), servers, fault);
     }
 
     private static void require(boolean condition, String otherwise) {

@@ -3,7 +3,7 @@ package com.stagecast.relay.drill.rig.real;
 import com.stagecast.relay.host.linux.Syscall;
 
 /** The signals that a drill sends to its own nodes, with their numbers on x86-64 and arm64. */
-enum Signal {
+public enum Signal {
     KILL(9),
     CONTINUE(18),
     STOP(19);
@@ -18,7 +18,7 @@ enum Signal {
         return number;
     }
 
-    void send(Process process) {
+    public void send(Process process) {
         if (process.isAlive()) {
             Syscall.KILL.call(process.pid(), number, 0);
         }
