@@ -16,6 +16,7 @@ import com.stagecast.relay.control.registry.calls.KeyBudget;
 import com.stagecast.relay.control.registry.calls.LargeRooms;
 import com.stagecast.relay.control.registry.calls.Rations;
 import com.stagecast.relay.control.registry.calls.RoomShares;
+import com.stagecast.relay.control.registry.calls.Spread;
 import com.stagecast.relay.control.registry.drain.Judge;
 import com.stagecast.relay.control.registry.drain.Turnstile;
 import com.stagecast.relay.control.registry.fencing.Barrier;
@@ -144,6 +145,7 @@ public final class Registry implements Machine, Operations {
                 mesh.clock(),
                 state,
                 voters,
+                new Spread(mesh.catalog(), voters, brokers),
                 judge,
                 barrier,
                 new EndedNames(env, mesh.feed(), state),

@@ -73,8 +73,10 @@ class CellSurveyTest {
     @BeforeEach
     void start() {
         ((SimProcess) member.env()).run(registry);
-        NodeContext broker = context(NODES.get(3));
-        ((SimProcess) broker.env()).run(new Mesh(broker, Role.BROKER));
+        for (Node node : NODES.subList(3, 5)) {
+            NodeContext broker = context(node);
+            ((SimProcess) broker.env()).run(new Mesh(broker, Role.BROKER));
+        }
         world.runFor(2 * SECOND);
         room = ok(new Write.CreateRoom("final")).id();
     }

@@ -75,8 +75,10 @@ class KeyBudgetTest {
         NodeContext context = context(NODES.getFirst(), heapBytes);
         member = (SimProcess) context.env();
         registry = member.run(new Registry(context, state -> new SoloLog(member, state)));
-        NodeContext broker = context(NODES.get(1), heapBytes);
-        ((SimProcess) broker.env()).run(new Mesh(broker, Role.BROKER));
+        for (Node node : NODES.subList(1, 3)) {
+            NodeContext broker = context(node, heapBytes);
+            ((SimProcess) broker.env()).run(new Mesh(broker, Role.BROKER));
+        }
         world.runFor(2 * SECOND);
         assertThat(call("", new Write.CreateRoom("small"))).isInstanceOf(Answer.Ok.class);
     }

@@ -4,6 +4,8 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
@@ -132,11 +134,13 @@ class StaleCatalogTest {
         stage.lost = (from, to) -> (!isOnlyDeaf && registry.contains(from) && others.contains(to))
                 || (others.contains(from) && registry.contains(to));
         stage.run(isOnlyDeaf ? SECOND : 0);
-        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        List<Answer<RoomInfo>> created = new ArrayList<>();
+        stage.cluster.call("create", new Write.CreateRoom(Stage.ROOM), created::add);
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
         Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
         Fan astray = new Fan(stage.cluster.token("fan", "no such room", Claims.Access.LISTENER));
         stage.run(6 * SECOND);
+        assertThat(created).singleElement().asString().contains("the change is committed");
         assertThat(fan.ended).isNull();
         assertThat(ann.ended).isNull();
 

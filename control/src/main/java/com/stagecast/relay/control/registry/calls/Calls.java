@@ -47,6 +47,7 @@ public final class Calls {
     private final ClusterClock clock;
     private final RegistryState state;
     private final Voters voters;
+    private final Spread spread;
     private final Judge judge;
     private final Barrier barrier;
     private final EndedNames endedNames;
@@ -102,9 +103,6 @@ public final class Calls {
 
         boolean awaitsBrokers;
 
-        /** A catalog version in which the barrier has passed, or 0 while it has not. */
-        long passedBy;
-
         AtBarrier(Open call, Room room, long upTo) {
             this.call = call;
             this.room = room;
@@ -117,6 +115,7 @@ public final class Calls {
             ClusterClock clock,
             RegistryState state,
             Voters voters,
+            Spread spread,
             Judge judge,
             Barrier barrier,
             EndedNames endedNames,
@@ -128,6 +127,7 @@ public final class Calls {
         this.clock = clock;
         this.state = state;
         this.voters = voters;
+        this.spread = spread;
         this.judge = judge;
         this.barrier = barrier;
         this.leader = leader;
@@ -261,8 +261,19 @@ public final class Calls {
             case Write.GrantFloor _, Write.RevokeFloor _
             when floor.pending() || state.restoreBarrier().isUp() ->
                 atBarrier.add(new AtBarrier(call, room, floor.grant()));
-            default -> finish(call, new Answer.Ok<>(RoomInfo.of(room)));
+            default -> answerOnceSpread(call, room);
         }
+    }
+
+    private void answerOnceSpread(Open call, Room room) {
+        spread.await(
+                room,
+                call.deadlineNs,
+                hasLeft -> finish(
+                        call,
+                        hasLeft
+                                ? new Answer.Ok<>(RoomInfo.of(room))
+                                : new Answer.Failed<>(Problem.BARRIER_PENDING, whyPending())));
     }
 
     /** Listeners are shut out by no fence. But the catalog goes wherever a broker's audio does. */
@@ -274,31 +285,21 @@ public final class Calls {
         });
     }
 
-    /**
-     * The log or the voters have moved on. A hand-off is answered once its barrier has passed and the cells know that it
-     * has, since their votes then tell the brokers. Before that, losing the registry would leave the new holder unheard.
-     */
+    /** The log or the voters have moved on. */
     public void onProgress() {
         if (state.restoreBarrier().isUp()) {
             return;
         }
         endedNames.onProgress(() -> Math.min(voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B)));
-        if (atBarrier.isEmpty()) {
-            return;
-        }
-        long knownToCells = Math.max(voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B));
         atBarrier.removeIf(waiting -> {
-            Floor floor = waiting.room.floor();
-            if (waiting.passedBy == 0 && !state.fences().holdUp(waiting.room, waiting.upTo)) {
-                waiting.passedBy = state.catalog().version();
-            }
-            if (waiting.passedBy == 0 || waiting.awaitsBrokers || knownToCells < waiting.passedBy) {
+            if (waiting.awaitsBrokers || state.fences().holdUp(waiting.room, waiting.upTo)) {
                 return false;
             }
-            Room passed = waiting.room.with(new Floor(floor.grant(), floor.speaker(), false));
-            finish(waiting.call, new Answer.Ok<>(RoomInfo.of(passed)));
+            Floor floor = waiting.room.floor();
+            answerOnceSpread(waiting.call, waiting.room.with(new Floor(floor.grant(), floor.speaker(), false)));
             return true;
         });
+        spread.onProgress();
     }
 
     public void onNewLeader() {
@@ -307,7 +308,11 @@ public final class Calls {
     }
 
     public long onTick(long now) {
-        if (beingJudged.isEmpty() && unapplied.isEmpty() && atBarrier.isEmpty() && namesakes.isEmpty()) {
+        if (beingJudged.isEmpty()
+                && unapplied.isEmpty()
+                && atBarrier.isEmpty()
+                && namesakes.isEmpty()
+                && spread.size() == 0) {
             return Long.MAX_VALUE;
         }
         if (now >= checkAtNs) {
@@ -328,21 +333,22 @@ public final class Calls {
                             Problem.BARRIER_PENDING,
                             "the room is made, but its name may still mean the last"))
                     .forEach(each -> answerOnceItHolds(each.call(), each.room()));
-            atBarrier.removeIf(waiting -> expires(
-                    waiting.call, now, Problem.BARRIER_PENDING, "the change is committed, but " + whatBarriersAwait()));
+            atBarrier.removeIf(waiting -> expires(waiting.call, now, Problem.BARRIER_PENDING, whyPending()));
+            spread.check(now);
             unapplied.values().stream().filter(call -> now >= call.offerAtNs).forEach(this::offer);
         }
         return checkAtNs;
     }
 
-    private String whatBarriersAwait() {
-        return state.restoreBarrier().isUp()
-                ? "the registry " + state.restoreBarrier().trouble()
-                : "too few cells or brokers have confirmed it";
+    private String whyPending() {
+        return "the change is committed, but "
+                + (state.restoreBarrier().isUp()
+                        ? "the registry " + state.restoreBarrier().trouble()
+                        : "too few cells or brokers have confirmed it");
     }
 
     private void open(Open call) {
-        if (unapplied.size() + atBarrier.size() + namesakes.size() >= MAX_OPEN) {
+        if (unapplied.size() + atBarrier.size() + namesakes.size() + spread.size() >= MAX_OPEN) {
             finish(call, new Answer.Failed<>(Problem.OVERLOADED, "this member has " + MAX_OPEN + " requests open"));
         } else {
             unapplied.put(call.command.nonce(), call);

@@ -54,7 +54,7 @@ public final class BrokerWatch {
         return run != null && run.missedUpTo() >= notice;
     }
 
-    boolean hasReached(String broker, long version) {
+    public boolean hasReached(String broker, long version) {
         Link link = mesh.link(broker, Role.BROKER);
         return link != null && link.catalogVersion() >= version;
     }
