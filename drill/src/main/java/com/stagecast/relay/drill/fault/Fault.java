@@ -57,6 +57,7 @@ public record Fault(
         SPEAKER,
         MACHINE,
         CELL,
+        REGION,
         /** All brokers and bridges of that lane. */
         LANE_A,
         LANE_B

@@ -231,12 +231,13 @@ public final class Injector {
     }
 
     private static List<Write.Drain> drains(Active drain) {
-        boolean cells = drain.fault.target() == Fault.Target.CELL;
+        boolean cells = drain.fault.target() == Fault.Target.CELL || drain.fault.target() == Fault.Target.REGION;
+        long withinMs = drain.fault.forNs() / 2 / Timing.MS;
         return drain.victims.stream()
-                .map(cells ? Node::cell : Node::name)
+                .map(node -> cells && !node.cell().isEmpty()
+                        ? new Write.Drain(Write.Target.CELL, node.cell(), withinMs, true)
+                        : new Write.Drain(Write.Target.NODE, node.name(), withinMs, true))
                 .distinct()
-                .map(name -> new Write.Drain(
-                        cells ? Write.Target.CELL : Write.Target.NODE, name, drain.fault.forNs() / 2 / Timing.MS, true))
                 .toList();
     }
 

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Resolves one fault's pick. A candidate is what fails together: a node, a machine's nodes or a cell's. */
+/** Resolves one fault's pick. A candidate is what fails together: a node, or the nodes of a machine, a cell or a region. */
 final class Picker {
     private final Fault fault;
     private final Fleet fleet;
@@ -63,9 +63,8 @@ final class Picker {
 
     private List<Node> pick(Target target) {
         List<List<Node>> all = candidates(target);
-        List<List<Node>> spare = all.stream()
-                .filter(each -> target == Target.CELL || Quorums.survive(nodes, ailing, each))
-                .toList();
+        List<List<Node>> spare =
+                all.stream().filter(each -> sparesMajorities(target, each)).toList();
         return switch (fault.pick()) {
             case ALL -> flatten(all);
             case RANDOM -> best(spare, _ -> 0);
@@ -80,12 +79,24 @@ final class Picker {
         };
     }
 
+    /** A cell that fails whole takes its directory along. */
+    private boolean sparesMajorities(Target target, List<Node> victims) {
+        boolean wholeCells = target == Target.CELL || target == Target.REGION;
+        return Quorums.survive(
+                nodes,
+                ailing,
+                victims.stream()
+                        .filter(node -> !wholeCells || node.cell().isEmpty())
+                        .toList());
+    }
+
     private List<List<Node>> candidates(Target target) {
         List<Node> eligible = nodes.stream()
                 .filter(node -> ailing.contains(node.name()) == (fault.pick() == Pick.SICK))
                 .toList();
         return switch (target) {
             case MACHINE -> groupBy(eligible, Node::machine);
+            case REGION -> groupBy(eligible, Node::region);
             case CELL ->
                 groupBy(eligible.stream().filter(node -> !node.cell().isEmpty()).toList(), Node::cell);
             case VOICE, BRIDGE, BROKER, REGISTRY, DIRECTORY ->
@@ -113,6 +124,8 @@ final class Picker {
                 yield best(bridges, node -> node.lane() == first ? 1 : 0);
             }
             case LANE_A, LANE_B -> flatten(candidates);
+            case REGION ->
+                fault.pick() == Pick.LEADER ? withRegistryLeader(candidates) : carrying(Target.CELL, candidates);
             case VOICE, MACHINE, CELL, CONTROL, SPEAKER ->
                 best(having(candidates, node -> node.has(Role.VOICE)), this::listeners);
         };
@@ -124,6 +137,12 @@ final class Picker {
                 having(candidates, node -> of(status, node).leads().contains(role));
         // Between two leaders any member will do, but a host cannot tell that from a leader on another host.
         return best(leaders.isEmpty() && !fleet.isSpread() ? candidates : leaders, _ -> 0);
+    }
+
+    /** Of many hosts only the leader's own knows it, so all take the region that the seed gives. */
+    private List<Node> withRegistryLeader(List<List<Node>> regions) {
+        List<Node> leader = fleet.isSpread() ? List.of() : leader(Role.REGISTRY, candidates(Target.REGISTRY));
+        return best(regions, node -> leader.contains(node) ? 1 : 0);
     }
 
     private List<Node> roomBroker(List<List<Node>> candidates) {
@@ -164,27 +183,28 @@ final class Picker {
     }
 
     private List<Node> oneCell(Target target, List<List<Node>> candidates) {
-        List<List<Node>> inCell = inBusiestCell(candidates);
-        return target == Target.CELL ? flatten(inCell) : asManyAsSurvive(inCell);
+        return asManyAsSurvive(target, inBusiestCell(candidates));
     }
 
     private List<Node> largestMinority(Target target, List<List<Node>> candidates) {
         if (target == Target.REGISTRY || target == Target.DIRECTORY) {
             Map<String, Status> status = fleet.isSpread() ? Map.of() : status(candidates);
-            return asManyAsSurvive(candidates.stream()
-                    .sorted(Comparator.comparing(
-                            each -> of(status, each.getFirst()).leads().isEmpty()))
-                    .toList());
+            return asManyAsSurvive(
+                    target,
+                    candidates.stream()
+                            .sorted(Comparator.comparing(
+                                    each -> of(status, each.getFirst()).leads().isEmpty()))
+                            .toList());
         }
         List<List<Node>> minority = candidates.subList(0, Math.max(0, candidates.size() - 1) / 2);
-        return target == Target.CELL ? flatten(minority) : asManyAsSurvive(minority);
+        return asManyAsSurvive(target, minority);
     }
 
-    private List<Node> asManyAsSurvive(List<List<Node>> candidates) {
+    private List<Node> asManyAsSurvive(Target target, List<List<Node>> candidates) {
         List<Node> victims = List.of();
         for (List<Node> candidate : candidates) {
             List<Node> more = flatten(List.of(victims, candidate));
-            victims = Quorums.survive(nodes, ailing, more) ? more : victims;
+            victims = sparesMajorities(target, more) ? more : victims;
         }
         return victims;
     }

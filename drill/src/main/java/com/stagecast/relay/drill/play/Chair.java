@@ -3,9 +3,9 @@ package com.stagecast.relay.drill.play;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
+import com.stagecast.relay.drill.rig.RoomSettings;
 import com.stagecast.relay.drill.scenario.Turns;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +47,12 @@ final class Chair {
     void open(Runnable then) {
         awaited = random.nextDouble() < room.group().sameNameRace() ? 2 : 1;
         inStudio(Studio::start);
+        RoomSettings settings = new RoomSettings(
+                turns.fast(),
+                stage.geography.regionOf(room.group()),
+                room.group().tier());
         for (int i = awaited; i > 0; i--) {
-            control.create(room.name(), List.of(), turns.fast(), _ -> onCreated(then));
+            control.create(room.name(), settings, _ -> onCreated(then));
         }
     }
 

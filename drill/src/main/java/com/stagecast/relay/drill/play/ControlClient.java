@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.history.Call.Kind;
 import com.stagecast.relay.drill.history.RoomHistory;
 import com.stagecast.relay.drill.rig.Admin;
 import com.stagecast.relay.drill.rig.Admin.Answer;
+import com.stagecast.relay.drill.rig.RoomSettings;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -44,8 +45,8 @@ final class ControlClient {
         this.stage = stage;
     }
 
-    void create(String room, List<String> cells, boolean fast, Done done) {
-        call(room, Kind.CREATE, "", cells, (admin, id, then) -> admin.createRoom(id, room, cells, fast, then), done);
+    void create(String room, RoomSettings settings, Done done) {
+        call(room, Kind.CREATE, "", List.of(), (admin, id, then) -> admin.createRoom(id, room, settings, then), done);
     }
 
     void assign(String room, List<String> cells, Done done) {

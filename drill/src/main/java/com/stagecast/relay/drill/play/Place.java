@@ -145,7 +145,7 @@ final class Place {
 
     private String preferredCell() {
         int choice = random.nextDouble() < group().homeShare() ? venue.rank() : number;
-        return crew.stage.cells.get(choice % crew.stage.cells.size());
+        return crew.stage.cells.get(crew.stage.geography.cellOf(group(), choice, crew.stage.cells.size()));
     }
 
     private void begin(int event, String cell) {

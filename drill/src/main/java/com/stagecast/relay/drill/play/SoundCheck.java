@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.play;
 
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.scenario.Curve;
@@ -75,6 +76,8 @@ final class SoundCheck {
                 audience(show),
                 0,
                 CURVE,
+                "",
+                Tier.STANDARD,
                 0,
                 new Draw.Uniform(1, 3),
                 Draw.ZERO,

@@ -264,9 +264,9 @@ final class Talker implements SpeakerEvents, Device.Watcher {
     }
 
     private int nearestCell() {
-        return room.group().turns().speakersInDifferentCells()
-                ? index % crew.stage.scenario.scale().cells()
-                : 0;
+        int turn = room.group().turns().speakersInDifferentCells() ? index : 0;
+        return crew.stage.geography.cellOf(
+                room.group(), turn, crew.stage.scenario.scale().cells());
     }
 
     private long graceNs() {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.play;
 
+import com.stagecast.relay.drill.rig.RoomSettings;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,7 +30,7 @@ final class WriteProbe {
 
     /** Makes one write now, and runs a task as it is acknowledged. */
     void write(Runnable acknowledged) {
-        control.create(nextName(), List.of(), false, _ -> acknowledged.run());
+        control.create(nextName(), RoomSettings.DEFAULT, _ -> acknowledged.run());
     }
 
     private void round() {
@@ -41,7 +42,7 @@ final class WriteProbe {
                 List.of(stage.cells.get(made % stage.scenario.scale().cells()));
         Runnable grant = () -> control.grant(room, "prober", _ -> keep(room));
         Runnable assign = () -> control.assign(room, cells, _ -> later(grant));
-        control.create(room, List.of(), false, _ -> later(assign));
+        control.create(room, RoomSettings.DEFAULT, _ -> later(assign));
     }
 
     private void keep(String room) {

@@ -29,8 +29,7 @@ public interface Admin {
         }
     }
 
-    void createRoom(
-            String requestId, String room, List<String> cells, boolean fastHandoff, Consumer<Answer<Room>> done);
+    void createRoom(String requestId, String room, RoomSettings settings, Consumer<Answer<Room>> done);
 
     void endRoom(String requestId, String room, Consumer<Answer<Room>> done);
 

@@ -29,10 +29,13 @@ public final class Backend implements Admin {
     }
 
     @Override
-    public void createRoom(
-            String requestId, String room, List<String> cells, boolean fastHandoff, Consumer<Answer<Room>> done) {
-        RoomInfo.Handoff handoff = fastHandoff ? RoomInfo.Handoff.FAST : RoomInfo.Handoff.BARRIER;
-        call(requestId, new Write.CreateRoom(room, cells, handoff, ""), Backend::room, done);
+    public void createRoom(String requestId, String room, RoomSettings settings, Consumer<Answer<Room>> done) {
+        RoomInfo.Handoff handoff = settings.fastHandoff() ? RoomInfo.Handoff.FAST : RoomInfo.Handoff.BARRIER;
+        call(
+                requestId,
+                new Write.CreateRoom(room, List.of(), handoff, settings.region(), settings.tier()),
+                Backend::room,
+                done);
     }
 
     @Override

@@ -1,12 +1,16 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.server.config.Table;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Rooms of one kind.
  *
  * @param listeners the group's peak, split among its rooms by 1 / rank ^ {@code zipf}
+ * @param region where its rooms are created, and its speakers and listeners are; empty for everywhere
  * @param homeShare the share of listeners who prefer their room's first cell; the rest spread evenly
  * @param stayS how long a listener stays before another takes its place; zero for as long as the curve says
  * @param roomLifeS how long a room lasts before another takes its place; zero for the whole run
@@ -18,6 +22,8 @@ public record RoomGroup(
         int listeners,
         double zipf,
         Curve curve,
+        String region,
+        Tier tier,
         double homeShare,
         Draw stayS,
         Draw roomLifeS,
@@ -26,7 +32,7 @@ public record RoomGroup(
         Turns turns) {
     private static final String HOME = "home:";
 
-    static RoomGroup read(Table in, Map<String, Talk> talks) {
+    static RoomGroup read(Table in, Scale scale, Map<String, Talk> talks) {
         in.require("id", "listeners");
         String id = in.text("id", "");
         if (!id.matches("[\\p{L}\\p{N}_-]{1,40}")) {
@@ -38,6 +44,8 @@ public record RoomGroup(
                 in.whole("listeners", 0, 0, 50_000_000),
                 in.number("zipf", 0, 10),
                 Curve.read(in, "curve"),
+                region(in, scale),
+                in.choice("tier", Tier.STANDARD),
                 homeShare(in),
                 Draw.read(in, "stay_s", Draw.ZERO, 0.05, Table.MAX),
                 Draw.read(in, "room_life_s", Draw.ZERO, 0.5, Table.MAX),
@@ -62,6 +70,15 @@ public record RoomGroup(
             sizes[i % count]++;
         }
         return sizes;
+    }
+
+    private static String region(Table in, Scale scale) {
+        String region = in.text("region", "");
+        List<String> withCells = scale.regions().stream().limit(scale.cells()).toList();
+        if (!region.isEmpty() && !withCells.contains(region)) {
+            throw in.bad("region", "must be one of the regions that have a cell: " + String.join(", ", withCells));
+        }
+        return region;
     }
 
     private static double homeShare(Table in) {

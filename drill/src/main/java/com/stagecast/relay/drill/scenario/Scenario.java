@@ -98,7 +98,7 @@ public record Scenario(
         links.putIfAbsent(Link.PERFECT.name(), Link.PERFECT);
         Map<String, Talk> talks = in.table("talk", all -> byName(all, (_, table) -> Talk.read(table)));
         talks.putIfAbsent("steady", Talk.STEADY);
-        List<RoomGroup> rooms = groups(in, talks);
+        List<RoomGroup> rooms = groups(in, extent.scale(), talks);
         RandomGenerator random = new Seeds(seed).stream("faults", 0);
         return new Scenario(
                 source,
@@ -123,8 +123,8 @@ public record Scenario(
                 in.table("goal", Key::readLimits));
     }
 
-    private static List<RoomGroup> groups(Table in, Map<String, Talk> talks) {
-        List<RoomGroup> groups = in.tables("rooms", table -> RoomGroup.read(table, talks));
+    private static List<RoomGroup> groups(Table in, Scale scale, Map<String, Talk> talks) {
+        List<RoomGroup> groups = in.tables("rooms", table -> RoomGroup.read(table, scale, talks));
         if (groups.isEmpty()) {
             throw in.bad("rooms", "needs at least one group");
         }

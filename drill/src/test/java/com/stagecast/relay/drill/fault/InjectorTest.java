@@ -15,6 +15,7 @@ import com.stagecast.relay.drill.fault.Fault.Pick;
 import com.stagecast.relay.drill.fault.Fault.Target;
 import com.stagecast.relay.drill.rig.Readiness;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.rig.sim.SimRig;
@@ -84,6 +85,24 @@ class InjectorTest implements Audience {
         run(SECOND);
         assertThat(old.machine(Registry.class).isLeader()).isFalse();
         assertThat(old.machine(Registry.class).catalog().room("meanwhile")).isNotNull();
+    }
+
+    @Test
+    void picksTheRegionOfTheRegistrysLeaderAndNoSecondThatWouldTakeItsMajority() {
+        Scale scale = new Scale(3, 3, 100, List.of("eu", "us", "asia"), 0, 0, 0, Servers.DEFAULT);
+        try (SimRig far = new SimRig(scale, 5)) {
+            Node leader = far.cluster().nodes(Role.REGISTRY).stream()
+                    .filter(node -> node.machine(Registry.class).isLeader())
+                    .findAny()
+                    .orElseThrow()
+                    .node();
+            Fault loss = new Fault(Kind.CRASH, Target.REGION, Pick.LEADER, "", 0, 0, 0, SECOND);
+
+            assertThat(far.inject(loss, this).victims())
+                    .contains(leader)
+                    .allMatch(node -> node.region().equals(leader.region()));
+            assertThat(far.inject(loss, this).victims()).isEmpty();
+        }
     }
 
     @Test

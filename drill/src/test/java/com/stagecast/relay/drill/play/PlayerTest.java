@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
+import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.report.Reports;
 import com.stagecast.relay.drill.rig.Rig;
@@ -71,6 +73,25 @@ class PlayerTest {
 
         String bothPaused = fault("pause", "broker", "all") + "handoff_after_ms = -2";
         assertThat(play(talksOn + bothPaused).value(Key.HANDOFF_GAP_MS)).isGreaterThan(2500);
+    }
+
+    @Test
+    @Slow
+    void aLostRegionTakesAllItsNodesAndOnlyItsOwnGroupsListeners() {
+        String regions = SMALL.replace("cells = 2,", "cells = 3, regions = ['eu', 'us', 'asia'], region_rtt_ms = 40,");
+        Scenario scenario =
+                Scenario.parse(regions + "region = 'us'\ntier = 'main'\n" + fault("crash", "region", "busiest"));
+        try (SimRig rig = new SimRig(scenario.scale(), scenario.seed())) {
+            Incident loss = Player.play(scenario, rig).incidents().getFirst();
+
+            assertThat(loss.failedCells()).containsExactly("cell-2");
+            assertThat(loss.noControl()).isFalse();
+            assertThat(loss.victims())
+                    .containsExactlyInAnyOrderElementsOf(rig.nodes().stream()
+                            .filter(node -> node.region().equals("us"))
+                            .map(Node::name)
+                            .toList());
+        }
     }
 
     @Test

@@ -39,6 +39,7 @@ class ScenarioTest {
                     [[faults]];at_s = 30;do = 'crash';role = 'voice' | after the end of the run
                     [[faults]];at_s = 1;do = 'crash';role = 'broker';pick = 'carrying:x' | room groups [match]
                     [[events]];at_s = 1;do = 'rejoin';cell = 3 | events[1].cell must be a number from 1 to 2
+                    region = 'mars' | rooms[1].region must be one of the regions that have a cell: region1
                     talk = 'loud' | there is no [talk.loud]
                     count = '3' | rooms[1].count must be a whole number
                     zipf = nan | rooms[1].zipf must be a number

@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.rig.real;
 
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.drill.rig.Admin;
+import com.stagecast.relay.drill.rig.RoomSettings;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,11 +50,10 @@ final class OwnRooms implements Admin {
     }
 
     @Override
-    public void createRoom(
-            String requestId, String room, List<String> cells, boolean fast, Consumer<Answer<Room>> done) {
+    public void createRoom(String requestId, String room, RoomSettings settings, Consumer<Answer<Room>> done) {
         if (!closed) {
             open.add(room);
-            admin.createRoom(prefix + requestId, nameOf(room), cells, fast, done);
+            admin.createRoom(prefix + requestId, nameOf(room), settings, done);
         }
     }
 

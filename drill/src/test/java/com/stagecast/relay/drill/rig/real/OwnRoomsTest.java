@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.drill.rig.Admin;
 import com.stagecast.relay.drill.rig.Admin.Answer;
+import com.stagecast.relay.drill.rig.RoomSettings;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -19,9 +20,9 @@ class OwnRoomsTest {
 
     @Test
     void aRehearsalLeavesARealRoomOfTheSameNameAloneAndEndsItsOwn() {
-        Room real = ask(done -> operator.createRoom("1", "final", List.of(), false, done));
+        Room real = ask(done -> operator.createRoom("1", "final", RoomSettings.DEFAULT, done));
         OwnRooms rehearsal = new OwnRooms(operator, "drill-1-");
-        assertThat(ask(done -> rehearsal.createRoom("1", "final", List.of(), false, done))
+        assertThat(ask(done -> rehearsal.createRoom("1", "final", RoomSettings.DEFAULT, done))
                         .name())
                 .isEqualTo("drill-1-final");
         ask(done -> rehearsal.grant("2", "final", "ann", done));
