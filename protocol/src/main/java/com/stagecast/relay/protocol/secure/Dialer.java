@@ -34,12 +34,22 @@ public final class Dialer {
     private long sendAtNs;
     private long busyForNs;
     private boolean sentAway;
+    private boolean queued;
     private @Nullable Session session;
     private @Nullable Certificate peer;
     private byte[] binding = new byte[0];
 
     /** What a hello says. The body is made from the handshake's binding, which a node signs. */
-    public record Greeting(Caller caller, @Nullable Ticket ticket, UnaryOperator<byte[]> body) {
+    public record Greeting(Caller caller, @Nullable Ticket ticket, UnaryOperator<byte[]> body, boolean isDisplaced) {
+        public Greeting(Caller caller, @Nullable Ticket ticket, UnaryOperator<byte[]> body) {
+            this(caller, ticket, body, false);
+        }
+
+        /** The same from a listener that has lost its seat, whom a busy server takes before newcomers. */
+        public Greeting displaced() {
+            return new Greeting(caller, ticket, body, true);
+        }
+
         public static Greeting withToken(byte[] body) {
             return new Greeting(Caller.TOKEN, null, binding -> body);
         }
@@ -49,8 +59,22 @@ public final class Dialer {
         }
     }
 
+    /** A question to a door that was a probe too. Its nonce is the session number. */
+    public record Probed(long session, long atNs) {}
+
     /** Says hello only to a node of the trusted cluster whose certificate is the wanted one. */
     public Dialer(Env env, Trust trust, Address to, Predicate<Certificate> wanted, Greeting greeting) {
+        this(env, trust, to, wanted, greeting, null);
+    }
+
+    /** The same, for a caller who may have probed the node already. */
+    public Dialer(
+            Env env,
+            Trust trust,
+            Address to,
+            Predicate<Certificate> wanted,
+            Greeting greeting,
+            @Nullable Probed probed) {
         this.env = env;
         this.trust = trust;
         this.to = to;
@@ -58,13 +82,15 @@ public final class Dialer {
         this.greeting = greeting;
         id = greeting.caller() == Caller.NODE
                 ? Steering.idFor(Steering.NODES, env.random())
-                : Steering.clientId(env.random());
-        startedNs = env.nowNs();
+                : probed == null ? Steering.clientId(env.random()) : probed.session();
+        startedNs = probed == null ? env.nowNs() : probed.atNs();
+        sendAtNs = probed == null ? 0 : env.nowNs() + FIRST_RETRY_NS;
         message = new Writer()
                 .u8(Datagram.PROBE)
                 .u64(id)
                 .u8(greeting.caller().version())
                 .choice(greeting.caller())
+                .bool(greeting.isDisplaced())
                 .padTo(Acceptor.PROBE_BYTES)
                 .toBytes();
     }
@@ -117,11 +143,17 @@ public final class Dialer {
         return sentAway;
     }
 
+    /** Whether the server's last word was that the hello has a place in its queue. */
+    public boolean isQueued() {
+        return queued;
+    }
+
     /** Takes an {@code OFFER} or a {@code BUSY} whose type and session have been read. */
     public void onDatagram(int type, Reader in) {
         if (type == Datagram.BUSY) {
             int forMs = in.u16();
-            sentAway = forMs == 0;
+            queued = in.remaining() > 0 && in.bool();
+            sentAway = forMs == 0 && !queued;
             busyForNs = Math.max(1, forMs) * Timing.MS;
         } else if (type == Datagram.OFFER && peer == null) {
             onOffer(in);
