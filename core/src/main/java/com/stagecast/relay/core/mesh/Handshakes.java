@@ -54,12 +54,26 @@ final class Handshakes {
     private record Waiting(Address from, long id, Acceptor.Knock knock, long sinceNs) {}
 
     Handshakes(NodeContext context, Role role, Consumer<Arrival> onNode) {
-        this.env = context.env();
-        this.keyring = context.keys();
+        this(
+                context.env(),
+                context.keys(),
+                role,
+                new Acceptor(context.env(), context.identity(), context.cellKey()),
+                onNode);
+    }
+
+    private Handshakes(Env env, Keyring keyring, Role role, Acceptor acceptor, Consumer<Arrival> onNode) {
+        this.env = env;
+        this.keyring = keyring;
         this.role = role;
         this.onNode = onNode;
-        acceptor = new Acceptor(env, context.identity(), context.cellKey());
+        this.acceptor = acceptor;
         followKeys();
+    }
+
+    /** The same for another thread of the role, which honours the same vouchers. No link ends there. */
+    Handshakes on(Env thread) {
+        return new Handshakes(thread, keyring, role, acceptor.on(thread, keyring.identity()), _ -> {});
     }
 
     /** What this role says when it dials another. */

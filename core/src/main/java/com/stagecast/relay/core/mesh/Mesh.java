@@ -132,6 +132,11 @@ public final class Mesh implements Machine {
         guests = clients;
     }
 
+    /** The same on another of the role's threads. The machine that it returns is that thread's, and touches nothing here. */
+    public Machine receptionOn(Env thread, Guests clients) {
+        return new Reception(thread, handshakes.on(thread), clients);
+    }
+
     /** Has a voice server keep links to the others of its cell as well. */
     public void dialVoiceServers() {
         nodesChanged |= dialedRoles.add(Role.VOICE);
@@ -161,7 +166,7 @@ public final class Mesh implements Machine {
         try {
             int type = in.u8();
             long id = in.u64();
-            countOtherVersion(type, in);
+            countOtherVersion(env, type, in);
             Link link = bySession.get(id);
             Call call = calls.get(id);
             if (type == Datagram.PROBE) {
@@ -201,7 +206,7 @@ public final class Mesh implements Machine {
         return next;
     }
 
-    private void countOtherVersion(int type, Reader in) {
+    static void countOtherVersion(Env env, int type, Reader in) {
         if (type != Datagram.PROBE && type != Datagram.OFFER && type != Datagram.LOCATE) {
             return;
         }

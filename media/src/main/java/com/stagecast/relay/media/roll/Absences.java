@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * A voice server's side of the {@link RollCall}: it answers, and learns who does not. A server is absent if every bridge
@@ -40,6 +41,7 @@ public final class Absences {
     private final List<Watcher> watchers = new ArrayList<>();
     private final List<BooleanSupplier> reasonsToAttend = new ArrayList<>();
     private final Writer out = new Writer();
+    private Consumer<Runnable> afterAllThreads = Runnable::run;
     private boolean hasNews;
     private long weighAtNs;
     private boolean attends;
@@ -96,6 +98,11 @@ public final class Absences {
     /** Only a server that is on the roll hears of absences, so one that stands by without seats says when it does. */
     public void attendWhile(BooleanSupplier standsBy) {
         reasonsToAttend.add(standsBy);
+    }
+
+    /** Has each answer wait until all of the server's threads have shown that they are at work. */
+    public void answerAfter(Consumer<Runnable> allThreads) {
+        afterAllThreads = allThreads;
     }
 
     public boolean isAbsent(String server) {
@@ -159,7 +166,7 @@ public final class Absences {
             throw new MalformedException("bridges call the roll");
         }
         long calledUs = in.varint();
-        answer(bridge, calledUs);
+        afterAllThreads.accept(() -> answer(bridge, calledUs));
         Call call = calls.computeIfAbsent(bridge, _ -> new Call());
         call.heardNs = env.nowNs();
         call.firstNs = call.firstNs == 0 ? call.heardNs : call.firstNs;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.door.Door;
 import com.stagecast.relay.media.roll.Absences;
@@ -11,11 +12,11 @@ import com.stagecast.relay.media.voice.admission.Admission;
 import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Receipts;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
-import com.stagecast.relay.media.voice.delivery.FanOut;
-import com.stagecast.relay.media.voice.delivery.Wards;
-import com.stagecast.relay.media.voice.load.Headroom;
+import com.stagecast.relay.media.voice.delivery.Sender;
+import com.stagecast.relay.media.voice.load.Outlook;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Panel;
+import com.stagecast.relay.media.voice.load.Strain;
 import com.stagecast.relay.media.voice.load.ThreadPace;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.media.voice.remote.RemoteListeners;
@@ -26,26 +27,35 @@ import com.stagecast.relay.media.voice.seat.Round;
 import com.stagecast.relay.media.voice.seat.Rules;
 import com.stagecast.relay.media.voice.seat.Seat;
 import com.stagecast.relay.media.voice.seat.Seats;
+import com.stagecast.relay.media.voice.shard.Connections;
+import com.stagecast.relay.media.voice.shard.Hub;
+import com.stagecast.relay.media.voice.shard.Shard;
+import com.stagecast.relay.media.voice.shard.Shards;
 import com.stagecast.relay.media.vote.Second;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * The last hop. It seats listeners, merges each room's two lanes, keeps the last 400 ms, and sends every listener its
  * own datagrams. It also stands by for the listeners of its cell's other servers, and is a door to the cluster.
+ *
+ * <p>This machine is the <i>hub</i>, which decides. Each {@link Shard} does the work for its share of the native listeners,
+ * on a thread of its own. A server with one thread has no shards, and the hub does that work too.
  */
 public final class VoiceServer implements Machine {
     private final Env env;
     private final Mesh mesh;
     private final Roster roster;
     private final Absences absences;
-    private final Pace pace;
-    private final Headroom headroom;
+    private final Sender sender;
     private final Panel panel;
-    private final FanOut fanOut;
     private final ThreadPace threadPace;
     private final Audiences audiences;
     private final Seats seats;
@@ -53,7 +63,9 @@ public final class VoiceServer implements Machine {
     private final DeadAir deadAir;
     private final Admission admission;
     private final Door door;
-    private final RemoteListeners remote;
+    private final Connections connections;
+    private final Shards shards;
+    private final Counter framesPerDatagram;
     private final LocalListeners local;
     private final Egress egress;
     private final Second second;
@@ -69,24 +81,51 @@ public final class VoiceServer implements Machine {
         roster = new Roster(context, mesh);
         absences = new Absences(env, mesh, context.self().name());
         roster.standbys().setSuspects(absences::isGone);
-        pace = new Pace(env.counters(), options.framesPerDatagram());
-        headroom = new Headroom(pace);
+        sender = new Sender(env, options.framesPerDatagram());
+        framesPerDatagram = env.counters().get("frames_per_datagram");
         panel = new Panel(env.random());
-        fanOut = new FanOut(env, pace);
-        threadPace = new ThreadPace(pace);
-        audiences = new Audiences(env, mesh, fanOut, new Wards(env, absences));
+        threadPace = new ThreadPace(sender.pace);
+        audiences = new Audiences(env, mesh, sender);
         Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
         seats = new Seats(env, audiences, roster, rules, new Credentials(context, mesh));
         round = new Round(env, seats, rules);
         deadAir = new DeadAir(env.counters(), audiences, roster.peers());
-        admission = new Admission(context, mesh.catalog(), roster, rules, seats, pace, headroom);
+        admission = new Admission(context, mesh.catalog(), roster, rules, seats, sender.pace, sender.headroom);
         door = new Door(context, mesh, roster.peers());
-        remote = new RemoteListeners(env, mesh.catalog(), admission, seats, pace, panel, door);
+        Function<Shard.Way, Hub> hub = way -> new RemoteListeners(env, admission, seats, panel, door, way);
+        connections = new Connections(env, sender.pace, admission.gate(), hub.apply(Shard.Way.DIRECT), Mailbox.DIRECT);
+        shards = new Shards(
+                threads(options.shards()),
+                thread -> new Shard(thread, env, mesh, roster.peers().intake(), options.framesPerDatagram(), hub));
         local = new LocalListeners(env, admission, seats, rules);
         egress = new Egress(env.counters(), audiences, roster.peers(), mesh.catalog());
         second = new Second(env, mesh, context.self());
-        mesh.serve(remote);
+        absences.watch(sender.wards);
+        absences.watch(shards);
+        absences.answerAfter(shards::afterAll);
+        mesh.serve(connections);
         mesh.feed().watch(round::onChange);
+        mesh.feed().watch(change -> {
+            if (change.touchesNodes()) {
+                nameServers();
+            }
+        });
+        nameServers();
+    }
+
+    private List<Env.Branch> threads(int count) {
+        if (count > 1) {
+            return env.branch(count);
+        }
+        env.readNodesFirst();
+        return List.of();
+    }
+
+    private void nameServers() {
+        List<String> names =
+                mesh.catalog().nodes(Role.VOICE).stream().map(Node::name).toList();
+        connections.setServers(names);
+        shards.sendServers(names);
     }
 
     public Mesh mesh() {
@@ -106,7 +145,7 @@ public final class VoiceServer implements Machine {
     }
 
     public Pace pace() {
-        return pace;
+        return sender.pace;
     }
 
     public Door door() {
@@ -127,7 +166,7 @@ public final class VoiceServer implements Machine {
 
     @Override
     public void onDatagram(Address from, Reader datagram) {
-        pace.share.onReceived();
+        sender.pace.share.onReceived();
         mesh.onDatagram(from, datagram);
     }
 
@@ -141,37 +180,51 @@ public final class VoiceServer implements Machine {
         absences.onTick(nowNs);
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
         dueNs = Math.min(dueNs, second.onTick());
-        boolean hasMore = fanOut.sendSlice(seats.table.count(Seat.State.SEATED));
+        boolean hasMore = sender.fanOut.sendSlice(connections.seated());
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
         return hasMore ? nowNs : seats.table.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
     }
 
     private void step(long nowNs) {
         int seated = seats.table.count(Seat.State.SEATED);
-        double growth = 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated));
-        pace.share.onOwed(seated / pace.framesPerDatagram());
-        pace.onWait(absences.readDelayNs() - Broadcast.GRACE_NS);
-        pace.adapt(Math.max(env.load(), threadPace.load(nowNs)), panel.sharedNs(), nowNs);
-        headroom.step(seated, seats.table.count(Seat.State.JOINING), growth, nowNs);
+        Strain strain = adapt(seated, nowNs);
         admission.step(nowNs);
         deadAir.step(nowNs);
         round.step(nowNs);
         seats.credentials.step(nowNs);
-        remote.step(nowNs);
-        pace.onQueueOfAll(
-                panel.sharedNs(seats.table.reporters() + seats.table.strained(), seats.table.count(Seat.State.SEATED)));
+        connections.step(nowNs);
         egress.step(nowNs);
         boolean fed = audiences.isAnyFeedAlive();
         roster.setFeedAlive(fed);
         // One that is cut off loses its peers one by one, and would send all its listeners to shake hands with the
         // rest.
-        roster.peers().setRoom(headroom.isFull() ? 0 : Integer.MAX_VALUE, pace.isTight() || pace.isCongested() || !fed);
-        roster.peers().setOverworked(headroom.lacksTimeFor(growth));
+        roster.peers().setRoom(strain.isFull() ? 0 : Integer.MAX_VALUE, strain.isBusy() || !fed);
+        roster.peers().setOverworked(strain.isOverworked());
         boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
         absences.state(
                 hasListeners || roster.peers().anyListeners(),
                 fed,
-                pace.lagNs(),
-                pace.cycle() * Pace.USUAL_FRAME_NS + Broadcast.GRACE_NS);
+                strain.lagNs(),
+                strain.cycle() * Pace.USUAL_FRAME_NS + Broadcast.GRACE_NS);
+    }
+
+    /** Lets every thread set its pace, and returns how the worst of them fares. */
+    private Strain adapt(int seated, long nowNs) {
+        Outlook outlook = new Outlook(
+                absences.readDelayNs(),
+                panel.sharedNs(),
+                panel.sharedNs(seats.table.reporters() + seats.table.strained(), seated),
+                1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)));
+        shards.sendOutlook(outlook, admission.vacancy());
+        Shard.Report inShards = shards.total();
+        Strain strain = sender.step(
+                        Math.max(env.load(), threadPace.load(nowNs)),
+                        Math.max(0, seated - inShards.seated()),
+                        Math.max(0, seats.table.count(Seat.State.JOINING) - inShards.joining()),
+                        outlook,
+                        nowNs)
+                .worst(inShards.strain());
+        framesPerDatagram.set(Math.min(strain.cycle(), Pace.MOST_FRAMES));
+        return strain;
     }
 }

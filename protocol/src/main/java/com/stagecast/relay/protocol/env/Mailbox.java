@@ -17,6 +17,8 @@ public final class Mailbox {
     /** As many as the datagrams that a host reads in a turn. */
     private static final int TASKS_PER_TURN = 256;
 
+    private static final int MAX_OFFERED = 65_536;
+
     private final @Nullable Env receiver;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger size = new AtomicInteger();
@@ -43,6 +45,13 @@ public final class Mailbox {
         tasks.add(task);
         if (size.getAndIncrement() == 0) {
             to.post(() -> drain(to));
+        }
+    }
+
+    /** The same for a task that may be lost, and is if the receiver has stood still for long. */
+    public void offer(Runnable task) {
+        if (size() < MAX_OFFERED) {
+            send(task);
         }
     }
 

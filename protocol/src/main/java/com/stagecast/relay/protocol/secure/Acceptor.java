@@ -62,13 +62,22 @@ public final class Acceptor {
     public record Hello(Caller caller, Session session, byte[] body, byte[] ticket, byte[] binding, long offeredNs) {}
 
     public Acceptor(Env env, Identity identity, byte[] cellKey) {
+        this(env, identity, List.of(cellKey), Keys.random(env.random(), Keys.BYTES));
+    }
+
+    private Acceptor(Env env, Identity identity, List<byte[]> cellKeys, byte[] cookieKey) {
         this.env = env;
-        cellKeys = List.of(cellKey);
-        cookieKey = Keys.random(env.random(), Keys.BYTES);
+        this.cellKeys = cellKeys;
+        this.cookieKey = cookieKey;
         voucherKey = voucherKeyOf(period);
         voucherKeyBefore = voucherKey;
         exchange = new Exchange(env.random());
         showcase = new Showcase(List.of(identity), exchange.publicKey());
+    }
+
+    /** One for another thread, which takes the same vouchers. No session's hello may be able to reach both. */
+    public Acceptor on(Env thread, Identity identity) {
+        return new Acceptor(thread, identity, cellKeys, cookieKey);
     }
 
     /** From now on, offers one or two identities, the first by preference, and takes the tickets of any of these keys. */

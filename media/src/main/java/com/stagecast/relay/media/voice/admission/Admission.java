@@ -2,7 +2,6 @@ package com.stagecast.relay.media.voice.admission;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.media.roster.Claim;
@@ -29,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * by the directory; only then is it acknowledged. Every stage is bounded, and every way out of one frees the seat.
  */
 public final class Admission {
-    /** About 100 ms of key exchanges and signature checks for one core. More would only wait. */
-    private static final int MAX_CHECKING = 384;
-
-    /** A second of a stampede, which is longer than a healthy commit takes. */
-    private static final int MAX_JOINING = 2048;
 
     /** A cell that cannot get the room refuses in time for the listener to try another. */
     private static final long FEED_WAIT_NS = Timing.SECOND;
@@ -46,9 +40,7 @@ public final class Admission {
     private final Roster roster;
     private final Rules rules;
     private final Seats seats;
-    private final Pace pace;
-    private final Headroom headroom;
-    private final Turns turns = new Turns();
+    private final Gate gate;
     private final Repeats repeats = new Repeats();
     private List<Unfed> unfed = new ArrayList<>();
     private int checking;
@@ -78,13 +70,12 @@ public final class Admission {
             Seats seats,
             Pace pace,
             Headroom headroom) {
-        this.headroom = headroom;
         this.env = context.env();
         this.catalog = catalog;
         this.roster = roster;
         this.rules = rules;
         this.seats = seats;
-        this.pace = pace;
+        gate = new Gate(pace, headroom, this::vacancy, roster.peers().intake()::onTurnedAway);
     }
 
     /** How long a listener who was turned away for this reason should wait, or 0 if waiting will not help. */
@@ -97,28 +88,19 @@ public final class Admission {
         };
     }
 
-    /** 0 if a join can be taken, given how many hellos are being decrypted, and otherwise how long until its turn. */
-    public long busyForNs(int opening) {
-        long nowNs = env.nowNs();
-        boolean hasTime = opening + checking < MAX_CHECKING && !pace.isBehind();
-        if (!isFull() && hasTime && seats.table.count(Seat.State.JOINING) < MAX_JOINING) {
-            return 0;
-        }
-        pace.share.onRefusal();
-        if (seats.isFull()
-                && (roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1)) {
-            return Guests.ELSEWHERE;
-        }
-        if (!seats.isFull()) {
-            pace.onRush();
-        }
-        roster.peers().intake().onTurnedAway(!turns.isExhausted(nowNs));
-        return turns.next(nowNs);
+    /** That of the hub's thread. */
+    public Gate gate() {
+        return gate;
     }
 
-    /** The same for a ticket, which is cheap and may be what keeps a listener hearing. */
-    public long busyForTicketNs() {
-        return seats.isFullOfStandbys() ? Timing.SECOND : 0;
+    public Vacancy vacancy() {
+        boolean isFull = seats.isFull();
+        return new Vacancy(
+                !isFull,
+                isFull && (roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1),
+                !seats.isFullOfStandbys(),
+                checking,
+                seats.table.count(Seat.State.JOINING));
     }
 
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */
@@ -129,7 +111,6 @@ public final class Admission {
             return;
         }
         checking++;
-        pace.share.onJoin();
         roster.peers().intake().onTaken();
         seats.credentials.receipts.check(request.token(), request.receipt(), checked -> {
             checking--;
@@ -152,7 +133,6 @@ public final class Admission {
         if (!applicant.isWaiting()) {
             return null;
         }
-        pace.share.onStandby();
         Pass pass = shown.pass();
         Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
         objection = objection != null ? objection : seats.credentials.objection(shown);
@@ -183,18 +163,12 @@ public final class Admission {
         if (checking == 0) {
             roster.peers().intake().onIdle();
         }
-        if (!isFull()) {
-            turns.onRoom(nowNs);
-        }
+        gate.step(nowNs);
         if (!unfed.isEmpty()) {
             List<Unfed> waiting = unfed;
             unfed = new ArrayList<>();
             waiting.forEach(join -> commit(join, nowNs));
         }
-    }
-
-    private boolean isFull() {
-        return seats.isFull() || headroom.isFull();
     }
 
     private @Nullable Reason reserve(
@@ -210,7 +184,7 @@ public final class Admission {
         }
         Seat seat = applicant.seatFor(pass);
         seats.reserve(seat);
-        turns.onSeatTaken(env.nowNs());
+        gate.onSeatTaken(env.nowNs());
         commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
         return null;
     }

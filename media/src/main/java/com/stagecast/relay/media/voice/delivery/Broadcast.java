@@ -57,7 +57,7 @@ public final class Broadcast implements Wave.Schedule {
         stagger = new Stagger(random);
     }
 
-    boolean isFeedAlive() {
+    public boolean isFeedAlive() {
         return feedAlive;
     }
 

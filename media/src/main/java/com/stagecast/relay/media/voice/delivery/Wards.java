@@ -3,6 +3,7 @@ package com.stagecast.relay.media.voice.delivery;
 import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.protocol.env.Env;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,18 +15,16 @@ import java.util.Set;
  */
 public final class Wards implements Absences.Watcher {
     private final Env env;
-    private final Absences absences;
+    private final Set<String> absent = new HashSet<>();
     private final Map<String, Set<Wave>> byServer = new HashMap<>();
 
-    public Wards(Env env, Absences absences) {
+    public Wards(Env env) {
         this.env = env;
-        this.absences = absences;
-        absences.watch(this);
     }
 
     void add(Wave wave) {
         byServer.computeIfAbsent(wave.behind, _ -> new LinkedHashSet<>()).add(wave);
-        wave.plays = absences.isAbsent(wave.behind);
+        wave.plays = absent.contains(wave.behind);
     }
 
     void remove(Wave wave) {
@@ -34,11 +33,13 @@ public final class Wards implements Absences.Watcher {
 
     @Override
     public void onAbsent(String server, long owedSinceNs) {
+        absent.add(server);
         wavesOf(server).forEach(wave -> wave.schedule.start(wave, owedSinceNs, env.nowNs()));
     }
 
     @Override
     public void onPresent(String server, boolean restarted) {
+        absent.remove(server);
         wavesOf(server).forEach(wave -> wave.schedule.stop(wave, restarted, env.nowNs()));
     }
 

@@ -53,7 +53,6 @@ public final class Pace {
     final int usualStep;
 
     private final int leastStep;
-    private final Counter gauge;
     private final Counter overruns;
     private int step;
     private int overrunStep;
@@ -77,7 +76,6 @@ public final class Pace {
         leastStep = Math.max(1, fixedFrames);
         usualStep = fixedFrames == 0 ? USUAL_FRAMES : leastStep;
         estimate = new LoadEstimate(share, leastStep);
-        gauge = counters.get("frames_per_datagram");
         overruns = counters.get("network_overruns_total");
         setStep(leastStep);
     }
@@ -264,6 +262,5 @@ public final class Pace {
         estimate.setBundle(Math.min(next, MOST_FRAMES));
         step = next;
         calmSinceNs = nowNs;
-        gauge.set(Math.min(step, MOST_FRAMES));
     }
 }

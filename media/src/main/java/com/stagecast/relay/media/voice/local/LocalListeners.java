@@ -86,9 +86,10 @@ public final class LocalListeners {
     /** Joins with a token, and a receipt unless that is empty. The seat gets no frames by itself: {@link #watch} its room. */
     public PairedHandle seat(String token, byte[] receipt, SeatEvents events) {
         Application application = new Application(events);
-        if (admission.busyForNs(0) > 0) {
+        if (admission.gate().busyForNs(0, env.nowNs()) > 0) {
             env.post(() -> admission.refuse(application, Reason.OVERLOADED));
         } else {
+            admission.gate().onJoin();
             admission.join(new JoinRequest(token, receipt), env.nowNs(), application);
         }
         return application;
@@ -97,6 +98,7 @@ public final class LocalListeners {
     /** Takes over a listener whom another server of the cell was seating until just now, with no control node. */
     public Handle resume(byte[] pass, SeatEvents events) {
         Application application = new Application(events);
+        admission.gate().onStandby();
         env.post(() -> application.resume(pass));
         return application;
     }
@@ -110,6 +112,7 @@ public final class LocalListeners {
     /** Stands by for the bearer of a {@link PairedHandle#ticket}. */
     public PairedHandle standBy(byte[] ticket, SeatEvents events) {
         Application application = new Application(events);
+        admission.gate().onStandby();
         env.post(() -> application.standBy(ticket));
         return application;
     }

@@ -1,2 +1,2 @@
-/** The server's side of the native listening protocol. */
+/** The hub's side of the listeners who speak the native protocol: their seats, and the advice that they are given. */
 package com.stagecast.relay.media.voice.remote;

@@ -3,17 +3,25 @@ package com.stagecast.relay.media.voice.room;
 import com.stagecast.relay.media.stream.FeedStart;
 import com.stagecast.relay.media.stream.LaneMerge;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.Mirror;
+import com.stagecast.relay.media.voice.delivery.RoomAudio;
+import com.stagecast.relay.media.voice.delivery.Timetable;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** One room on this server: its merged stream, and everybody who needs it. */
-public final class Audience {
+public final class Audience extends Timetable.Entry implements RoomAudio {
     public final long room;
     final LaneMerge merge;
     private final FeedStart start = new FeedStart();
     public final Broadcast broadcast;
+    final Mirrors mirrors = new Mirrors();
+    private final Timetable<Audience> timetable;
     final Attendance attendance = new Attendance();
 
     public final List<Watcher> watchers = new ArrayList<>();
@@ -27,9 +35,6 @@ public final class Audience {
 
     /** When the feed was last seen to be out. */
     public long outageNs;
-
-    /** Its place among the server's rooms. */
-    int index;
 
     public boolean ended;
 
@@ -45,10 +50,41 @@ public final class Audience {
         void onFrame(Frame frame);
     }
 
-    Audience(long room, LaneMerge merge, Broadcast broadcast) {
+    Audience(long room, LaneMerge merge, Broadcast broadcast, Timetable<Audience> timetable) {
+        this.timetable = timetable;
         this.room = room;
         this.merge = merge;
         this.broadcast = broadcast;
+    }
+
+    /** The room's audio for one more listener, in a shard or else on the hub's thread, until {@link #releaseAudio}. */
+    public RoomAudio acquireAudio(Mirror.@Nullable Home shard, Random random) {
+        return shard == null ? this : mirrors.acquire(shard, broadcast, random);
+    }
+
+    public void releaseAudio(Mirror.@Nullable Home shard) {
+        if (shard != null) {
+            mirrors.release(shard);
+        }
+    }
+
+    @Override
+    public Broadcast broadcast() {
+        return broadcast;
+    }
+
+    @Override
+    public void wake(long byNs) {
+        timetable.wake(this, byNs);
+    }
+
+    /** Returns when the broadcast is next due. */
+    long tick(boolean isFeedAlive, SpeakerState speaker, long nowNs) {
+        if (isFeedAlive != broadcast.isFeedAlive() || speaker != broadcast.speaker) {
+            mirrors.onStatus(isFeedAlive, speaker);
+        }
+        broadcast.speaker = speaker;
+        return broadcast.onTick(isFeedAlive, nowNs);
     }
 
     void offer(FrameBuffer frame, long nowNs) {
@@ -70,6 +106,7 @@ public final class Audience {
         }
         if (merge.dueNs() != Long.MAX_VALUE) {
             broadcast.onFramesHeld(nowNs);
+            mirrors.onFramesHeld(nowNs);
         }
     }
 
@@ -89,6 +126,7 @@ public final class Audience {
 
     private void passOn(FrameBuffer frame, long nowNs) {
         audioBytes += frame.payloadBytes();
+        mirrors.onFrame(frame, nowNs);
         broadcast.onFrame(frame, nowNs);
         if (!watchers.isEmpty()) {
             Frame lasting = frame.toFrame();

@@ -8,8 +8,8 @@ import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.LaneMerge;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
-import com.stagecast.relay.media.voice.delivery.FanOut;
-import com.stagecast.relay.media.voice.delivery.Wards;
+import com.stagecast.relay.media.voice.delivery.Sender;
+import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -17,16 +17,11 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rooms that this server carries. Each is subscribed while somebody needs it, and leaves nothing behind. */
 public final class Audiences implements FrameSink {
-    /** Timers of many rooms share one pass over them. */
-    private static final long PASS_INTERVAL_NS = 2 * Timing.MS;
 
     /** Outlasts every frame in flight, so a room that is opened again cannot repeat or reorder one. */
     private static final long LINGER_NS = 2 * Timing.SECOND;
@@ -37,23 +32,17 @@ public final class Audiences implements FrameSink {
     private final Env env;
     private final Mesh mesh;
     private final CellFeed feed;
-    private final FanOut fanOut;
-    private final Wards wards;
+    private final Sender sender;
     private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
-    private final List<Audience> all = new ArrayList<>();
-
-    /** When each of {@link #all} is due. A pass over thousands of rooms then touches only those that are. */
-    private final LongList duesNs = new LongArrayList();
+    private final Timetable<Audience> timetable = new Timetable<>(this::tend);
 
     private final Counter rooms;
     private final Counter frameAgeMs;
-    private long dueNs = Long.MAX_VALUE;
 
-    public Audiences(Env env, Mesh mesh, FanOut fanOut, Wards wards) {
+    public Audiences(Env env, Mesh mesh, Sender sender) {
         this.env = env;
         this.mesh = mesh;
-        this.fanOut = fanOut;
-        this.wards = wards;
+        this.sender = sender;
         frameAgeMs = env.counters().get(Vitals.FRAME_AGE_GAUGE);
         feed = new CellFeed(env, mesh, this);
         rooms = env.counters().get("rooms");
@@ -67,15 +56,16 @@ public final class Audiences implements FrameSink {
     public Audience acquire(long room) {
         Audience audience = byRoom.get(room);
         if (audience == null) {
-            audience = new Audience(room, new LaneMerge(env.counters()), new Broadcast(fanOut, wards, env.random()));
+            audience = new Audience(
+                    room,
+                    new LaneMerge(env.counters()),
+                    new Broadcast(sender.fanOut, sender.wards, env.random()),
+                    timetable);
             byRoom.put(room, audience);
-            audience.index = all.size();
-            all.add(audience);
-            duesNs.add(0);
-            rooms.set(all.size());
+            timetable.add(audience);
+            rooms.set(byRoom.size());
             feed.want(room);
             audience.attendance.excuse(env.nowNs());
-            wake(audience, 0);
         }
         audience.users++;
         return audience;
@@ -99,6 +89,7 @@ public final class Audiences implements FrameSink {
 
     /** False if this server carries open rooms, and gets none of them. */
     public boolean isAnyFeedAlive() {
+        List<Audience> all = timetable.rooms();
         boolean anyOpen = false;
         for (int i = 0; i < all.size(); i++) {
             if (isFeedAlive(all.get(i).room)) {
@@ -109,22 +100,8 @@ public final class Audiences implements FrameSink {
         return !anyOpen;
     }
 
-    /** Has the room looked at by the given time. */
-    public void wake(Audience audience, long byNs) {
-        duesNs.set(audience.index, Math.min(duesNs.getLong(audience.index), byNs));
-        dueNs = Math.min(dueNs, byNs);
-    }
-
     public long onTick(long nowNs) {
-        if (nowNs >= dueNs) {
-            dueNs = Long.MAX_VALUE;
-            for (int i = all.size() - 1; i >= 0; i--) {
-                long roomDueNs = duesNs.getLong(i);
-                dueNs = Math.min(dueNs, nowNs >= roomDueNs ? tend(all.get(i), nowNs) : roomDueNs);
-            }
-            dueNs = Math.max(dueNs, nowNs + PASS_INTERVAL_NS);
-        }
-        return Math.min(dueNs, feed.onTick());
+        return Math.min(timetable.onTick(nowNs), feed.onTick());
     }
 
     @Override
@@ -150,12 +127,12 @@ public final class Audiences implements FrameSink {
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
             audience.offer(frame, nowNs);
-            wake(audience, Math.min(audience.merge.dueNs(), nowNs + Broadcast.GRACE_NS));
+            audience.wake(Math.min(audience.merge.dueNs(), nowNs + Broadcast.GRACE_NS));
         }
     }
 
     /** Returns when the room is next due. */
-    private long tend(Audience audience, long nowNs) {
+    private long tend(Audience audience, long wasDueNs, long nowNs) {
         if (audience.users == 0 && nowNs - audience.usedNs >= LINGER_NS) {
             remove(audience);
             return nowNs;
@@ -166,7 +143,6 @@ public final class Audiences implements FrameSink {
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
         boolean alive = audience.ended || isFeedAlive(audience.room);
         audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;
-        long wasDueNs = duesNs.getLong(audience.index);
         if (!alive || (wasDueNs > 0 && nowNs - wasDueNs > LaneMerge.HOLD_NS)) { // or the process has stood still
             audience.merge.onOutage();
         } else {
@@ -175,21 +151,14 @@ public final class Audiences implements FrameSink {
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
         }
-        audience.broadcast.speaker = audience.attendance.look(room, alive, nowNs);
-        long nextNs = Math.min(audience.merge.dueNs(), audience.broadcast.onTick(alive, nowNs));
-        duesNs.set(audience.index, nextNs);
-        return nextNs;
+        return Math.min(
+                audience.merge.dueNs(), audience.tick(alive, audience.attendance.look(room, alive, nowNs), nowNs));
     }
 
     private void remove(Audience audience) {
-        Audience last = all.getLast();
-        all.set(audience.index, last);
-        duesNs.set(audience.index, duesNs.getLong(last.index));
-        last.index = audience.index;
-        all.removeLast();
-        duesNs.removeLong(all.size());
+        timetable.remove(audience);
         byRoom.remove(audience.room);
-        rooms.set(all.size());
+        rooms.set(byRoom.size());
         feed.drop(audience.room);
     }
 }

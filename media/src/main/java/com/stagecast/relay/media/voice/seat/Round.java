@@ -7,11 +7,9 @@ import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.Queue;
 
 /** Visits every seat twice a second, a few at a time, for what concerns many at once: leases, a drain or a room's end. */
 public final class Round {
-    private static final int STEPS_PER_ROUND = 25;
 
     /** A drain asks this many listeners a second to move, or more if its deadline is near. */
     private static final int MOVES_PER_SECOND = 1000;
@@ -22,9 +20,8 @@ public final class Round {
     private final Env env;
     private final Seats seats;
     private final Rules rules;
-    private final Queue<Seat> round;
-    private int leftInRound;
-    private int stepsLeft;
+    private final Rota<Seat> round;
+    private long movesLeft;
     private int roundsToCheckRemovals;
 
     public Round(Env env, Seats seats, Rules rules) {
@@ -47,35 +44,32 @@ public final class Round {
         if (seats.standbys().step()) {
             round.stream().filter(seat -> seat.state() == Seat.State.SEATED).forEach(seat -> seat.tend(nowNs));
         }
-        if (stepsLeft == 0) {
-            stepsLeft = STEPS_PER_ROUND;
-            leftInRound = round.size();
+        if (round.isAtStart()) {
             roundsToCheckRemovals = Math.max(-1, roundsToCheckRemovals - 1);
         }
-        int visits = Math.ceilDiv(leftInRound, stepsLeft--);
-        leftInRound -= visits;
         long drainByMs = rules.drainByMs();
         long leftMs = drainByMs == 0 ? Long.MAX_VALUE : drainByMs - env.wallMs();
-        long moves =
+        movesLeft =
                 Math.max(MOVES_PER_SECOND, 4000L * round.size() / Math.max(1, leftMs)) * Pace.STEP_NS / Timing.SECOND;
-        for (; visits > 0; visits--) {
-            Seat seat = round.remove();
+        round.step(seat -> {
             if (seat.state() == Seat.State.SEATED || seat.state() == Seat.State.STANDING_BY) {
                 visit(seat, leftMs <= 0, nowNs);
             }
-            if (seat.state() == Seat.State.SEATED && (moves > 0 || seat.wasAskedToMove)) {
-                boolean leaveCell = rules.mustLeaveCell(seat.audience.room);
-                boolean asks = leaveCell || drainByMs != 0;
-                // Asking again is free, or those who cannot move would keep the rest from being asked.
-                moves -= asks && !seat.wasAskedToMove ? 1 : 0;
-                seat.wasAskedToMove = asks;
-                if (asks) {
-                    seat.askToMove(leaveCell);
-                }
+            if (seat.state() == Seat.State.SEATED && (movesLeft > 0 || seat.wasAskedToMove)) {
+                askToMoveIfNeeded(seat, drainByMs != 0);
             }
-            if (seat.state() != Seat.State.CLOSED) {
-                round.add(seat);
-            }
+            return seat.state() != Seat.State.CLOSED;
+        });
+    }
+
+    private void askToMoveIfNeeded(Seat seat, boolean isDraining) {
+        boolean leaveCell = rules.mustLeaveCell(seat.audience.room);
+        boolean asks = leaveCell || isDraining;
+        // Asking again is free, or those who cannot move would keep the rest from being asked.
+        movesLeft -= asks && !seat.wasAskedToMove ? 1 : 0;
+        seat.wasAskedToMove = asks;
+        if (asks) {
+            seat.askToMove(leaveCell);
         }
     }
 

@@ -5,14 +5,12 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a participant's seat on this server, and counts the seats in each state. */
 public final class SeatTable {
     /** Every seat, in the order of the round's visits. Closed ones drop out when their turn comes. */
-    final Queue<Seat> round = new ArrayDeque<>();
+    final Rota<Seat> round = new Rota<>();
 
     private final Long2ObjectMap<Index<String, Seat>> byRoom = new Long2ObjectOpenHashMap<>();
     private final int[] counts = new int[Seat.State.CLOSED.ordinal()];

@@ -1,8 +1,9 @@
-package com.stagecast.relay.media.voice.remote;
+package com.stagecast.relay.media.voice.shard;
 
 import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.RoomAudio;
 import com.stagecast.relay.media.voice.delivery.Wave;
-import com.stagecast.relay.media.voice.seat.Seat;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Session;
@@ -22,23 +23,33 @@ final class Playback extends Wave.Member {
     static final String NOBODY = "?";
 
     private final Shared server;
-    private final Seat seat;
+    private final RoomAudio audio;
     private long spentUntilNs;
     private long coverEndNs;
     private long staleUntilNs;
     private String behind = NOBODY;
+    private boolean isSeated;
     private boolean inDoubt;
     private byte repeats;
 
-    Playback(Shared server, Seat seat, Session session) {
+    Playback(Shared server, RoomAudio audio, Session session) {
         super(session, server.env().random());
         this.server = server;
-        this.seat = seat;
+        this.audio = audio;
     }
 
     @Override
     protected boolean isStandby() {
-        return seat.state() == Seat.State.STANDING_BY;
+        return !isSeated;
+    }
+
+    /** From now on it plays unasked. */
+    void seat() {
+        isSeated = true;
+    }
+
+    Broadcast broadcast() {
+        return audio.broadcast();
     }
 
     /** The server whose absence starts this listener's audio. */
@@ -99,7 +110,7 @@ final class Playback extends Wave.Member {
         } else {
             coverEndNs = nowNs + COVER_NS;
             place(nowNs);
-            spentUntilNs += ALLOWANCE.costNs() * seat.audience.broadcast.cover(this, after, nowNs);
+            spentUntilNs += ALLOWANCE.costNs() * broadcast().cover(this, after, nowNs);
             server.env().counters().get("covers_total").increment();
         }
     }
@@ -114,7 +125,7 @@ final class Playback extends Wave.Member {
     }
 
     void catchUp(Mark after, Mark upTo, long nowNs) {
-        spentUntilNs += ALLOWANCE.costNs() * seat.audience.broadcast.catchUp(this, after, upTo, nowNs);
+        spentUntilNs += ALLOWANCE.costNs() * broadcast().catchUp(this, after, upTo, nowNs);
     }
 
     void endCover(long nowNs) {
@@ -140,18 +151,14 @@ final class Playback extends Wave.Member {
 
     /** Puts it in the wave that fits its state. */
     void place(long nowNs) {
-        place(
-                (seat.state() == Seat.State.SEATED && !inDoubt) || (nowNs < coverEndNs && !playsUnasked())
-                        ? ""
-                        : behind,
-                nowNs);
+        place((isSeated && !inDoubt) || (nowNs < coverEndNs && !playsUnasked()) ? "" : behind, nowNs);
     }
 
     private void place(String waitingFor, long nowNs) {
-        boolean moved = seat.audience.broadcast.place(this, repeats, waitingFor, nowNs);
+        boolean moved = broadcast().place(this, repeats, waitingFor, nowNs);
         recount();
         if (moved) {
-            server.seats().audiences.wake(seat.audience, nowNs);
+            audio.wake(nowNs);
         }
     }
 }

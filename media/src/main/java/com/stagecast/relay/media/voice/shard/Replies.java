@@ -1,4 +1,4 @@
-package com.stagecast.relay.media.voice.remote;
+package com.stagecast.relay.media.voice.shard;
 
 import com.stagecast.relay.media.voice.admission.Admission;
 import com.stagecast.relay.protocol.env.Address;

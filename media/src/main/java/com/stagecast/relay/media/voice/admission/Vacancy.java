@@ -1,0 +1,13 @@
+package com.stagecast.relay.media.voice.admission;
+
+/**
+ * Whom the server as a whole can take just now.
+ *
+ * @param hasSeat whether a seat is free for a newcomer
+ * @param hasSeatElsewhere whether, if none is, another server may have one
+ * @param hasPlaceForStandby whether it can stand by for one more
+ * @param checking how many tokens are being checked
+ * @param joining how many joins wait for their commit
+ */
+public record Vacancy(
+        boolean hasSeat, boolean hasSeatElsewhere, boolean hasPlaceForStandby, int checking, int joining) {}

@@ -1,0 +1,38 @@
+package com.stagecast.relay.media.voice.delivery;
+
+import com.stagecast.relay.media.voice.load.Headroom;
+import com.stagecast.relay.media.voice.load.Outlook;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.load.Strain;
+import com.stagecast.relay.protocol.env.Env;
+
+/** One thread's means of sending audio, and the controller of its load. */
+public final class Sender {
+    public final Pace pace;
+    public final Headroom headroom;
+    public final FanOut fanOut;
+    public final Wards wards;
+
+    /** Takes a fixed number of frames for each datagram, or 0 to bundle by load. */
+    public Sender(Env env, int framesPerDatagram) {
+        pace = new Pace(env.counters(), framesPerDatagram);
+        headroom = new Headroom(pace);
+        fanOut = new FanOut(env, pace);
+        wards = new Wards(env);
+    }
+
+    /** Call it every {@link Pace#STEP_NS}, with the thread's own load and listeners. */
+    public Strain step(double cpu, int seated, int joining, Outlook outlook, long nowNs) {
+        pace.share.onOwed(seated / pace.framesPerDatagram());
+        pace.onWait(outlook.readDelayNs() - Broadcast.GRACE_NS);
+        pace.adapt(cpu, outlook.queueNs(), nowNs);
+        headroom.step(seated, joining, outlook.growth(), nowNs);
+        pace.onQueueOfAll(outlook.queueOfAllNs());
+        return new Strain(
+                headroom.isFull(),
+                pace.isTight() || pace.isCongested(),
+                headroom.lacksTimeFor(outlook.growth()),
+                pace.lagNs(),
+                pace.cycle());
+    }
+}

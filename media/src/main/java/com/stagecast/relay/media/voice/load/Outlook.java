@@ -1,0 +1,13 @@
+package com.stagecast.relay.media.voice.load;
+
+/**
+ * What each of a server's threads needs to know of the whole, in order to set its own pace.
+ *
+ * @param readDelayNs how long what the bridges send waits before it is read
+ * @param queueNs how long audio waits in the network, for most of the listeners who can tell
+ * @param queueOfAllNs the same, for most of all who are seated
+ * @param growth by what factor the loss of the worst machine would multiply the listeners
+ */
+public record Outlook(long readDelayNs, long queueNs, long queueOfAllNs, double growth) {
+    public static final Outlook CALM = new Outlook(0, 0, 0, 1);
+}

@@ -1,0 +1,276 @@
+package com.stagecast.relay.media.voice.shard;
+
+import com.stagecast.relay.media.voice.delivery.RoomAudio;
+import com.stagecast.relay.media.voice.load.Panel;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One native listener's session: its lease, its address and its requests. What concerns only its audio is done here, and
+ * the rest is mailed to its seat. The public methods are those that the hub mails back.
+ */
+public final class Connection {
+    private static final long LEASE_NS = Request.LEASE_MS * Timing.MS;
+
+    /** In a rush many give up on a join before its welcome arrives, and audio to those only lengthens the rush. */
+    private static final long FIRST_LEASE_NS = 2500 * Timing.MS;
+
+    private static final Standing[] STANDINGS = Standing.values();
+
+    private final Shared server;
+    private final Session session;
+    private @Nullable SeatAtHub seat;
+    private @Nullable Playback playback;
+    private @Nullable Greeting greeting; // kept until the listener shows that it has arrived
+    private long leaseEndNs = Long.MAX_VALUE; // until the welcome, the hub bounds the wait
+    private byte standing; // fits in padding
+    private boolean toldPlays;
+    private boolean toldHeard;
+
+    /** When the hello came, and what a repeat of it is told. */
+    private record Greeting(long helloNs, Reply answer) {}
+
+    Connection(Shared server, Session session) {
+        this.server = server;
+        this.session = session;
+        greeting = new Greeting(server.env().nowNs(), new Reply.Pending());
+        server.counts()[standing]++;
+    }
+
+    /** The hub has made it a seat, which is yet to be confirmed. */
+    public void onReserved(SeatAtHub itsSeat, RoomAudio audio) {
+        seat = itsSeat;
+        playback = new Playback(server, audio, session);
+        become(Standing.JOINING);
+    }
+
+    public void onJoined(Reply.Joined joined, Reply.Advice advice) {
+        long nowNs = server.env().nowNs();
+        sit();
+        welcome(joined, advice, nowNs);
+        playback().catchUp(Mark.NONE, Mark.LAST, nowNs);
+    }
+
+    /** Takes the name of the listener's server. Without one, or if that is absent, the listener is covered at once. */
+    public void onStandingBy(String itsServer) {
+        long nowNs = server.env().nowNs();
+        become(Standing.STANDING_BY);
+        playback().standBy(itsServer, nowNs);
+        welcome(null, Reply.Advice.NONE, nowNs);
+        if (itsServer.isEmpty()) {
+            playback().broadcast().cover(playback(), Mark.NONE, nowNs);
+        } else if (playback().plays()) {
+            playback().catchUp(Mark.FIRST, Mark.LAST, nowNs);
+        }
+        if (playback().plays()) {
+            tell(SeatAtHub::onCover);
+        }
+    }
+
+    /**
+     * Audio waits until the listener has answered, which costs one that is there a round trip and no frame. A crowd that
+     * rejoins would otherwise be sent everything twice, until its first pings had got through the jam.
+     */
+    public void onContested() {
+        playback().doubt(server.env().nowNs());
+        send(new Reply.Challenge(0));
+    }
+
+    /** Hellos can overtake each other, so a session that has only just begun may be the one that its listener counts on. */
+    public void onRedialled() {
+        if (greeting != null) {
+            server.replies().sayFarewell(session, Reason.UNAVAILABLE);
+        }
+    }
+
+    public void send(Reply reply) {
+        server.replies().send(session, reply);
+    }
+
+    /** The last that the hub sends. The reason is null if the listener has gone, and need not be told. */
+    public void close(@Nullable Reason reason) {
+        become(Standing.CLOSED);
+        if (playback != null) {
+            playback.broadcast().remove(playback);
+        }
+        server.onClosed().accept(session.id());
+        server.addressChecks().forget(session.id());
+        if (reason != null) {
+            server.replies().sayFarewell(session, reason);
+        }
+    }
+
+    Session session() {
+        return session;
+    }
+
+    Standing standing() {
+        return STANDINGS[standing];
+    }
+
+    void onHelloAgain(long nowNs) {
+        if (greeting != null && playback != null && playback.spend(nowNs)) {
+            if (standing() != Standing.JOINING) {
+                leaseEndNs = Math.min(nowNs + firstLeaseNs(), greeting.helloNs() + LEASE_NS);
+            }
+            send(greeting.answer());
+        }
+    }
+
+    void onRequest(Address from, Reader message, long nowNs) {
+        if (!playback().spend(nowNs)) {
+            return;
+        }
+        Request request = Request.read(message);
+        boolean played = playback().plays();
+        serve(from, request, nowNs);
+        if (standing() == Standing.STANDING_BY) {
+            if (playback().plays() ? !played : request instanceof Request.Resend) {
+                tell(SeatAtHub::onCover);
+            }
+            tellOfPlaying(nowNs);
+        }
+    }
+
+    /** Called about twice a second. */
+    void tend(long nowNs) {
+        if (nowNs >= leaseEndNs) {
+            server.env().counters().get("leases_expired_total").increment();
+            tell(SeatAtHub::onGone);
+        } else if (standing() == Standing.STANDING_BY) {
+            playback().place(nowNs);
+            tellOfPlaying(nowNs);
+        }
+    }
+
+    private void serve(Address from, Request request, long nowNs) {
+        if (request instanceof Request.Leave) {
+            tell(SeatAtHub::onGone);
+        } else if (standing() == Standing.JOINING) {
+            server.env().counters().dropped("not_seated").increment();
+        } else if (server.stalls().isReadingBacklog(nowNs)) {
+            server.env().counters().dropped("waited_out_a_stall").increment();
+        } else if (!from.equals(session.peer())) {
+            onNewAddress(from, request, nowNs);
+        } else {
+            playback().onStillThere(request instanceof Request.Proof proof ? proof.after() : Mark.NONE, nowNs);
+            switch (request) {
+                case Request.Ping ping -> onPing(ping, nowNs);
+                case Request.Resend resend -> playback().onResend(resend, nowNs);
+                case Request.Cover cover -> playback().onCover(cover, nowNs);
+                case Request.Warn warn -> playback().broadcast().warn(playback(), warn.after(), nowNs);
+                case Request.Rest _ -> playback().endCover(nowNs);
+                case Request.Renew _ -> tell(SeatAtHub::onRenew);
+                case Request.Show show -> tell(atHub -> atHub.onShow(show.ticket()));
+                case Request.Proof _, Request.Leave _ -> {}
+            }
+        }
+    }
+
+    private void onPing(Request.Ping ping, long nowNs) {
+        if (greeting != null && !mayPrecedeWelcome(ping, greeting, nowNs)) {
+            greeting = null;
+            tell(SeatAtHub::onWelcomed);
+            if (standing() == Standing.CLOSED) {
+                return;
+            }
+        }
+        leaseEndNs = nowNs + LEASE_NS;
+        playback().onPing(ping);
+        if (ping.wantsSeat()) {
+            sit(); // Its place was reserved, so the hub will agree.
+        }
+        playback().place(nowNs);
+        if (standing() == Standing.STANDING_BY && !playback().plays() && ping.experience() == null) {
+            send(new Reply.Pong(ping.askedNs(), nowNs / 1000, false, Reply.Advice.NONE));
+            return;
+        }
+        tellOfPlaying(nowNs);
+        Panel.Report strain = new Panel.Report(
+                session.peer(),
+                ping.strainMs(),
+                ping.askedNs(),
+                nowNs,
+                server.stalls().onTimeNs(nowNs));
+        tell(atHub -> atHub.onPing(ping, strain));
+    }
+
+    /** A listener who needs its standby at once pings it with the hello, and may yet lose the welcome. */
+    private boolean mayPrecedeWelcome(Request.Ping ping, Greeting sent, long nowNs) {
+        return standing() == Standing.STANDING_BY && !ping.wantsSeat() && nowNs - sent.helloNs() < FIRST_LEASE_NS;
+    }
+
+    /** Nothing but a challenge goes to an address until it has answered one, however authentic the request. */
+    private void onNewAddress(Address from, Request request, long nowNs) {
+        if (!server.addressChecks().prove(session.id(), from, request)) {
+            server.replies().sendTo(session, from, server.addressChecks().challenge(session.id(), from));
+            return;
+        }
+        playback().moveTo(from);
+        playback().onStillThere(Mark.NONE, nowNs);
+        tell(atHub -> atHub.onAddress(from));
+        server.env().counters().get("address_changes_total").increment();
+        Mark after = ((Request.Proof) request).after();
+        if (after.equals(Mark.NONE)) {
+            return;
+        } else if (playback().plays()) {
+            playback().catchUp(after, Mark.LAST, nowNs);
+        } else {
+            playback().cover(after, nowNs);
+        }
+    }
+
+    private void welcome(Reply.@Nullable Joined joined, Reply.Advice advice, long nowNs) {
+        leaseEndNs = nowNs + firstLeaseNs();
+        AudioKeys keys = playback().keys(playback().broadcast().roomKey);
+        long helloNs = Objects.requireNonNull(greeting).helloNs();
+        greeting = new Greeting(helloNs, new Reply.Welcome(helloNs / 1000, keys, joined, advice));
+        send(greeting.answer());
+        playback().place(nowNs);
+    }
+
+    /** A standby sends nothing, so it waits as long as the listener takes it to. */
+    private long firstLeaseNs() {
+        return standing() == Standing.STANDING_BY ? LEASE_NS : FIRST_LEASE_NS;
+    }
+
+    private void sit() {
+        become(Standing.SEATED);
+        playback().seat();
+    }
+
+    private void become(Standing next) {
+        server.counts()[standing]--;
+        standing = (byte) next.ordinal();
+        server.counts()[standing]++;
+    }
+
+    private void tellOfPlaying(long nowNs) {
+        boolean plays = standing() == Standing.STANDING_BY && playback().plays();
+        boolean isHeard = plays && leaseEndNs - nowNs > LEASE_NS - Timing.SECOND;
+        if (plays != toldPlays || isHeard != toldHeard) {
+            toldPlays = plays;
+            toldHeard = isHeard;
+            tell(atHub -> atHub.onPlaying(plays, isHeard));
+        }
+    }
+
+    private void tell(Consumer<SeatAtHub> news) {
+        SeatAtHub to = Objects.requireNonNull(seat);
+        server.toHub().send(() -> news.accept(to));
+    }
+
+    private Playback playback() {
+        return Objects.requireNonNull(playback);
+    }
+}

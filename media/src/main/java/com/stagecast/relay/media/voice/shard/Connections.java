@@ -1,0 +1,167 @@
+package com.stagecast.relay.media.voice.shard;
+
+import com.stagecast.relay.core.mesh.Guests;
+import com.stagecast.relay.media.voice.admission.Gate;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.seat.Rota;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Mailbox;
+import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.secure.Acceptor;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One thread's sessions with listeners who speak the native protocol. It hands each datagram to its connection. */
+public final class Connections implements Guests {
+    /** A listener gives up on a hello after 640 ms of silence. */
+    private static final long OPEN_WITHIN_NS = 450 * Timing.MS;
+
+    /** A hello that took this long to open may wait as long again for its token's check, so it is answered first. */
+    private static final long SLOW_HELLO_NS = 200 * Timing.MS;
+
+    private final Env env;
+    private final Gate gate;
+    private final Hub hub;
+    private final Mailbox toHub;
+    private final Replies replies;
+    private final Stalls stalls;
+    private final Shared shared;
+    private final Long2ObjectMap<Connection> bySession = new Long2ObjectOpenHashMap<>();
+    private final Rota<Connection> round = new Rota<>();
+
+    public Connections(Env env, Pace pace, Gate gate, Hub hub, Mailbox toHub) {
+        this.env = env;
+        this.gate = gate;
+        this.hub = hub;
+        this.toHub = toHub;
+        replies = new Replies(env);
+        stalls = new Stalls(pace, env.nowNs());
+        shared = new Shared(
+                env,
+                toHub,
+                pace,
+                new HashMap<>(),
+                new int[Standing.values().length],
+                new AddressChecks(env.random()),
+                replies,
+                stalls,
+                bySession::remove);
+    }
+
+    public int seated() {
+        return shared.counts()[Standing.SEATED.ordinal()];
+    }
+
+    public int joining() {
+        return shared.counts()[Standing.JOINING.ordinal()];
+    }
+
+    boolean isEmpty() {
+        return round.isEmpty();
+    }
+
+    /** Takes the names of the cluster's nodes. */
+    public void setServers(List<String> names) {
+        shared.servers().clear();
+        names.forEach(name -> shared.servers().put(name, name));
+    }
+
+    @Override
+    public long busyForNs(Caller caller, int opening) {
+        if (stalls.isReadingBacklog(env.nowNs())) {
+            return Stalls.BACKLOG_NS;
+        }
+        return caller == Caller.TICKET ? gate.busyForTicketNs() : gate.busyForNs(opening, env.nowNs());
+    }
+
+    @Override
+    public long openWithinNs() {
+        return OPEN_WITHIN_NS;
+    }
+
+    @Override
+    public void onHello(Acceptor.Hello hello, Consumer<Boolean> onChecked) {
+        if (bySession.containsKey(hello.session().id())) {
+            return; // Session numbers travel in the clear, so a hello must not be able to take over another's.
+        }
+        if (hello.caller() == Caller.TOKEN) {
+            JoinRequest request = JoinRequest.read(new Reader(hello.body()));
+            Hub.Applicant applicant = connect(hello.session(), onChecked);
+            gate.onJoin();
+            toHub.send(() -> hub.join(applicant, request, hello.offeredNs()));
+            if (env.nowNs() - hello.offeredNs() > SLOW_HELLO_NS) {
+                replies.send(hello.session(), new Reply.Pending());
+            }
+        } else {
+            String behind = hello.body().length == 0 ? Playback.NOBODY : new Reader(hello.body()).text();
+            Hub.Applicant applicant = connect(hello.session(), onChecked);
+            gate.onStandby();
+            toHub.send(() -> hub.standBy(applicant, hello.ticket(), behind));
+        }
+    }
+
+    @Override
+    public void onHelloAgain(long session) {
+        Connection connection = bySession.get(session);
+        if (connection != null) {
+            connection.onHelloAgain(env.nowNs());
+        } else {
+            replies.repeatFarewell(session);
+        }
+    }
+
+    @Override
+    public void onDatagram(Address from, int type, long session, Reader datagram) {
+        if (type == Datagram.LOCATE || type == Datagram.TIME_QUERY) {
+            Reader question = new Reader(Arrays.copyOf(datagram.array(), datagram.limit()));
+            question.skip(datagram.position());
+            toHub.send(() -> hub.ask(from, type, session, question));
+            return;
+        }
+        Connection connection = type == Datagram.SEALED ? bySession.get(session) : null;
+        if (connection == null || connection.standing() == Standing.APPLYING) {
+            env.counters().dropped("unknown_session").increment();
+            replies.repeatFarewell(session);
+            return;
+        }
+        Reader message = connection.session().open(datagram);
+        if (message == null) {
+            env.counters().dropped("forged_or_replayed").increment();
+        } else if (message.remaining() < Reply.Challenge.BYTES
+                && !from.equals(connection.session().peer())) {
+            env.counters().dropped("unproved_address").increment();
+        } else {
+            connection.onRequest(from, message, env.nowNs());
+        }
+    }
+
+    /** Call it every {@link Pace#STEP_NS}. */
+    public void step(long nowNs) {
+        round.step(connection -> {
+            if (connection.standing() != Standing.CLOSED) {
+                connection.tend(nowNs);
+            }
+            return connection.standing() != Standing.CLOSED;
+        });
+        stalls.step(nowNs);
+        replies.step(nowNs);
+    }
+
+    private Hub.Applicant connect(Session session, Consumer<Boolean> onChecked) {
+        Connection connection = new Connection(shared, session);
+        bySession.put(session.id(), connection);
+        round.add(connection);
+        return new Hub.Applicant(connection, session.peer(), onChecked);
+    }
+}

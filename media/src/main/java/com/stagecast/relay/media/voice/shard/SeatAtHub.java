@@ -1,0 +1,29 @@
+package com.stagecast.relay.media.voice.shard;
+
+import com.stagecast.relay.media.voice.load.Panel;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.Request;
+
+/** What a connection tells its seat. Each call is mailed to the hub's thread, where the seat may have closed meanwhile. */
+public interface SeatAtHub {
+    /** The listener has shown that it got its welcome. */
+    void onWelcomed();
+
+    /** A ping that needs the hub's advice, or asks for the seat. The seat answers it. */
+    void onPing(Request.Ping ping, Panel.Report strain);
+
+    /** A standby has begun to play, or has sent frames again. */
+    void onCover();
+
+    /** Whether a standby plays, and whether its listener has just been heard. It is told of each change. */
+    void onPlaying(boolean plays, boolean isHeard);
+
+    void onAddress(Address proved);
+
+    void onRenew();
+
+    void onShow(byte[] ticket);
+
+    /** The listener has left, or its lease has run out. */
+    void onGone();
+}

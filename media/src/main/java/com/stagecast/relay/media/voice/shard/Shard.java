@@ -1,0 +1,121 @@
+package com.stagecast.relay.media.voice.shard;
+
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.roll.Absences;
+import com.stagecast.relay.media.roster.Intake;
+import com.stagecast.relay.media.voice.admission.Gate;
+import com.stagecast.relay.media.voice.admission.Vacancy;
+import com.stagecast.relay.media.voice.delivery.Mirror;
+import com.stagecast.relay.media.voice.delivery.Sender;
+import com.stagecast.relay.media.voice.load.Outlook;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.load.Strain;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.env.Mailbox;
+import com.stagecast.relay.protocol.wire.Reader;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a voice server's threads for listeners. It has a socket, handshakes, connections and waves of its own, and
+ * shares nothing with the hub or the other shards but mail. The hub builds it, and may then use only its mailboxes and
+ * the methods that send.
+ */
+public final class Shard implements Machine {
+    /** For frames, absences and roll calls, which must not wait behind replies. */
+    private final Mailbox audio;
+
+    private final Mailbox replies;
+    private final Mailbox echoes;
+    private final Env env;
+    private final Sender sender;
+    private final Mirror.Home mirrors;
+    private final Gate gate;
+    private final Connections connections;
+    private final Machine reception;
+    private Outlook outlook = Outlook.CALM;
+    private Vacancy vacancy = new Vacancy(true, false, true, 0, 0);
+    private Report report = Report.EMPTY;
+    private long stepAtNs;
+
+    /** How a shard fares, and how many listeners it has. */
+    public record Report(Strain strain, int seated, int joining) {
+        public static final Report EMPTY = new Report(Strain.NONE, 0, 0);
+    }
+
+    /** What the hub needs in order to answer one thread's connections. */
+    public record Way(Mailbox replies, Mirror.@Nullable Home mirrors) {
+        /** For those on the hub's own thread. */
+        public static final Way DIRECT = new Way(Mailbox.DIRECT, null);
+    }
+
+    public Shard(Env env, Env hubEnv, Mesh mesh, Intake intake, int framesPerDatagram, Function<Way, Hub> hub) {
+        this.env = env;
+        audio = Mailbox.to(env);
+        replies = Mailbox.to(env);
+        echoes = Mailbox.to(hubEnv);
+        Mailbox toHub = Mailbox.to(hubEnv);
+        sender = new Sender(env, framesPerDatagram);
+        mirrors = new Mirror.Home(env, sender, audio, replies);
+        gate = new Gate(
+                sender.pace,
+                sender.headroom,
+                () -> vacancy,
+                withTurn -> toHub.send(() -> intake.onTurnedAway(withTurn)));
+        connections = new Connections(env, sender.pace, gate, hub.apply(new Way(replies, mirrors)), toHub);
+        reception = mesh.receptionOn(env, connections);
+    }
+
+    /** Runs a task on the hub's thread once this shard has taken all the audio that was sent to it before. */
+    void sendEcho(Runnable atHub) {
+        audio.offer(() -> echoes.send(atHub));
+    }
+
+    /** Tells it how the server fares, and has the hub told how it does. */
+    void sendOutlook(Outlook newOutlook, Vacancy newVacancy, Consumer<Report> atHub) {
+        audio.offer(() -> {
+            outlook = newOutlook;
+            vacancy = newVacancy;
+            Report last = report;
+            echoes.send(() -> atHub.accept(last));
+        });
+    }
+
+    void sendAbsence(Consumer<Absences.Watcher> news) {
+        audio.send(() -> news.accept(sender.wards));
+    }
+
+    void sendServers(List<String> names) {
+        audio.send(() -> connections.setServers(names));
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        sender.pace.share.onReceived();
+        reception.onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        long nowNs = env.nowNs();
+        if (nowNs >= stepAtNs) {
+            stepAtNs = nowNs + Pace.STEP_NS;
+            step(nowNs);
+        }
+        long dueNs = Math.min(mirrors.onTick(nowNs), reception.onTick());
+        boolean hasMore = sender.fanOut.sendSlice(connections.seated());
+        return hasMore ? nowNs : connections.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
+    }
+
+    private void step(long nowNs) {
+        int seated = connections.seated();
+        int joining = connections.joining();
+        report = new Report(sender.step(env.load(), seated, joining, outlook, nowNs), seated, joining);
+        gate.step(nowNs);
+        connections.step(nowNs);
+    }
+}
