@@ -17,6 +17,7 @@ import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.ingest.Whip;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Courier;
 import com.stagecast.relay.edge.session.Doorman;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.SessionRequests;
@@ -24,6 +25,7 @@ import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.edge.socket.Sockets;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.edge.whep.Playback;
+import com.stagecast.relay.edge.whep.Transmitter;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
@@ -74,7 +76,8 @@ public final class Edge implements Signalling.Openers {
 
         Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
         webRtc = new WebRtcPort(webRtcSocket.env(), identity);
-        playback = new Playback(context, voice, webRtc, timers, resources);
+        Transmitter own = new Transmitter(webRtcSocket.env(), new Courier(env, Runnable::run, voice.threadPace()));
+        playback = new Playback(context, voice, webRtc, List.of(own), timers, resources);
         webRtcSocket.start().accept(new Machine() {
             @Override
             public void onDatagram(Address from, Reader datagram) {

@@ -36,7 +36,7 @@ final class SocketListener implements SeatEvents, Session {
     private long shownNs = Long.MIN_VALUE / 2;
     private long coveredNs = Long.MIN_VALUE / 2;
 
-    private record Place(SocketListeners.Crowd crowd, Section section, Section.Member member) {}
+    private record Place(SocketListeners.Crowd crowd, SocketPlayback playback) {}
 
     /** {@code behind} names the server that this one stands by for, if any. */
     SocketListener(SocketListeners listeners, Channel channel, Client client, String behind, boolean withPlaces) {
@@ -56,18 +56,16 @@ final class SocketListener implements SeatEvents, Session {
         return !seated;
     }
 
-    /** See {@link Section.Member#enclose}. */
+    /** See {@link SocketOutput#enclose}. */
     void enclose(byte @Nullable [] status) {
         if (place != null) {
-            place.member().enclose(status);
+            place.playback().output.enclose(status);
         }
     }
 
     /** Names a standby if the listener needs another. Call it about once a second. */
     void tend() {
-        if (place != null) {
-            place.section().setFed(sockets.voice.local().isFeedAlive(place.crowd().room));
-        }
+
         soundOut();
         Node other = handle().otherStandby(standby == null ? "" : standby.name());
         if (other != null) {
@@ -107,7 +105,7 @@ final class SocketListener implements SeatEvents, Session {
         } else if (order.equals("cover") && nowNs - coveredNs >= AGAIN_AFTER_NS) {
             coveredNs = nowNs;
             sockets.env.counters().get("covers_total").increment();
-            place.section().cover(place.member());
+            place.playback().cover();
             handle().onCover();
         } else if (order.startsWith(SHOW) && nowNs - shownNs >= AGAIN_AFTER_NS) {
             shownNs = nowNs;
@@ -120,16 +118,15 @@ final class SocketListener implements SeatEvents, Session {
         participant = name;
         Place entered = enter(room);
         client.onOpened(this, "");
-        if (place != null && sockets.voice.absences().isAbsent(behind)) {
-            entered.section().onAbsent(behind, Long.MIN_VALUE);
+        entered.playback().place();
+        if (entered.playback().plays()) {
             handle().onCover();
         }
     }
 
     @Override
     public boolean isCovered() {
-        return sockets.env.nowNs() - coveredNs < Section.COVER_NS
-                || sockets.voice.absences().isAbsent(behind);
+        return place != null && place.playback().plays();
     }
 
     @Override
@@ -138,11 +135,10 @@ final class SocketListener implements SeatEvents, Session {
         seated = true;
         sockets.env.counters().get("socket_listeners").add(1);
         if (place == null) {
-            Place entered = enter(room);
-            entered.section().seat(entered.member(), false);
+            enter(room).playback().seat();
             client.onOpened(this, "");
         } else {
-            place.section().seat(place.member(), true);
+            place.playback().seat();
             client.onChanged();
         }
     }
@@ -162,7 +158,7 @@ final class SocketListener implements SeatEvents, Session {
     public Status status() {
         SocketListeners.Crowd crowd = place == null ? null : place.crowd();
         return Status.ofListener(
-                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs, false, mustMove);
+                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs(), false, mustMove);
     }
 
     @Override
@@ -178,7 +174,7 @@ final class SocketListener implements SeatEvents, Session {
         handle().close();
         if (place != null) {
             sockets.env.counters().get("socket_listeners").add(seated ? -1 : 0);
-            place.section().remove(place.member());
+            place.playback().close();
             place.crowd().leave();
             place = null;
         }
@@ -186,8 +182,7 @@ final class SocketListener implements SeatEvents, Session {
 
     private Place enter(long room) {
         SocketListeners.Crowd crowd = listeners.enter(room);
-        Section section = crowd.sectionOf(channel);
-        place = new Place(crowd, section, section.add(channel, behind, withPlaces));
+        place = new Place(crowd, new SocketPlayback(sockets.env, channel, crowd.wavesOf(channel), behind, withPlaces));
         return place;
     }
 

@@ -1,10 +1,11 @@
 package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.edge.session.Client;
+import com.stagecast.relay.edge.session.Courier;
 import com.stagecast.relay.edge.session.Credential;
-import com.stagecast.relay.media.roll.Absences;
+import com.stagecast.relay.media.voice.delivery.Schedule;
+import com.stagecast.relay.media.voice.delivery.Waves;
 import com.stagecast.relay.media.voice.local.LocalListeners;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -13,17 +14,16 @@ import java.util.Map;
 
 /**
  * Browsers that listen over a WebSocket, or for which this server stands by. They are seated on the voice server's thread,
- * which hands each frame once to each HTTP thread. Those write the copies, so no socket can hold up the rest of the server.
+ * and sorted into waves by room and by HTTP thread.
  */
-final class SocketListeners implements Absences.Watcher {
+final class SocketListeners {
     final Sockets sockets;
 
     private final Map<Long, Crowd> crowds = new HashMap<>();
-    private final Map<EventLoop, Effort> efforts = new HashMap<>();
+    private final Map<EventLoop, Courier> couriers = new HashMap<>();
 
     SocketListeners(Sockets sockets) {
         this.sockets = sockets;
-        sockets.voice.absences().watch(this);
     }
 
     void seat(String shown, boolean withPlaces, Channel channel, Client client) {
@@ -48,51 +48,39 @@ final class SocketListeners implements Absences.Watcher {
         return crowd;
     }
 
-    @Override
-    public void onAbsent(String server, long owedSinceNs) {
-        crowds.values().forEach(crowd -> crowd.sections.values().forEach(each -> each.onAbsent(server, owedSinceNs)));
-    }
-
-    @Override
-    public void onPresent(String server, boolean restarted) {
-        crowds.values().forEach(crowd -> crowd.sections.values().forEach(each -> each.onPresent(server, restarted)));
-    }
-
     /** The sockets of one room. */
     final class Crowd {
         final long room;
-        long ageNs;
 
-        private final Map<EventLoop, Section> sections = new HashMap<>();
-        private final LocalListeners.Handle watch;
+        private final Map<EventLoop, Waves<SocketPlayback, SocketWave>> byThread = new HashMap<>();
+        private final LocalListeners.Subscription audio;
         private int size;
 
         private Crowd(long room) {
             this.room = room;
-            watch = sockets.voice.local().watch(room, this::onFrame);
+            audio = sockets.voice.local().subscribe(room);
         }
 
-        Section sectionOf(Channel channel) {
-            return sections.computeIfAbsent(channel.eventLoop(), this::open);
+        Waves<SocketPlayback, SocketWave> wavesOf(Channel channel) {
+            return byThread.computeIfAbsent(channel.eventLoop(), this::open);
+        }
+
+        long ageNs() {
+            return audio.schedule().ageNs();
         }
 
         void leave() {
             if (--size == 0) {
                 crowds.remove(room);
-                watch.close();
+                audio.close();
             }
         }
 
-        private Section open(EventLoop thread) {
-            Effort effort = efforts.computeIfAbsent(thread, _ -> new Effort(sockets.env, sockets.voice.threadPace()));
-            return new Section(sockets, thread, effort, sockets.voice.local().recent(room));
-        }
-
-        private void onFrame(Frame frame) {
-            ageNs = sockets.env.nowNs() - frame.captureNs();
-            int cycle = sockets.voice.threadPace().cycle();
-            int kept = sockets.voice.threadPace().kept();
-            sections.values().forEach(section -> section.onFrame(frame, cycle, kept));
+        private Waves<SocketPlayback, SocketWave> open(EventLoop thread) {
+            Courier courier =
+                    couriers.computeIfAbsent(thread, _ -> new Courier(sockets.env, thread, sockets.voice.threadPace()));
+            Schedule schedule = audio.schedule();
+            return new Waves<>(schedule, (form, behind) -> new SocketWave(sockets, courier, schedule, form, behind));
         }
     }
 }

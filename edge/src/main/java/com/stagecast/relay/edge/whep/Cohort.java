@@ -1,44 +1,54 @@
 package com.stagecast.relay.edge.whep;
 
-import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.media.voice.delivery.Schedule;
+import com.stagecast.relay.media.voice.delivery.Wave;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The players of one room that have the same owner and the same standby, as one of those two servers sees them. They
  * share a timeline and a numbering, so what the servers tell each other does not grow with the audience.
  */
-final class Cohort {
-    /** One turn of the {@link SendQueue}: about a millisecond. */
-    static final int MOST_PLAYERS = 128;
+final class Cohort extends Wave implements Tempo {
 
     final long id;
     final long room;
     final Terms terms;
     final Numbering numbering;
-    final Set<Track> tracks = new LinkedHashSet<>();
+    final Transmitter transmitter;
 
     private final Env env;
-    private final SendQueue queue;
+    private final VoiceServer voice;
+    private final Schedule schedule;
     private final Packer packer;
-    private final Queue<List<Frame>> waiting = new ArrayDeque<>();
-    private final List<Packet> packets = new ArrayList<>();
+    private final Set<Sealer> players = new LinkedHashSet<>();
+
+    /** For the transmitter's thread. */
     private final Writer scratch = new Writer();
-    private final Counter delivered;
-    private final Counter datagrams;
-    private final Counter tooOld;
-    private final Counter noPath;
+
+    /** The players, as that thread may read them. Null after a change. */
+    private @Nullable List<Sealer> sealers;
+
+    private Runnable beforeSend = () -> {};
     private Runnable onSent = () -> {};
     private Timeline timeline = Timeline.EMPTY;
-    private int framesPerPacket = 1;
+
+    /** Behind the timeline while the transmitter has packets, so that a mark never covers a frame that might not be sent. */
+    private Timeline marked = Timeline.EMPTY;
+
+    private Sent sent = Sent.NOTHING;
+    private int leastPacking = 1;
 
     /** How far a server has got, and how it packs. */
     record Mark(long index, int framesPerPacket, Timeline timeline) {
@@ -63,83 +73,112 @@ final class Cohort {
         }
     }
 
-    Cohort(Env env, SendQueue queue, Terms terms, Numbering numbering) {
-        this.queue = queue;
-        this.terms = terms;
+    Cohort(Env env, VoiceServer voice, Schedule schedule, Transmitter transmitter, Terms terms, Numbering numbering) {
+        super(schedule, "");
+        this.schedule = schedule;
         this.env = env;
+        this.voice = voice;
+        this.transmitter = transmitter;
+        this.terms = terms;
+        this.numbering = numbering;
         id = terms.id();
         room = terms.room();
-        packer = new Packer(Math.floorMod(id, Packer.PHASES), terms.longestUs(), this::onRun);
-        this.numbering = numbering;
-        delivered = env.counters().get("whep_deliveries_total");
-        datagrams = env.counters().get("whep_packets_total");
-        tooOld = env.counters().dropped("whep_too_old");
-        noPath = env.counters().dropped("whep_no_path");
+        packer = new Packer(Math.floorMod(id, Packer.PHASES), terms.longestUs());
     }
 
-    void whenSent(Runnable task) {
-        onSent = task;
+    void aroundEachSend(Runnable before, Runnable after) {
+        beforeSend = before;
+        onSent = after;
     }
 
-    void offer(Frame frame, int newFramesPerPacket) {
-        if (!timeline.isBefore(frame)) {
-            return;
+    void add(Track track) {
+        players.add(track.sealer);
+        sealers = null;
+    }
+
+    void remove(Track track) {
+        players.remove(track.sealer);
+        sealers = null;
+    }
+
+    /** It begins with the frames that came at the given time, except those that the other server's mark covers. */
+    void start(long sinceNs) {
+        schedule.start(this, sinceNs, env.nowNs());
+        transmitter.courier().wakeServer();
+    }
+
+    void stop() {
+        schedule.stop(this);
+    }
+
+    void packAtLeast(int frames) {
+        leastPacking = frames;
+    }
+
+    Sent sent() {
+        return sent;
+    }
+
+    long ageNs() {
+        return schedule.ageNs();
+    }
+
+    @Override
+    protected int size() {
+        return players.size();
+    }
+
+    @Override
+    protected Tempo tempo() {
+        return this;
+    }
+
+    @Override
+    public int cycle() {
+        return Math.max(leastPacking, voice.threadPace().cycle());
+    }
+
+    /** An Opus packet lasts 120 ms at most. */
+    @Override
+    public int kept() {
+        return sheds() ? Math.min(Pace.MOST_FRAMES, voice.threadPace().kept()) : cycle();
+    }
+
+    @Override
+    public long mostFrames(long frameNs, int frameBytes) {
+        return terms.longestUs() * 1000 / frameNs;
+    }
+
+    /** RTP has no beacons. */
+    @Override
+    protected long patienceNs() {
+        return Long.MAX_VALUE / 2;
+    }
+
+    @Override
+    protected boolean hasFixedCuts() {
+        return true;
+    }
+
+    @Override
+    protected boolean endsBundle(FrameHead frame, int bundle, long nowNs) {
+        return packer.endsBundle(frame, bundle, nowNs);
+    }
+
+    @Override
+    protected long send(long from, long to, boolean chained, long promiseNs, long nowNs) {
+        beforeSend.run();
+        List<Frame> frames = schedule.backlog.frames(from, to);
+        frames.removeIf(frame -> !timeline.isBefore(frame) || frame.hasExpired(nowNs + Packet.ON_ITS_WAY_OUT_NS));
+
+        List<Packet> packets = new ArrayList<>();
+        for (List<Frame> run : packer.runsOf(frames, sheds() ? Packer.UNCUT : schedule.bundle(this))) {
+            packets.add(number(run));
         }
-        framesPerPacket = newFramesPerPacket;
-        long wasDueNs = packer.dueNs();
-        packer.add(frame, framesPerPacket, env.nowNs());
-        if (packer.dueNs() != wasDueNs && packer.dueNs() != Long.MAX_VALUE) {
-            queue.timers.after(packer.dueNs() - env.nowNs(), this::flushIfDue);
+        if (!packets.isEmpty()) {
+            dispatch(packets);
         }
-    }
-
-    void forgetWaiting() {
-        packer.forget();
-        waiting.clear();
-    }
-
-    /** Returns how many packets it tried to send. */
-    int sendWaiting(Track.Spare spare) {
-        numberWaiting();
-        for (Track track : tracks) {
-            for (int i = 0; i < packets.size(); i++) {
-                send(track, packets.get(i), spare);
-            }
-        }
-        int count = packets.size() * tracks.size();
-        packets.clear();
-        onSent.run();
-        return count;
-    }
-
-    private void flushIfDue() {
-        if (env.nowNs() >= packer.dueNs()) {
-            packer.flush();
-        }
-    }
-
-    /** Only runs that are still in time are kept, which bounds the queue. */
-    private void onRun(List<Frame> run) {
-        while (!waiting.isEmpty() && waiting.element().getLast().isTooOld(env.nowNs())) {
-            tooOld.add((long) waiting.remove().size() * tracks.size());
-        }
-        waiting.add(run);
-        queue.add(this);
-    }
-
-    /** Frames are numbered only as they go out, so that a mark never covers one that this server might not send. */
-    private void numberWaiting() {
-        long sentByNs = env.nowNs() + Packet.ON_ITS_WAY_OUT_NS;
-        for (List<Frame> run = waiting.poll(); run != null; run = waiting.poll()) {
-            int from = 0;
-            while (from < run.size()
-                    && (!timeline.isBefore(run.get(from)) || run.get(from).hasExpired(sentByNs))) {
-                from++;
-            }
-            if (from < run.size()) {
-                packets.add(number(run.subList(from, run.size())));
-            }
-        }
+        return to;
     }
 
     private Packet number(List<Frame> run) {
@@ -152,16 +191,18 @@ final class Cohort {
         return new Packet(numbering.take(place.step()), place, Packer.payloadOf(run), run.size(), expiresNs);
     }
 
-    private void send(Track track, Packet packet, Track.Spare spare) {
-        long nowNs = env.nowNs();
-        if (!packet.isInTime(nowNs)) {
-            tooOld.add(packet.frames());
-        } else if (track.send(scratch, packet, spare, nowNs) == 0) {
-            noPath.add(packet.frames());
-        } else {
-            delivered.add(packet.frames());
-            datagrams.increment();
-        }
+    private void dispatch(List<Packet> packets) {
+        List<Sealer> all = sealers == null ? List.copyOf(players) : sealers;
+        sealers = all;
+        packets.forEach(packet -> sent = sent.and(packet));
+        Dispatch dispatch = new Dispatch(transmitter.port(), scratch, packets, voice.pace());
+        setAway();
+        transmitter.courier().carry(() -> dispatch.sendTo(all), () -> {
+            dispatch.count(env.counters());
+            marked = timeline;
+            onBack(env.nowNs());
+            onSent.run();
+        });
     }
 
     /** Carries on from where the other server got to, if that is further. */
@@ -172,10 +213,11 @@ final class Cohort {
 
     void follow(Timeline other) {
         timeline = timeline.later(other);
+        marked = marked.later(other);
     }
 
     Writer writeMark(Writer out, long index) {
-        timeline.write(out.varint(index).u8(framesPerPacket), env.nowNs());
+        marked.write(out.varint(index).u8(Math.min(cycle(), Pace.MOST_FRAMES)), env.nowNs());
         return out;
     }
 }

@@ -14,8 +14,7 @@ final class Losses {
     private static final int STRAINED_ONE_IN = 10;
 
     private final Env env;
-    private long sent;
-    private long afterSkip;
+
     private long reported;
     private int lost;
     private boolean losesMuch;
@@ -26,8 +25,8 @@ final class Losses {
         this.env = env;
     }
 
-    boolean isLossy(long nowNs) {
-        return nowNs < lossyUntilNs;
+    long lossyUntilNs() {
+        return lossyUntilNs;
     }
 
     /** Whether the last report showed heavy loss, or a round trip too long for audio. */
@@ -35,13 +34,8 @@ final class Losses {
         return losesMuch || isSlow;
     }
 
-    void onSent(long index) {
-        afterSkip = index == sent + 1 ? afterSkip : index;
-        sent = index;
-    }
-
     /** A player counts as lost the indexes that this server skipped, so a report that spans some is no evidence. */
-    void onReport(Rtcp.Received report) {
+    void onReport(Rtcp.Received report, long sent, long afterSkip) {
         long highest = sent + (short) (report.highest() - sent);
         if (reported >= afterSkip && highest > reported && highest <= sent) {
             long newlyLost = Math.clamp(report.lost() - lost, 0, highest - reported);

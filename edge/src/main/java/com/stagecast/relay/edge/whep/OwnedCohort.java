@@ -3,9 +3,9 @@ package com.stagecast.relay.edge.whep;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.media.voice.delivery.Wave;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -34,9 +34,9 @@ final class OwnedCohort {
 
     private final Env env;
     private final VoiceServer voice;
-    private final SendQueue queue;
+
     private final Marks marks;
-    private final LocalListeners.Handle watch;
+    private final LocalListeners.Handle audio;
     private final Map<Player, BooleanSupplier> seatless = new LinkedHashMap<>(); // with whether each is removed
     private @Nullable Long takenUnder;
     private @Nullable Long claim;
@@ -44,25 +44,25 @@ final class OwnedCohort {
     private int linkSessions;
     private boolean standbyForgot;
     private boolean outOfShares;
-    private long ageNs;
 
     OwnedCohort(
             Env env,
             VoiceServer voice,
-            SendQueue queue,
+            LocalListeners.Handle audio,
             Marks marks,
             Playback.Placed placed,
             Cohort stream,
             @Nullable Node standby) {
         this.env = env;
         this.voice = voice;
-        this.queue = queue;
+        this.audio = audio;
         this.placed = placed;
         this.stream = stream;
         this.standby = standby;
         this.marks = marks;
-        stream.whenSent(() -> marks.moved(this));
-        watch = voice.local().watch(stream.room, this::onFrame);
+        stream.aroundEachSend(this::endRemoved, () -> marks.moved(this));
+        stream.packAtLeast(1);
+        stream.start(Long.MAX_VALUE);
         hasNewSession();
     }
 
@@ -98,12 +98,11 @@ final class OwnedCohort {
 
     /** A newcomer is better off in a cohort that has all of its shares left. */
     boolean hasPlace() {
-        return players.size() < Cohort.MOST_PLAYERS
-                && (placed.standby() == null || (hasLiveStandby() && !standbyForgot));
+        return players.size() < Wave.CAPACITY && (placed.standby() == null || (hasLiveStandby() && !standbyForgot));
     }
 
     long ageNs() {
-        return ageNs;
+        return stream.ageNs();
     }
 
     /** Has the standby find the players whose keys it lacks. */
@@ -181,7 +180,8 @@ final class OwnedCohort {
     }
 
     void close() {
-        watch.close();
+        stream.stop();
+        audio.close();
     }
 
     /** A server that has restarted shows it by that. */
@@ -193,15 +193,10 @@ final class OwnedCohort {
         return !Objects.equals(link, before) || linkSessions != sessionsBefore;
     }
 
-    private void onFrame(Frame frame) {
-        ageNs = env.nowNs() - frame.captureNs();
-        stream.offer(frame, queue.framesPerPacket());
-        if (!seatless.isEmpty()) {
-            env.post(this::endRemoved); // not while the room's watchers are being called
-        }
-    }
-
     private void endRemoved() {
+        if (seatless.isEmpty()) {
+            return;
+        }
         seatless.entrySet().stream()
                 .filter(each -> each.getValue().getAsBoolean())
                 .map(Map.Entry::getKey)

@@ -2,27 +2,24 @@ package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.OpusFrames;
-import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * Gathers a room's frames into runs that can each be one Opus packet. A run ends where a frame's sequence says so, not
- * after a count, so two servers that pack alike cut alike wherever each began, and a player sees a repeat as a repeat.
+ * Joins frames into Opus packets. A packet ends where a frame's sequence says so, not after a count, so two servers that
+ * pack alike cut alike wherever each began, and a player sees a repeat as a repeat.
  */
 final class Packer {
-    /** Every length of run up to six divides this. */
+    /** Every length of bundle up to six divides this. */
     static final int PHASES = 60;
 
-    private static final long USUAL_FRAME_US = 20_000;
-    private static final int USUAL_FRAMES = 3;
-
-    /** How late a frame may come from upstream before its run goes without it. */
-    private static final long GRACE_NS = 15 * Timing.MS;
+    /** In place of a bundle's length: packets are as long as they can be. */
+    static final int UNCUT = Integer.MAX_VALUE;
 
     /** A frame is held only if this much of its life will be left for the wait to be sent. */
     private static final long LIFE_LEFT_NS = 80 * Timing.MS;
@@ -37,23 +34,17 @@ final class Packer {
 
     private final int phase;
     private final long longestUs;
-    private final Consumer<List<Frame>> runs;
-    private List<Frame> open = new ArrayList<>();
-    private int openConfiguration;
-    private int openBytes;
-    private long dueNs = Long.MAX_VALUE;
 
     /**
      * @param phase shifts the cuts, so that cohorts take turns to send
      * @param longestUs that the players take in one packet
      */
-    Packer(int phase, long longestUs, Consumer<List<Frame>> runs) {
+    Packer(int phase, long longestUs) {
         this.phase = phase;
         this.longestUs = longestUs;
-        this.runs = runs;
     }
 
-    /** The Opus packet that holds a run, or the end of one. */
+    /** The Opus packet that holds a run. */
     static byte[] payloadOf(List<Frame> run) {
         if (run.size() == 1) {
             return run.getFirst().payload();
@@ -68,53 +59,45 @@ final class Packer {
         return new OpusFrames(configuration, frames).toPacket();
     }
 
-    /** Long frames are held no longer than usual ones, and short ones take no more packets. */
-    void add(Frame frame, int framesPerPacket, long nowNs) {
-        long mostUs = Math.min(longestUs, Math.max(USUAL_FRAMES, framesPerPacket) * USUAL_FRAME_US);
-        int length = Math.clamp(mostUs / frame.durationUs(), 1, framesPerPacket * Pace.framesAsOne(frame.durationUs()));
-        int configuration = length == 1 && open.isEmpty() ? NOT_OPUS : configurationOf(frame);
-        if (!open.isEmpty() && !(configuration == openConfiguration && continues(frame))) {
-            flush();
-        }
-        long toCome = length - 1 - (frame.sequence() + phase) % length;
-        if (open.isEmpty()) {
-            dueNs = nowNs + toCome * frame.durationUs() * 1000 + GRACE_NS;
-        }
-        open.add(frame);
-        openConfiguration = configuration;
-        openBytes += frame.payload().length + LENGTH_BYTES;
-        if (toCome == 0 || configuration == NOT_OPUS || frame.hasExpired(dueNs + LIFE_LEFT_NS)) {
-            flush();
-        }
+    /** Whether the frame ends its bundle, or could not wait for that. */
+    boolean endsBundle(FrameHead frame, int bundle, long nowNs) {
+        long toCome = framesToCut(frame, bundle);
+        return toCome == 0
+                || frame.hasExpired(nowNs + toCome * frame.durationUs() * 1000 + Schedule.GRACE_NS + LIFE_LEFT_NS);
     }
 
-    /** When {@link #flush} must be called, unless the run has ended by then. */
-    long dueNs() {
-        return dueNs;
-    }
-
-    void flush() {
-        List<Frame> run = open;
-        forget();
-        if (!run.isEmpty()) {
-            runs.accept(run);
+    /** Splits frames into runs that can each be one packet. */
+    List<List<Frame>> runsOf(List<Frame> frames, int bundle) {
+        List<List<Frame>> runs = new ArrayList<>();
+        for (int from = 0, to = 1; to <= frames.size(); to++) {
+            List<Frame> run = frames.subList(from, to);
+            if (to == frames.size() || framesToCut(run.getLast(), bundle) == 0 || !continues(run, frames.get(to))) {
+                runs.add(run);
+                from = to;
+            }
         }
+        return runs;
     }
 
-    void forget() {
-        open = new ArrayList<>();
-        openBytes = 0;
-        dueNs = Long.MAX_VALUE;
+    private long framesToCut(FrameHead frame, int bundle) {
+        return bundle - 1 - (frame.sequence() + phase) % bundle;
     }
 
-    private boolean continues(Frame frame) {
-        Frame last = open.getLast();
-        return frame.grant() == last.grant()
+    private boolean continues(List<Frame> run, Frame frame) {
+        Frame last = run.getLast();
+        int configuration = configurationOf(frame);
+        int bytes = frame.payload().length + LENGTH_BYTES;
+        for (Frame each : run) {
+            bytes += each.payload().length + LENGTH_BYTES;
+        }
+        return configuration != NOT_OPUS
+                && configuration == configurationOf(last)
+                && frame.grant() == last.grant()
                 && frame.sequence() == last.sequence() + 1
                 && frame.mediaUs() == last.mediaUs() + last.durationUs()
                 && !frame.startsTake()
-                && frame.mediaUs() + frame.durationUs() - open.getFirst().mediaUs() <= longestUs
-                && openBytes + frame.payload().length + LENGTH_BYTES <= Frame.MAX_PAYLOAD_BYTES;
+                && frame.mediaUs() + frame.durationUs() - run.getFirst().mediaUs() <= longestUs
+                && bytes <= Frame.MAX_PAYLOAD_BYTES;
     }
 
     /** The relay carries any bytes. Those that are not Opus of the stated duration go alone and unchanged. */

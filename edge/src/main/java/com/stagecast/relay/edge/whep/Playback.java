@@ -45,16 +45,23 @@ public final class Playback {
     private final Marks marks;
     private final Standby standby;
     private final JoinPace pace;
-    private final SendQueue queue;
+    private final List<Transmitter> transmitters;
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
     private final Map<Placed, List<OwnedCohort>> byPlace = new HashMap<>();
     private int cohortsMade;
+    private int lastTransmitter;
 
     /** A room's players who have the same standby, or none, and take packets as long can be in one cohort. */
     record Placed(long room, @Nullable Reservation standby, long longestUs) {}
 
-    public Playback(NodeContext context, VoiceServer voice, WebRtcPort port, Timers timers, Resources resources) {
+    public Playback(
+            NodeContext context,
+            VoiceServer voice,
+            WebRtcPort port,
+            List<Transmitter> transmitters,
+            Timers timers,
+            Resources resources) {
         this.resources = resources;
         this.env = context.env();
         this.self = context.self();
@@ -63,9 +70,9 @@ public final class Playback {
         this.timers = timers;
         outbox = new Outbox(env, voice.mesh(), timers);
         pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
-        queue = new SendQueue(env, voice.pace());
+        this.transmitters = transmitters;
         marks = new Marks(voice.mesh());
-        standby = new Standby(this, self.name(), voice, queue);
+        standby = new Standby(this, self.name(), voice);
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
 
@@ -81,8 +88,12 @@ public final class Playback {
 
     public long onTick(long nowNs) {
         long lookNs = standby.onTick(nowNs);
-        long sendNs = queue.sendSlice(nowNs);
-        return Math.min(marks.onTick(nowNs), Math.min(sendNs, lookNs));
+        return Math.min(marks.onTick(nowNs), lookNs);
+    }
+
+    Transmitter nextTransmitter() {
+        lastTransmitter = (lastTransmitter + 1) % transmitters.size();
+        return transmitters.get(lastTransmitter);
     }
 
     void remove(Player player, OwnedCohort cohort) {
@@ -106,9 +117,14 @@ public final class Playback {
 
     /** Seats the players that this server has been sending to as their standby, whose former owner is now theirs. */
     void adopt(StandbyCohort taken) {
+        taken.onAdopted();
         Cohort stream = taken.stream;
         Placed placed = new Placed(stream.room, null, stream.terms.longestUs());
-        OwnedCohort cohort = own(placed, stream, voice.mesh().catalog().node(taken.owner));
+        OwnedCohort cohort = own(
+                placed,
+                voice.local().subscribe(stream.room),
+                stream,
+                voice.mesh().catalog().node(taken.owner));
         for (Ward ward : List.copyOf(taken.wards)) {
             Ward.Estate estate = ward.comeOfAge();
             if (estate != null) {
@@ -136,8 +152,8 @@ public final class Playback {
         env.counters().get("whep_players").set(players.size());
     }
 
-    private OwnedCohort own(Placed placed, Cohort stream, @Nullable Node itsStandby) {
-        OwnedCohort cohort = new OwnedCohort(env, voice, queue, marks, placed, stream, itsStandby);
+    private OwnedCohort own(Placed placed, LocalListeners.Handle audio, Cohort stream, @Nullable Node itsStandby) {
+        OwnedCohort cohort = new OwnedCohort(env, voice, audio, marks, placed, stream, itsStandby);
         cohorts.put(stream.id, cohort);
         // At a time of its own, so that a server which is back is not asked about every player at once.
         timers.after(Math.floorMod(stream.id, TEND_INTERVAL_NS), () -> tend(cohort));
@@ -162,9 +178,17 @@ public final class Playback {
         // Cohorts get their phases in turn, so that each frame has its share of the packets.
         cohortsMade = (cohortsMade + 1) % Packer.PHASES;
         long id = env.random().nextLong(Long.MAX_VALUE / Packer.PHASES) * Packer.PHASES + cohortsMade;
-        Cohort stream = new Cohort(env, queue, new Cohort.Terms(id, room, placed.longestUs()), Numbering.ofOwner());
+        LocalListeners.Subscription audio = voice.local().subscribe(room);
+        Cohort stream = new Cohort(
+                env,
+                voice,
+                audio.schedule(),
+                nextTransmitter(),
+                new Cohort.Terms(id, room, placed.longestUs()),
+                Numbering.ofOwner());
         OwnedCohort cohort = own(
                 placed,
+                audio,
                 stream,
                 placed.standby() == null ? null : placed.standby().server());
         alike.add(cohort);

@@ -164,10 +164,17 @@ final class Player implements Session, Connection.Events {
     }
 
     @Override
+    public void onPath() {
+        if (track != null) {
+            track.aim();
+        }
+    }
+
+    @Override
     public void onKeys(SrtpKeys keys) {
         Format format = new Format(keys, payloadType, redType, cohort.stream.numbering.passed(), playback.env.nowNs());
-        track = new Track(playback.env, connection, format, cohort.stream.numbering.ownShare());
-        cohort.stream.tracks.add(track);
+        track = new Track(playback.env, connection, format, cohort.stream);
+        cohort.stream.add(track);
         shareKeys();
         admission.seat().takeUp();
     }
@@ -240,7 +247,7 @@ final class Player implements Session, Connection.Events {
         connection.close(tellBrowser);
         admission.seat().close();
         if (track != null) {
-            cohort.stream.tracks.remove(track);
+            cohort.stream.remove(track);
         }
         tellStandby(Message.ENDED, Message.ENDED.about(id()));
         playback.remove(this, cohort);

@@ -30,15 +30,15 @@ final class Standby implements Absences.Watcher {
 
     private final Playback playback;
     private final String self;
-    private final SendQueue queue;
+
     private final Long2ObjectMap<Ward> wards = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<StandbyCohort> cohorts = new Long2ObjectLinkedOpenHashMap<>();
     private long lookAtNs;
 
-    Standby(Playback playback, String self, VoiceServer voice, SendQueue queue) {
+    Standby(Playback playback, String self, VoiceServer voice) {
         this.playback = playback;
         this.self = self;
-        this.queue = queue;
+
         this.voice = voice;
         env = playback.env;
         port = playback.port;
@@ -126,7 +126,7 @@ final class Standby implements Absences.Watcher {
         }
         StandbyCohort cohort = cohorts.get(terms.id());
         if (cohort == null) {
-            cohort = new StandbyCohort(env, voice, queue, owner, terms);
+            cohort = new StandbyCohort(env, voice, playback.nextTransmitter(), owner, terms);
             cohorts.put(terms.id(), cohort);
         }
         Ward ward = new Ward(this, cohort, credentials, name);

@@ -4,7 +4,6 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -30,11 +29,11 @@ final class StandbyCohort {
 
     private final Env env;
     private final VoiceServer voice;
-    private final SendQueue queue;
-    private final LocalListeners.Handle watch;
+
+    private final LocalListeners.Subscription audio;
     private Link link;
     private boolean covering;
-    private int ownersPacking = 1;
+    private boolean adopted;
     private long trustUntilNs = Long.MIN_VALUE;
     private long lent;
     private long coveringSinceNs;
@@ -43,15 +42,15 @@ final class StandbyCohort {
     /** The last index of this takeover that the owner has been told of, and may have overtaken unheard, or 0. */
     private long reportedUsed;
 
-    StandbyCohort(Env env, VoiceServer voice, SendQueue queue, Link owner, Cohort.Terms terms) {
+    StandbyCohort(Env env, VoiceServer voice, Transmitter transmitter, Link owner, Cohort.Terms terms) {
         this.env = env;
         this.voice = voice;
-        this.queue = queue;
+
         this.owner = owner.node();
         link = owner;
         claim = env.random().nextLong();
-        stream = new Cohort(env, queue, terms, Numbering.ofStandby());
-        watch = voice.local().watch(terms.room(), this::onFrame);
+        audio = voice.local().subscribe(terms.room());
+        stream = new Cohort(env, voice, audio.schedule(), transmitter, terms, Numbering.ofStandby());
     }
 
     /** The one on which the owner was last heard. The mesh forgets a link that has long been silent, and makes another. */
@@ -77,7 +76,9 @@ final class StandbyCohort {
             setCovering(false);
         }
         if (!covering) {
-            ownersPacking = mark.framesPerPacket();
+            // The owner may send more before its next mark, so a takeover cuts as it would. That also packs no less
+            // than it did until this server's own load shows what it has taken on.
+            stream.packAtLeast(mark.framesPerPacket());
             stream.follow(mark);
         }
         if (stream.numbering.passed() >= lent + LEND_STEP) {
@@ -93,18 +94,24 @@ final class StandbyCohort {
         if (wards.isEmpty()) {
             return false;
         }
-        if (!covering && ownerIsAway && !stream.tracks.isEmpty() && nowNs >= trustUntilNs) {
+        if (!covering && ownerIsAway && stream.size() > 0 && nowNs >= trustUntilNs) {
             env.counters().get("whep_takeovers_total").increment();
             coveringSinceNs = nowNs;
             setCovering(true);
-            // The owner may have sent some of these after its last mark, so they are cut as it would cut them.
-            voice.local().recent(stream.room).forEach(frame -> stream.offer(frame, ownersPacking));
         }
         return covering && cover(nowNs);
     }
 
+    /** Its stream plays on after {@link #close}, as an {@link OwnedCohort}. */
+    void onAdopted() {
+        adopted = true;
+    }
+
     void close() {
-        watch.close();
+        if (!adopted) {
+            stream.stop();
+        }
+        audio.close();
     }
 
     private boolean cover(long nowNs) {
@@ -134,15 +141,12 @@ final class StandbyCohort {
     private void setCovering(boolean next) {
         reportedUsed = 0;
         covering = next;
-        stream.forgetWaiting();
-        wards.forEach(Ward::updatePatience);
-    }
-
-    private void onFrame(Frame frame) {
-        if (isSending()) {
-            // Until its own load shows what it has taken on, this server packs no less than the owner did.
-            stream.offer(frame, Math.max(queue.framesPerPacket(), ownersPacking));
+        if (covering) {
+            stream.start(Long.MIN_VALUE);
+        } else {
+            stream.stop();
         }
+        wards.forEach(Ward::updatePatience);
     }
 
     private void report() {

@@ -1,85 +1,62 @@
 package com.stagecast.relay.edge.whep;
 
-import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.edge.rtp.RtpHeader;
-import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.edge.webrtc.Connection;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The sending end of one player's audio. A player that reports loss gets each packet a second time with the next: inside
- * it if the player takes redundant audio, and otherwise as a copy, which SRTP drops if the first arrived.
- */
+/** One player's audio as the voice server's thread sees it: the reports both ways, and what its {@link Sealer} must be told. */
 final class Track {
     /** Each player has a key of its own, so all can have one source identifier. */
     static final int SSRC = 0x53746167;
 
     final Format format;
+    final Sealer sealer;
 
     private final Env env;
     private final Connection connection;
-    private final Srtp srtp;
+    private final Cohort cohort;
     private final Reports reports;
     private final Losses losses;
-    private @Nullable Packet last;
-    private @Nullable Writer copyOfLast;
-    private int packets;
-    private int bytes;
+    private final Sent before;
 
-    /** What the server can spare for repairs. */
-    enum Spare {
-        NOTHING,
-        BYTES,
-        DATAGRAMS
-    }
-
-    Track(Env env, Connection connection, Format format, int share) {
+    Track(Env env, Connection connection, Format format, Cohort cohort) {
         this.env = env;
         this.connection = connection;
         this.format = format;
-        srtp = new Srtp(format.keys().sending());
-        reports = connection.reports(format.keys(), new Reports.Share(share, format.sinceNs()));
+        this.cohort = cohort;
+        reports = connection.reports(format.keys(), new Reports.Share(cohort.numbering.ownShare(), format.sinceNs()));
         losses = new Losses(env);
+        before = cohort.sent();
+        sealer = new Sealer(format);
+        aim();
     }
 
-    /** Returns how many bytes it sent, which is none while the player has proved no address. */
-    int send(Writer scratch, Packet packet, Spare spare, long nowNs) {
-        boolean repairs = spare != Spare.NOTHING && losses.isLossy(nowNs);
-        Packet earlier = repairs && last != null && last.isInTime(nowNs) ? last : null;
-        int sentBytes = earlier != null && copyOfLast != null ? repeat(copyOfLast, earlier.deadlineNs()) : 0;
-        byte[] red = earlier == null ? null : withEarlier(earlier, packet);
-        byte[] payload = red == null ? packet.payload() : red;
-        int type = red == null ? format.payloadType() : format.redType().orElseThrow();
-        long index = packet.index() - format.base();
-        Timeline place = packet.place();
-        new RtpHeader(false, place.afterSilence(), type, (int) index, place.timestamp(), SSRC).write(scratch.clear());
-        srtp.seal(scratch, payload, index);
-        long deadlineNs =
-                Math.min(packet.deadlineNs(), earlier == null || red == null ? Long.MAX_VALUE : earlier.deadlineNs());
-        if (!connection.sendBy(deadlineNs, scratch)) {
-            return 0;
-        }
-        boolean copies = repairs && spare == Spare.DATAGRAMS && format.redType().isEmpty();
-        copyOfLast = copies ? new Writer().raw(scratch.array(), 0, scratch.length()) : null;
-        last = packet;
-        losses.onSent(index);
-        packets++;
-        bytes += payload.length;
-        return sentBytes + scratch.length();
+    /** Call it when the player has proved another address. */
+    void aim() {
+        Address path = connection.ice().path();
+        long lossyUntilNs = losses.lossyUntilNs();
+        cohort.transmitter.courier().tell(() -> sealer.aim(path, lossyUntilNs));
     }
 
     /** Returns whether it was a report of the player's. */
     boolean onPacket(Reader datagram) {
         List<Rtcp> opened = RtpHeader.isRtcp(datagram) ? reports.open(datagram) : List.of();
+        Sent sent = cohort.sent();
+        long wasLossyUntilNs = losses.lossyUntilNs();
         for (Rtcp report : opened) {
             env.counters().get("rtcp_reports_total:received").increment();
-            report.received().stream().filter(each -> each.ssrc() == SSRC).forEach(losses::onReport);
+            report.received().stream()
+                    .filter(each -> each.ssrc() == SSRC)
+                    .forEach(each ->
+                            losses.onReport(each, sent.index() - format.base(), sent.afterSkip() - format.base()));
+        }
+        if (losses.lossyUntilNs() != wasLossyUntilNs) {
+            aim();
         }
         return !opened.isEmpty();
     }
@@ -98,24 +75,15 @@ final class Track {
 
     /** The stream's clock is tied to the time of capture, so a player can work out how far behind the speaker it is. */
     void report(boolean isLast) {
-        Rtcp.Sent sent = last == null
+        Sent all = cohort.sent();
+        int packets = all.packets() - before.packets();
+        Rtcp.Sent sent = packets == 0
                 ? null
-                : new Rtcp.Sent(Rtcp.ntpOf(env.wallMs()), last.place().timestampAt(env.nowNs()), packets, bytes);
+                : new Rtcp.Sent(
+                        Rtcp.ntpOf(env.wallMs()),
+                        all.place().timestampAt(env.nowNs()),
+                        packets,
+                        all.bytes() - before.bytes());
         connection.send(reports.seal(new Rtcp(SSRC, sent, List.of()), isLast));
-    }
-
-    private int repeat(Writer copy, long deadlineNs) {
-        env.counters().get("whep_repairs_total:copy").increment();
-        return connection.sendBy(deadlineNs, copy) ? copy.length() : 0;
-    }
-
-    private byte @Nullable [] withEarlier(Packet earlier, Packet packet) {
-        if (format.redType().isEmpty()) {
-            return null;
-        }
-        int ticksAgo = packet.place().timestamp() - earlier.place().timestamp();
-        byte[] red = Red.of(format.payloadType(), earlier.payload(), ticksAgo, packet.payload());
-        env.counters().get("whep_repairs_total:red").add(red == null ? 0 : 1);
-        return red;
     }
 }

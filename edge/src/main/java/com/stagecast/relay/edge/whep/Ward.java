@@ -63,6 +63,9 @@ final class Ward implements Connection.Events {
 
     @Override
     public void onPath() {
+        if (track != null) {
+            track.aim();
+        }
         updatePatience();
         announce();
     }
@@ -101,11 +104,11 @@ final class Ward implements Connection.Events {
             Numbering numbering = cohort.stream.numbering;
             numbering.onGranted(in.u8(), in.u8());
             cohort.stream.follow(Cohort.Mark.read(in, nowNs));
-            track = new Track(standby.env, connection, Format.read(in, nowNs), numbering.ownShare());
+            track = new Track(standby.env, connection, Format.read(in, nowNs), cohort.stream);
             pass = in.bytes();
             removed = standby.voice.local().removalOf(pass);
             ownersPath = in.list(Reader::address);
-            cohort.stream.tracks.add(track);
+            cohort.stream.add(track);
             updatePatience();
             connection.ice().release();
         }
@@ -151,7 +154,7 @@ final class Ward implements Connection.Events {
             ended = true;
             connection.close(false);
             if (track != null) {
-                cohort.stream.tracks.remove(track);
+                cohort.stream.remove(track);
             }
             standby.remove(this, cohort);
         }

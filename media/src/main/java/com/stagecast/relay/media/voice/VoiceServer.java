@@ -11,7 +11,7 @@ import com.stagecast.relay.media.roster.Standbys;
 import com.stagecast.relay.media.voice.admission.Admission;
 import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Receipts;
-import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.load.Outlook;
 import com.stagecast.relay.media.voice.load.Pace;
@@ -180,7 +180,7 @@ public final class VoiceServer implements Machine {
         absences.onTick(nowNs);
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
         dueNs = Math.min(dueNs, second.onTick());
-        boolean hasMore = sender.fanOut.sendSlice(connections.seated());
+        boolean hasMore = sender.queue.sendSlice(connections.seated());
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
         return hasMore ? nowNs : seats.table.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
     }
@@ -205,7 +205,7 @@ public final class VoiceServer implements Machine {
                 hasListeners || roster.peers().anyListeners(),
                 fed,
                 strain.lagNs(),
-                strain.cycle() * Pace.USUAL_FRAME_NS + Broadcast.GRACE_NS);
+                strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS);
     }
 
     /** Lets every thread set its pace, and returns how the worst of them fares. */

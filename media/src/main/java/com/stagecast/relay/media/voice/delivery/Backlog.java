@@ -4,8 +4,8 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /** A room's merged frames that are still in time. Each has an index, which counts up without holes. */
 public final class Backlog {
@@ -29,7 +29,7 @@ public final class Backlog {
         expire(nowNs);
     }
 
-    public void expire(long nowNs) {
+    void expire(long nowNs) {
         while (start < end && (get(start).isTooOld(nowNs) || end - start > Sequencer.MAX_WAITING)) {
             start++;
             beforeFirst = Mark.NONE;
@@ -84,10 +84,18 @@ public final class Backlog {
         return index;
     }
 
-    public List<Frame> frames() {
-        return LongStream.range(start, end)
-                .mapToObj(index -> get(index).toFrame())
-                .toList();
+    public List<Frame> inTime(long nowNs) {
+        expire(nowNs);
+        return frames(start, end);
+    }
+
+    /** Copies that last, and that any thread may read. */
+    public List<Frame> frames(long from, long to) {
+        List<Frame> frames = new ArrayList<>((int) (to - from));
+        for (long index = from; index < to; index++) {
+            frames.add(get(index).toFrame());
+        }
+        return frames;
     }
 
     private void grow() {

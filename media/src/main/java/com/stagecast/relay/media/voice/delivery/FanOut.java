@@ -9,27 +9,16 @@ import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
-/** Sends the waves that are due, a slice at a time. Each wave is queued at most once, which bounds the queues. */
+/** Packs and encrypts a body of native audio once, and sends each recipient its copy. */
 public final class FanOut {
     /** What a body holds, less the most that its head and its first frame's place take. */
     static final int ROOM_FOR_FRAMES = AudioCipher.MAX_BODY_BYTES - 40;
 
-    /** Late waves go ahead of requests, since each broken promise brings one more. A tenth of them take 10 ms or so. */
-    private static final int LATE_SLICES = 10;
-
-    /** Deliveries that the server had no time for. */
-    final Counter skipped;
-
-    /** Deliveries that the network had no room for. */
-    final Counter thinned;
-
-    final Pace pace;
+    private final Pace pace;
 
     private final Env env;
-    private final Deque<Wave> due = new ArrayDeque<>();
+
     private final AudioCipher cipher = new AudioCipher();
     private final Writer body = new Writer();
     private final FramePacker packer = new FramePacker();
@@ -48,45 +37,8 @@ public final class FanOut {
         datagrams = env.counters().get("audio_datagrams_total");
         bytes = env.counters().get("audio_bytes_total");
         byStandby = env.counters().get("standby_deliveries_total");
-        skipped = env.counters().dropped("no_time_to_send");
-        thinned = env.counters().dropped("network_full");
+
         beacons = env.counters().get("beacons_total");
-    }
-
-    void enqueue(Wave wave, long nowNs) {
-        if (!wave.queued) {
-            wave.queued = true;
-            wave.queuedNs = nowNs;
-            due.add(wave);
-        }
-    }
-
-    /** For listeners who have waited already. The wave takes the age of those that it passes, so the first is the oldest. */
-    void enqueueFirst(Wave wave, long nowNs) {
-        if (!wave.queued) {
-            wave.queued = true;
-            wave.queuedNs = nowNs - longestWaitNs(nowNs);
-            due.addFirst(wave);
-        }
-    }
-
-    /** Sends about one full wave's worth, or several if they are late, and says whether more is waiting. */
-    public boolean sendSlice(int listeners) {
-        int slice = Math.max(Wave.CAPACITY, Pace.isLate(longestWaitNs(env.nowNs())) ? listeners / LATE_SLICES : 0);
-        for (int sent = 0; sent < slice && !due.isEmpty(); ) {
-            Wave wave = due.remove();
-            wave.queued = false;
-            long nowNs = env.nowNs();
-            pace.onWait(nowNs - wave.queuedNs);
-            wave.schedule.send(wave, nowNs);
-            sent += wave.members.size();
-        }
-        return !due.isEmpty();
-    }
-
-    long longestWaitNs(long nowNs) {
-        Wave oldest = due.peek();
-        return oldest == null ? 0 : nowNs - oldest.queuedNs;
     }
 
     /** Starts the body of the next {@link #send} with its {@link AudioHead}. */
@@ -97,13 +49,13 @@ public final class FanOut {
     }
 
     /** Good until the next call. */
-    Recipients only(Wave.Member member) {
+    Recipients only(Recipient member) {
         gathered.standbys = member.isStandby() ? 1 : 0;
         return member.copyTo(gathered, 0);
     }
 
     /** Good until the next call. */
-    Recipients all(Wave wave) {
+    Recipients all(DatagramWave wave) {
         if (wave.recipients != null) {
             wave.recipients.standbys = wave.standbys;
             return wave.recipients;

@@ -53,7 +53,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
     /** For the hub's thread, as are the methods that send. It starts with the frames that the original keeps. */
     public Mirror(Home home, Broadcast original, Random random) {
         this.home = home;
-        broadcast = new Broadcast(home.sender.fanOut, home.sender.wards, random);
+        broadcast = new Broadcast(home.sender, random);
         broadcast.speaker = original.speaker;
         feedAlive = original.isFeedAlive();
         Backlog backlog = original.backlog;
@@ -69,7 +69,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
                 home.sender.pace.onWait(nowNs - mergedNs);
                 feedAlive = true;
                 broadcast.onFrame(home.buffer.set(frame), nowNs);
-                wake(nowNs + Broadcast.GRACE_NS);
+                wake(nowNs + Schedule.GRACE_NS);
             }
         });
     }

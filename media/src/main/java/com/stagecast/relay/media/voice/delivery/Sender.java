@@ -10,13 +10,15 @@ import com.stagecast.relay.protocol.env.Env;
 public final class Sender {
     public final Pace pace;
     public final Headroom headroom;
-    public final FanOut fanOut;
+    public final WaveQueue queue;
     public final Wards wards;
+    final FanOut fanOut;
 
     /** Takes a fixed number of frames for each datagram, or 0 to bundle by load. */
     public Sender(Env env, int framesPerDatagram) {
         pace = new Pace(env.counters(), framesPerDatagram);
         headroom = new Headroom(pace);
+        queue = new WaveQueue(env, pace);
         fanOut = new FanOut(env, pace);
         wards = new Wards(env);
     }
@@ -24,7 +26,7 @@ public final class Sender {
     /** Call it every {@link Pace#STEP_NS}, with the thread's own load and listeners. */
     public Strain step(double cpu, int seated, int joining, Outlook outlook, long nowNs) {
         pace.share.onOwed(seated / pace.framesPerDatagram());
-        pace.onWait(outlook.readDelayNs() - Broadcast.GRACE_NS);
+        pace.onWait(outlook.readDelayNs() - Schedule.GRACE_NS);
         pace.adapt(cpu, outlook.queueNs(), nowNs);
         headroom.step(seated, joining, outlook.growth(), nowNs);
         pace.onQueueOfAll(outlook.queueOfAllNs());

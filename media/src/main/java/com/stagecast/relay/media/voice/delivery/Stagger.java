@@ -26,11 +26,15 @@ final class Stagger {
      */
     @Nullable
     Wave early(List<Wave> waves, long end, int bundle) {
-        int playing = waves.size();
+        int playing = 0;
         int queued = 0;
         Wave fullest = null;
-        for (int i = 0; i < playing; i++) {
+        for (int i = 0; i < waves.size(); i++) {
             Wave wave = waves.get(i);
+            if (wave.hasFixedCuts()) {
+                continue;
+            }
+            playing++;
             if (wave.queued) {
                 queued++;
             } else if (fullest == null || wave.next < fullest.next) {

@@ -19,7 +19,7 @@ final class SteppingStones {
     /** They are sent to one by one, ahead of the room's waves. A crowd's server has stalled, which the cell sees by itself. */
     private static final int MAX_WARNED = 1024;
 
-    private final Object2LongLinkedOpenHashMap<Wave.Member> warnedUntilNs = new Object2LongLinkedOpenHashMap<>(0);
+    private final Object2LongLinkedOpenHashMap<Recipient> warnedUntilNs = new Object2LongLinkedOpenHashMap<>(0);
     private long grant;
     private boolean ending;
 
@@ -37,13 +37,13 @@ final class SteppingStones {
         return ending;
     }
 
-    void warn(Wave.Member member, long nowNs) {
+    void warn(Recipient member, long nowNs) {
         if (warned(nowNs).size() < MAX_WARNED) {
             warnedUntilNs.putAndMoveToLast(member, nowNs + Request.WARN_MS * Timing.MS);
         }
     }
 
-    Set<Wave.Member> warned(long nowNs) {
+    Set<Recipient> warned(long nowNs) {
         while (!warnedUntilNs.isEmpty() && warnedUntilNs.getLong(warnedUntilNs.firstKey()) <= nowNs) {
             warnedUntilNs.removeFirstLong();
         }

@@ -34,13 +34,16 @@ public final class Wards implements Absences.Watcher {
     @Override
     public void onAbsent(String server, long owedSinceNs) {
         absent.add(server);
-        wavesOf(server).forEach(wave -> wave.schedule.start(wave, owedSinceNs, env.nowNs()));
+        wavesOf(server).forEach(wave -> wave.conductor.start(wave, owedSinceNs, env.nowNs()));
     }
 
     @Override
     public void onPresent(String server, boolean restarted) {
         absent.remove(server);
-        wavesOf(server).forEach(wave -> wave.schedule.stop(wave, restarted, env.nowNs()));
+        wavesOf(server).forEach(wave -> {
+            wave.onServerBack(restarted, env.nowNs());
+            wave.conductor.stop(wave);
+        });
     }
 
     private List<Wave> wavesOf(String server) {

@@ -3,7 +3,7 @@ package com.stagecast.relay.media.voice.load;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /** Puts an edge that sends on threads of its own under the server's one controller. Call it on the voice server's thread. */
-public final class ThreadPace {
+public final class ThreadPace implements Tempo {
     /** Each thread reports at least once in this long, unless it has nothing to send. */
     private static final long ROUND_NS = 60 * Timing.MS;
 
@@ -16,11 +16,12 @@ public final class ThreadPace {
         this.pace = pace;
     }
 
-    /** Frames are bundled by this many, of which the last {@link #kept} are sent. */
+    @Override
     public int cycle() {
         return pace.isConfined() ? pace.framesPerDatagram() : pace.cycle();
     }
 
+    @Override
     public int kept() {
         return pace.isConfined() ? pace.framesPerDatagram() : pace.kept();
     }

@@ -5,6 +5,7 @@ import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.voice.admission.Admission;
 import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Pass;
+import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.media.voice.room.Audience;
 import com.stagecast.relay.media.voice.room.Audiences;
@@ -39,7 +40,7 @@ public final class LocalListeners {
     private final Rules rules;
     private final Audiences audiences;
 
-    /** A seat or a watch. Nothing is called back after it is closed, and closing it again does nothing. */
+    /** A seat or a subscription. Nothing is called back after it is closed, and closing it again does nothing. */
     public interface Handle {
         void close();
 
@@ -83,7 +84,7 @@ public final class LocalListeners {
         audiences = seats.audiences;
     }
 
-    /** Joins with a token, and a receipt unless that is empty. The seat gets no frames by itself: {@link #watch} its room. */
+    /** Joins with a token, and a receipt unless that is empty. The seat gets no frames by itself: {@link #subscribe} to its room. */
     public PairedHandle seat(String token, byte[] receipt, SeatEvents events) {
         Application application = new Application(events);
         if (admission.gate().busyForNs(0, env.nowNs()) > 0) {
@@ -117,6 +118,11 @@ public final class LocalListeners {
         return application;
     }
 
+    /** Keeps a room subscribed until the handle is closed. The edge adds its waves to the schedule. */
+    public Subscription subscribe(long room) {
+        return new Subscription(audiences.acquire(room));
+    }
+
     /** Keeps a room subscribed, and passes on its merged frames in order. */
     public Handle watch(long room, Consumer<Frame> watcher) {
         Audience audience = audiences.acquire(room);
@@ -132,11 +138,7 @@ public final class LocalListeners {
     /** The frames of a carried room that are still in time, oldest first. */
     public List<Frame> recent(long room) {
         Audience audience = audiences.find(room);
-        if (audience == null) {
-            return List.of();
-        }
-        audience.broadcast.backlog.expire(env.nowNs());
-        return audience.broadcast.backlog.frames();
+        return audience == null ? List.of() : audience.broadcast.schedule.backlog.inTime(env.nowNs());
     }
 
     public boolean isFeedAlive(long room) {
@@ -146,6 +148,28 @@ public final class LocalListeners {
     public SpeakerState speaker(long room) {
         Audience audience = audiences.find(room);
         return audience == null ? SpeakerState.UNKNOWN : audience.broadcast.speaker;
+    }
+
+    /** One user's hold on a room's audio. */
+    public final class Subscription implements Handle {
+        private final Audience audience;
+        private boolean closed;
+
+        private Subscription(Audience audience) {
+            this.audience = audience;
+        }
+
+        public Schedule schedule() {
+            return audience.broadcast.schedule;
+        }
+
+        @Override
+        public void close() {
+            if (!closed) {
+                closed = true;
+                audiences.release(audience);
+            }
+        }
     }
 
     private final class Application implements Admission.Applicant, PairedHandle {

@@ -8,6 +8,7 @@ import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.LaneMerge;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Counter;
@@ -56,11 +57,8 @@ public final class Audiences implements FrameSink {
     public Audience acquire(long room) {
         Audience audience = byRoom.get(room);
         if (audience == null) {
-            audience = new Audience(
-                    room,
-                    new LaneMerge(env.counters()),
-                    new Broadcast(sender.fanOut, sender.wards, env.random()),
-                    timetable);
+            audience =
+                    new Audience(room, new LaneMerge(env.counters()), new Broadcast(sender, env.random()), timetable);
             byRoom.put(room, audience);
             timetable.add(audience);
             rooms.set(byRoom.size());
@@ -127,7 +125,7 @@ public final class Audiences implements FrameSink {
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
             audience.offer(frame, nowNs);
-            audience.wake(Math.min(audience.merge.dueNs(), nowNs + Broadcast.GRACE_NS));
+            audience.wake(Math.min(audience.merge.dueNs(), nowNs + Schedule.GRACE_NS));
         }
     }
 

@@ -2,15 +2,15 @@ package com.stagecast.relay.media.voice.shard;
 
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.Recipient;
 import com.stagecast.relay.media.voice.delivery.RoomAudio;
-import com.stagecast.relay.media.voice.delivery.Wave;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /** What one native listener is sent: its room's audio, cover while its own server is in doubt, and repairs. */
-final class Playback extends Wave.Member {
+final class Playback extends Recipient {
     private static final long COVER_NS = Request.COVER_MS * Timing.MS;
 
     /** More than jitter, and than a request waits in a busy socket. */

@@ -107,7 +107,7 @@ public final class Shard implements Machine {
             step(nowNs);
         }
         long dueNs = Math.min(mirrors.onTick(nowNs), reception.onTick());
-        boolean hasMore = sender.fanOut.sendSlice(connections.seated());
+        boolean hasMore = sender.queue.sendSlice(connections.seated());
         return hasMore ? nowNs : connections.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
     }
 

@@ -1,0 +1,71 @@
+package com.stagecast.relay.edge.whep;
+
+import com.stagecast.relay.edge.rtp.Red;
+import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.edge.rtp.Srtp;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encrypts and sends one player's audio, on its cohort's {@link Transmitter}. A player that reports loss gets each packet a
+ * second time with the next: inside it if the player takes redundant audio, and otherwise as a copy, which SRTP drops if the first arrived.
+ */
+final class Sealer {
+    private final Format format;
+    private final Srtp srtp;
+    private @Nullable Address path;
+    private long lossyUntilNs = Long.MIN_VALUE;
+    private @Nullable Packet last;
+    private @Nullable Writer copyOfLast;
+
+    Sealer(Format format) {
+        this.format = format;
+        srtp = new Srtp(format.keys().sending());
+    }
+
+    /** The path is null while the player has proved no address. */
+    void aim(@Nullable Address newPath, long repairUntilNs) {
+        path = newPath;
+        lossyUntilNs = repairUntilNs;
+    }
+
+    void send(Dispatch dispatch, Packet packet, long nowNs) {
+        if (path == null) {
+            dispatch.pathless += packet.frames();
+            return;
+        }
+        boolean repairs = dispatch.spare != Dispatch.Spare.NOTHING && nowNs < lossyUntilNs;
+        Packet earlier = repairs && last != null && last.isInTime(nowNs) ? last : null;
+        if (earlier != null && copyOfLast != null) {
+            dispatch.copies++;
+            dispatch.send(earlier.deadlineNs(), path, copyOfLast);
+        }
+        byte[] red = earlier == null ? null : withEarlier(earlier, packet);
+        int type = red == null ? format.payloadType() : format.redType().orElseThrow();
+        long index = packet.index() - format.base();
+        Timeline place = packet.place();
+        Writer out = dispatch.scratch.clear();
+        new RtpHeader(false, place.afterSilence(), type, (int) index, place.timestamp(), Track.SSRC).write(out);
+        srtp.seal(out, red == null ? packet.payload() : red, index);
+        dispatch.send(
+                Math.min(packet.deadlineNs(), earlier == null || red == null ? Long.MAX_VALUE : earlier.deadlineNs()),
+                path,
+                out);
+        dispatch.redundant += red == null ? 0 : 1;
+        dispatch.frames += packet.frames();
+        dispatch.datagrams++;
+        boolean copies = repairs
+                && dispatch.spare == Dispatch.Spare.DATAGRAMS
+                && format.redType().isEmpty();
+        copyOfLast = copies ? new Writer().raw(out.array(), 0, out.length()) : null;
+        last = repairs ? packet : null;
+    }
+
+    private byte @Nullable [] withEarlier(Packet earlier, Packet packet) {
+        int ticksAgo = packet.place().timestamp() - earlier.place().timestamp();
+        return format.redType().isEmpty()
+                ? null
+                : Red.of(format.payloadType(), earlier.payload(), ticksAgo, packet.payload());
+    }
+}

@@ -1,0 +1,104 @@
+package com.stagecast.relay.media.voice.delivery;
+
+import com.stagecast.relay.media.voice.load.Tempo;
+import com.stagecast.relay.protocol.listen.Request;
+import org.jspecify.annotations.Nullable;
+
+/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings. */
+final class DatagramWave extends MemberWave<Recipient> {
+    /** Which frames each datagram repeats. */
+    final int repeats;
+
+    /** See {@link Request#FAR}. */
+    final boolean isFar;
+
+    /** In the order of the members. Standbys are sent to too seldom to be worth a copy. */
+    final @Nullable Recipients recipients;
+
+    /** How many of the members are standbys, kept here so that sending reads no member. */
+    int standbys;
+
+    /** While it stands by: the index in the backlog of a {@linkplain SteppingStones stepping stone} that it is owed, or -1. */
+    long stone = -1;
+
+    private final Author author;
+
+    /** Writes the datagrams. */
+    interface Author {
+        /** See {@link Wave#send}. */
+        long send(DatagramWave wave, long from, long to, boolean chained, long promiseNs, long nowNs);
+
+        void sendStone(DatagramWave wave, long stone, long nowNs);
+
+        /** Returns how many datagrams that took. */
+        int sendTo(Recipient member, long from, long to, boolean chained, long nowNs);
+    }
+
+    DatagramWave(Schedule schedule, Author author, int form, String behind) {
+        super(schedule, form, behind);
+        this.author = author;
+        repeats = form & ~Request.FAR;
+        isFar = (form & Request.FAR) != 0;
+        recipients = standsBy() ? null : new Recipients();
+    }
+
+    @Override
+    protected Tempo tempo() {
+        return schedule.datagrams;
+    }
+
+    @Override
+    void onTurn(long nowNs) {
+        long owed = stone;
+        stone = -1;
+        if (plays) {
+            super.onTurn(nowNs);
+        } else if (size() > 0) {
+            author.sendStone(this, owed, nowNs);
+        }
+    }
+
+    @Override
+    protected long send(long from, long to, boolean chained, long promiseNs, long nowNs) {
+        return author.send(this, from, to, chained, promiseNs, nowNs);
+    }
+
+    @Override
+    protected void sendTo(Recipient member, long from, long to, long nowNs) {
+        author.sendTo(member, from, to, true, nowNs);
+    }
+
+    @Override
+    protected void add(Recipient member) {
+        super.add(member);
+        onChanged(member);
+    }
+
+    @Override
+    protected void onChanged(Recipient member) {
+        count(member, member.isStandby());
+        refresh(member);
+    }
+
+    @Override
+    protected void remove(Recipient member) {
+        super.remove(member);
+        count(member, false);
+        if (member.indexInWave < size()) {
+            refresh(members.get(member.indexInWave));
+        }
+    }
+
+    /** Takes note of whether a member stands by. */
+    private void count(Recipient member, boolean asStandby) {
+        standbys += Boolean.compare(asStandby, member.countedAsStandby);
+        member.countedAsStandby = asStandby;
+    }
+
+    /** Takes note of a member's address. */
+    private void refresh(Recipient member) {
+        if (recipients != null) {
+            member.copyTo(recipients, member.indexInWave);
+        }
+    }
+}
