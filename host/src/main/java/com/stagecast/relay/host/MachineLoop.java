@@ -43,9 +43,6 @@ public final class MachineLoop extends Loop implements Env {
     /** Bounds the time between ticks under a flood. */
     private static final int MAX_BATCHES_PER_TURN = 4;
 
-    /** A sender that is woken for a few answers takes a core from the key exchanges, so that is left to a busy loop. */
-    private static final double ANSWER_DIRECTLY_BELOW_LOAD = 0.7;
-
     private final Random random = new SecureRandom();
     private final Messages inbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
@@ -217,7 +214,7 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     /**
-     * Opens another port of the loop's own address, which shares its sender threads and AF_XDP queues. They may hold its
+     * Opens another port of the loop's own address, which shares its AF_XDP queue. That may hold its
      * datagrams at any time, so leave it to the loop to close.
      */
     public Port openForFanOut(int number) throws IOException {
@@ -257,11 +254,6 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     @Override
-    public void sendBy(long deadlineNs, Address to, byte[] bytes, int length) {
-        main.sendBy(deadlineNs, to, bytes, length);
-    }
-
-    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         Workers.POOL.execute(() -> {
             try {
@@ -284,15 +276,6 @@ public final class MachineLoop extends Loop implements Env {
     @Override
     protected long gathersUntilNs() {
         return extras.length > 0 || inbox.count() == Messages.CAPACITY ? Long.MIN_VALUE : gatherUntilNs;
-    }
-
-    @Override
-    public double load() {
-        double busiest = Math.max(super.load(), main.outlet().load());
-        for (Port port : extras) {
-            busiest = Math.max(busiest, port.outlet().load());
-        }
-        return busiest;
     }
 
     @Override
@@ -323,9 +306,6 @@ public final class MachineLoop extends Loop implements Env {
             }
         }
         runPosted();
-        if (super.load() < ANSWER_DIRECTLY_BELOW_LOAD) {
-            main.outlet().flushWithoutWaking();
-        }
         long dueNs = tick(main);
         for (Port port : extras) {
             dueNs = Math.min(dueNs, tick(port));

@@ -81,17 +81,12 @@ public final class Port implements Env, AutoCloseable {
 
     @Override
     public void send(Address to, byte[] datagram, int length) {
-        sendBy(Long.MAX_VALUE, to, datagram, length);
-    }
-
-    @Override
-    public void sendBy(long deadlineNs, Address to, byte[] datagram, int length) {
         if (length > Datagram.MAX_BYTES) {
             counters().dropped("oversize_datagram").increment();
         } else if (open) {
             loop.advance();
             sentBytes.add(length);
-            outlet.sendBy(deadlineNs, socket, to, datagram, length);
+            outlet.send(socket, to, datagram, 0, length);
         }
     }
 
@@ -134,7 +129,6 @@ public final class Port implements Env, AutoCloseable {
     }
 
     void measure() {
-        outlet.measure();
         long total = socket.kernelDrops();
         kernelDrops.add(total - kernelDropsCounted);
         kernelDropsCounted = total;

@@ -50,12 +50,12 @@ class MachineLoopTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.0.0.0, 1", "0.0.0.0, 3", "::, 1", "::, 3"})
-    void aWildcardSocketAnswersFromWhicheverAddressWasCalled(String bind, int senderThreads) throws Exception {
+    @CsvSource({"0.0.0.0", "::"})
+    void aWildcardSocketAnswersFromWhicheverAddressWasCalled(String bind) throws Exception {
         Address any = Address.of(new InetSocketAddress(InetAddress.ofLiteral(bind), 0));
         assumeTrue(any.isIpv4() || NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null);
-        int answers = 100; // enough to wake a sender thread
-        try (MachineLoop loop = MachineLoop.bind("echo", any, Sending.UDP.onThreads(senderThreads));
+        int answers = 100; // more than one batch
+        try (MachineLoop loop = MachineLoop.bind("echo", any);
                 DatagramSocket client = new DatagramSocket()) {
             Probe probe = loop.start(_ -> Probe.silent());
             for (String ip : List.of("127.0.0.77", "127.0.0.1", "127.0.0.78")) {

@@ -180,7 +180,7 @@ public final class SimProcess implements Env {
         dearWorkNs = eachNs;
     }
 
-    /** Gives each of its threads one worker, which takes this long over each piece of work that is offloaded. */
+    /** Gives it one worker, which takes this long over each piece of work that is offloaded. */
     public void setWorkNs(long eachNs) {
         workNs = eachNs;
     }
@@ -230,8 +230,8 @@ public final class SimProcess implements Env {
         if (root.workNs == 0) {
             Env.super.offload(work, done);
         } else {
-            workDoneNs = Math.max(workDoneNs, world.nowNs()) + root.workNs;
-            world.after(workDoneNs - world.nowNs(), () -> enter(() -> done.accept(work.get())));
+            root.workDoneNs = Math.max(root.workDoneNs, world.nowNs()) + root.workNs;
+            world.after(root.workDoneNs - world.nowNs(), () -> enter(() -> done.accept(work.get())));
         }
     }
 

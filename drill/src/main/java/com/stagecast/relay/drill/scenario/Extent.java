@@ -29,7 +29,8 @@ record Extent(long runNs, Scale scale) {
                         new Servers(
                                 machines(in),
                                 in.whole("frames_per_datagram", 0, 1, VoiceOptions.MOST_FRAMES),
-                                Math.round(in.number("datagram_cost_us", 0, 1000) * 1000))));
+                                Math.round(in.number("datagram_cost_us", 0, 1000) * 1000),
+                                in.whole("shards", 1, 1, 64))));
     }
 
     private static List<Integer> machines(Table in) {

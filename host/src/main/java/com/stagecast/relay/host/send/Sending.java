@@ -14,11 +14,6 @@ public interface Sending {
         return (socket, counters) -> XdpOutlet.open(interfaceName, socket, counters);
     }
 
-    /** This way of sending, on several threads. With 1, the caller's thread does the work. */
-    default Sending onThreads(int count) {
-        return count == 1 ? this : (socket, counters) -> new SenderThreads(count, this, socket, counters);
-    }
-
     /** The counters belong to the thread that will use the outlet. */
     Outlet open(Socket socket, Counters counters) throws IOException;
 }

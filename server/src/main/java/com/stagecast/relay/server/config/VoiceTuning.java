@@ -7,7 +7,7 @@ import com.stagecast.relay.media.voice.VoiceOptions;
  * How a voice server sends.
  *
  * @param framesPerDatagram 1 to {@link #MOST_FRAMES}, or {@link #AUTO} to follow the load
- * @param sendThreads how many threads make the system calls, or {@link #AUTO} to follow the number of cores
+ * @param sendThreads how many threads serve listeners, or {@link #AUTO} to follow the number of cores
  * @param xdpInterface the network interface to send on through AF_XDP, or empty for ordinary UDP
  */
 public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInterface) {
@@ -15,14 +15,18 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
     public static final int MOST_FRAMES = VoiceOptions.MOST_FRAMES;
     public static final VoiceTuning DEFAULT = new VoiceTuning(AUTO, AUTO, "");
 
-    private static final int MAX_AUTO_THREADS = 8;
+    private static final int MAX_AUTO_THREADS = 32;
+
+    /** What one thread serves with a frame in each datagram. More threads would only wake for each frame. */
+    private static final int LEAST_SEATS_A_THREAD = 2000;
 
     public Sending sending() {
-        return (xdpInterface.isEmpty() ? Sending.UDP : Sending.xdp(xdpInterface)).onThreads(threads());
+        return xdpInterface.isEmpty() ? Sending.UDP : Sending.xdp(xdpInterface);
     }
 
-    public int threads() {
-        int cores = Runtime.getRuntime().availableProcessors();
-        return sendThreads == AUTO ? Math.min(cores, MAX_AUTO_THREADS) : sendThreads;
+    /** One core in eight is left to the hub and to key exchanges. */
+    public int threads(int seats, int cores) {
+        int useful = Math.min(cores - cores / 8, Math.ceilDiv(seats, LEAST_SEATS_A_THREAD));
+        return sendThreads == AUTO ? Math.clamp(useful, 1, MAX_AUTO_THREADS) : sendThreads;
     }
 }

@@ -231,7 +231,12 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private VoiceServer voiceServer(NodeContext context) {
-        return new VoiceServer(context, new VoiceOptions(config.tuning().framesPerDatagram()));
+        return new VoiceServer(context, new VoiceOptions(config.tuning().framesPerDatagram(), voiceThreads()));
+    }
+
+    private int voiceThreads() {
+        return config.tuning()
+                .threads(config.node().seats(), Runtime.getRuntime().availableProcessors());
     }
 
     private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
@@ -243,8 +248,8 @@ public final class RunningNode implements AutoCloseable {
             keep(new DemoBackend(dir, credentials, loop, voice.machine().mesh(), routes));
         }
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
-        HttpServer server = keep(HttpServer.startOnThreads(
-                config.tuning().threads(), config.bindOf(Service.EDGE), tls, routes, counters));
+        HttpServer server =
+                keep(HttpServer.startOnThreads(voiceThreads(), config.bindOf(Service.EDGE), tls, routes, counters));
         keep(loop); // again, so that it stops before the server, whose threads it hands work to
         if (hooks.putsAudioFirst()) {
             server.execute(Priority.MIXED::take);

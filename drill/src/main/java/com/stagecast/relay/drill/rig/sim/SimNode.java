@@ -170,7 +170,7 @@ public final class SimNode {
             return Objects.requireNonNull(member).open(context.env(), state);
         });
         return switch (role()) {
-            case VOICE -> new VoiceServer(context, new VoiceOptions(servers.framesPerDatagram()));
+            case VOICE -> new VoiceServer(context, new VoiceOptions(servers.framesPerDatagram(), servers.shards()));
             case BRIDGE -> new Bridge(context);
             case BROKER -> new Broker(context);
             case REGISTRY -> new Registry(context, opener);

@@ -11,6 +11,8 @@ import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ public final class Connection {
     /** In a rush many give up on a join before its welcome arrives, and audio to those only lengthens the rush. */
     private static final long FIRST_LEASE_NS = 2500 * Timing.MS;
 
+    /** A listener who needs its standby at once sends a ping and a request for cover with its hello. */
+    private static final int MOST_EARLY_REQUESTS = 4;
+
     private static final Standing[] STANDINGS = Standing.values();
 
     private final Shared server;
@@ -37,13 +42,13 @@ public final class Connection {
     private boolean toldPlays;
     private boolean toldHeard;
 
-    /** When the hello came, and what a repeat of it is told. */
-    private record Greeting(long helloNs, Reply answer) {}
+    /** When the hello came, what a repeat of it is told, and the requests that wait for its answer. */
+    private record Greeting(long helloNs, Reply answer, List<Runnable> early) {}
 
     Connection(Shared server, Session session) {
         this.server = server;
         this.session = session;
-        greeting = new Greeting(server.env().nowNs(), new Reply.Pending());
+        greeting = new Greeting(server.env().nowNs(), new Reply.Pending(), new ArrayList<>(0));
         server.counts()[standing]++;
     }
 
@@ -51,7 +56,6 @@ public final class Connection {
     public void onReserved(SeatAtHub itsSeat, RoomAudio audio) {
         seat = itsSeat;
         playback = new Playback(server, audio, session);
-        become(Standing.JOINING);
     }
 
     public void onJoined(Reply.Joined joined, Reply.Advice advice) {
@@ -64,6 +68,7 @@ public final class Connection {
     /** Takes the name of the listener's server. Without one, or if that is absent, the listener is covered at once. */
     public void onStandingBy(String itsServer) {
         long nowNs = server.env().nowNs();
+        List<Runnable> early = Objects.requireNonNull(greeting).early();
         become(Standing.STANDING_BY);
         playback().standBy(itsServer, nowNs);
         welcome(null, Reply.Advice.NONE, nowNs);
@@ -75,6 +80,7 @@ public final class Connection {
         if (playback().plays()) {
             tell(SeatAtHub::onCover);
         }
+        early.forEach(Runnable::run);
     }
 
     /**
@@ -128,10 +134,24 @@ public final class Connection {
     }
 
     void onRequest(Address from, Reader message, long nowNs) {
-        if (!playback().spend(nowNs)) {
+        if (standing() != Standing.JOINING) {
+            if (playback().spend(nowNs)) {
+                onRequest(from, Request.read(message), nowNs);
+            }
             return;
         }
         Request request = Request.read(message);
+        List<Runnable> early = Objects.requireNonNull(greeting).early();
+        if (request instanceof Request.Leave && seat != null) {
+            tell(SeatAtHub::onGone);
+        } else if (early.size() < MOST_EARLY_REQUESTS) {
+            early.add(() -> onRequest(from, request, nowNs)); // Only a standby's are ever served.
+        } else {
+            server.env().counters().dropped("not_seated").increment();
+        }
+    }
+
+    private void onRequest(Address from, Request request, long nowNs) {
         boolean played = playback().plays();
         serve(from, request, nowNs);
         if (standing() == Standing.STANDING_BY) {
@@ -156,8 +176,6 @@ public final class Connection {
     private void serve(Address from, Request request, long nowNs) {
         if (request instanceof Request.Leave) {
             tell(SeatAtHub::onGone);
-        } else if (standing() == Standing.JOINING) {
-            server.env().counters().dropped("not_seated").increment();
         } else if (server.stalls().isReadingBacklog(nowNs)) {
             server.env().counters().dropped("waited_out_a_stall").increment();
         } else if (!from.equals(session.peer())) {
@@ -234,7 +252,7 @@ public final class Connection {
         leaseEndNs = nowNs + firstLeaseNs();
         AudioKeys keys = playback().keys(playback().broadcast().roomKey);
         long helloNs = Objects.requireNonNull(greeting).helloNs();
-        greeting = new Greeting(helloNs, new Reply.Welcome(helloNs / 1000, keys, joined, advice));
+        greeting = new Greeting(helloNs, new Reply.Welcome(helloNs / 1000, keys, joined, advice), List.of());
         send(greeting.answer());
         playback().place(nowNs);
     }

@@ -130,7 +130,7 @@ public final class Connections implements Guests {
             return;
         }
         Connection connection = type == Datagram.SEALED ? bySession.get(session) : null;
-        if (connection == null || connection.standing() == Standing.APPLYING) {
+        if (connection == null) {
             env.counters().dropped("unknown_session").increment();
             replies.repeatFarewell(session);
             return;
