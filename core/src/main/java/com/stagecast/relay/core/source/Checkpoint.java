@@ -16,7 +16,7 @@ import java.util.Comparator;
 public record Checkpoint(long sequence, long source, long base, Application application) {
     public static final Checkpoint NONE = new Checkpoint(0, 0, 0, Application.NONE);
 
-    /** Bases are multiples of this. It is 93 hours of 20 ms frames. */
+    /** Each base lies in a step of its own. One is 93 hours of 20 ms frames. */
     public static final long STEP = 1 << 24;
 
     private static final Comparator<Checkpoint> ORDER = Comparator.comparingLong(Checkpoint::sequence)
@@ -34,6 +34,11 @@ public record Checkpoint(long sequence, long source, long base, Application appl
 
     public boolean includes(Checkpoint other) {
         return and(other).equals(this);
+    }
+
+    /** Whether sequences as high as this base may have been used, since only their step is known. */
+    public boolean reaches(long otherBase) {
+        return sequence / STEP >= otherBase / STEP;
     }
 
     public boolean isAfter(Checkpoint other) {

@@ -95,6 +95,10 @@ final class Filing {
                 && room.floor().grant() <= Math.max(firstVersion, tenure(id));
     }
 
+    long nowS() {
+        return mesh.clock().nowMs() / 1000;
+    }
+
     Lane lane() {
         return self.lane();
     }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -55,9 +54,6 @@ final class Microphone {
     /** Whether it is also an application that came without a base. */
     private boolean beganHere;
 
-    /** The application that came without a base in this tenure, until the registry's checkpoint is here. It may be away. */
-    private OptionalLong unfiled = OptionalLong.empty();
-
     /** Whether the live source needs a higher base, as soon as it may be given one. */
     private boolean outranked;
 
@@ -94,7 +90,6 @@ final class Microphone {
     void checkTenure(long nowNs) {
         if (numbering.checkTenure()) {
             knowsCount = false;
-            unfiled = OptionalLong.empty();
             if (!connections.isEmpty()) {
                 readCheckpoint(nowNs);
             }
@@ -133,9 +128,11 @@ final class Microphone {
         long shown = connection.shownBase;
         if (!isLive(connection)) {
             if (!connection.hello.yields() && isLeased) {
-                outrankIfOfAFormerRun(new Application(connection.hello.source(), shown));
+                outrankIfEarlier(new Application(connection.hello.source(), shown));
             }
-            boolean keepsBase = isAboveAllOthers(connection) && !(connection.mayBeReplaced && isNewestUnfiled());
+            boolean keepsBase = isAboveAllOthers(connection)
+                    && !(connection.mayBeReplaced
+                            && numbering.overrules(application().base(), shown));
             if (connection.defers
                     || mayBeStale(connection)
                     || isKeptOut(connection, nowNs)
@@ -146,15 +143,14 @@ final class Microphone {
             source = connection.hello.source();
             unconfirmed = true;
             beganHere = shown == 0 && !connection.hello.yields();
-            unfiled = beganHere && !numbering.isRead() ? OptionalLong.of(source) : unfiled;
             outranked = !keepsBase;
             knowsCount = !keepsBase;
         } else if (shown == 0 && !knowsCount) {
             knowsCount = true;
             outranked = true;
         }
-        outranked &= shown <= numbering.known().sequence();
-        base = Math.max(outranked && mayNumber ? numbering.nextBase() : base, shown);
+        outranked &= numbering.known().reaches(shown);
+        base = Math.max(outranked && mayNumber ? numbering.nextBase(shown) : base, shown);
         outranked &= !mayNumber;
         origin = connection.hello.origin();
         inTimeNs = connection.isInTime(nowNs) ? nowNs : inTimeNs;
@@ -175,7 +171,7 @@ final class Microphone {
     private boolean isAboveAllOthers(Connection claimant) {
         Checkpoint known = numbering.known();
         boolean wasLast = known.source() == claimant.hello.source() && claimant.shownBase >= known.base();
-        return claimant.shownBase > Math.max(base, highest()) && (wasLast || claimant.shownBase > known.sequence());
+        return claimant.shownBase > Math.max(base, highest()) && (wasLast || !known.reaches(claimant.shownBase));
     }
 
     /** Takes the registry's checkpoint, and says whether that may be news to a source. */
@@ -184,7 +180,6 @@ final class Microphone {
         outranked |= numbering.onFiled(filed);
         unconfirmed = false;
         beganHere = false;
-        unfiled = OptionalLong.empty();
         return isNews || outranked;
     }
 
@@ -200,8 +195,10 @@ final class Microphone {
      * reach only one broker would otherwise take the air from each other without end.
      */
     private boolean weighAgainst(Checkpoint told, long nowNs) {
-        boolean renumbered = outrankIfOfAFormerRun(told.application());
-        if (!hasSource || numbering.known().includes(told)) {
+        boolean renumbered = outrankIfEarlier(told.application());
+        boolean collides =
+                unconfirmed && told.source() != source && told.sequence() / Checkpoint.STEP == base / Checkpoint.STEP;
+        if (!hasSource || (numbering.known().includes(told) && !collides)) {
             return renumbered;
         }
         Application rival = told.application();
@@ -211,36 +208,28 @@ final class Microphone {
             hasSource = hasNewApplication(nowNs);
             if (hasSource) {
                 numbering.add(told);
-                base = numbering.nextBase();
+                base = numbering.nextBase(base);
                 numbering.add(new Checkpoint(base, source, base, new Application(source, base)));
             }
-        } else if (unconfirmed && told.sequence() >= base) {
+        } else if (unconfirmed && told.reaches(base)) {
             outranked |= told.source() != source || numbering.mayLackThePast();
         }
         return true;
     }
 
-    /**
-     * A base of this lane that this broker did not give out is from before its run or tenure. An application that began
-     * here is therefore the later one, and goes above it.
-     */
-    private boolean outrankIfOfAFormerRun(Application rival) {
+    /** An application that began later, but was numbered in ignorance of this rival, goes above it. */
+    private boolean outrankIfEarlier(Application rival) {
         Application newest = application();
-        if (!isNewestUnfiled()
+        if (!numbering.overrules(newest.base(), rival.base())
                 || rival.source() == newest.source()
-                || rival.base() < newest.base()
-                || !numbering.isOfThisLane(rival.base())) {
+                || rival.base() < newest.base()) {
             return false;
         }
         numbering.add(new Checkpoint(rival.base(), rival.source(), rival.base(), Application.NONE));
-        long above = numbering.nextBase();
+        long above = numbering.nextBase(newest.base());
         numbering.add(new Checkpoint(above, newest.source(), above, new Application(newest.source(), above)));
         outranked = true;
         return true;
-    }
-
-    private boolean isNewestUnfiled() {
-        return unfiled.isPresent() && unfiled.getAsLong() == application().source();
     }
 
     /** Whether the live source is an application that began here, and so is later than any that the registry knew. */
@@ -266,7 +255,8 @@ final class Microphone {
         return !claimant.hello.yields()
                 && claimant.hello.source() != application().source()
                 && claimant.shownBase != 0
-                && claimant.shownBase <= application().base();
+                && claimant.shownBase <= application().base()
+                && !numbering.overrules(claimant.shownBase, application().base());
     }
 
     /**
@@ -276,7 +266,10 @@ final class Microphone {
     private boolean keepsOut(Connection holder, Connection claimant, long nowNs) {
         boolean isNewer = claimant.shownBase > base;
         if (!claimant.hello.yields()) {
-            return !holder.hello.yields() && claimant.shownBase != 0 && !isNewer;
+            return !holder.hello.yields()
+                    && claimant.shownBase != 0
+                    && !isNewer
+                    && !numbering.overrules(claimant.shownBase, base);
         }
         if (!holder.isAlive(nowNs)) {
             return false;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's copy of one speaker's {@link Checkpoint}. Each source that takes the air is numbered above it, so a listener's
- * mark never has to go back, and of two applications the one with the higher base is the later.
+ * mark never has to go back, and of two applications the one with the higher base is the later, unless its {@link BaseStamp} says otherwise.
  *
  * <p>The registry's log has the lasting copy. A broker reads that before it answers a speaker, and files each change.
  * While the registry is down it counts on from its own copy, and those numbers may be lost with every node that knows
@@ -87,13 +87,14 @@ final class Numbering {
     }
 
     /** One lane's bases are even steps and the other's odd, so two sources never get the same. A step is left clear. */
-    long nextBase() {
+    long nextBase(long formerBase) {
         long steps = known.sequence() / Checkpoint.STEP + 2;
-        return (steps + ((steps ^ filing.lane().ordinal()) & 1)) * Checkpoint.STEP;
+        return (steps + ((steps ^ filing.lane().ordinal()) & 1)) * Checkpoint.STEP
+                + BaseStamp.of(formerBase, !isRead() || !filing.expectsAnswers(), filing.nowS());
     }
 
-    boolean isOfThisLane(long base) {
-        return base / Checkpoint.STEP % 2 == filing.lane().ordinal();
+    boolean overrules(long base, long other) {
+        return BaseStamp.overrules(base, other, filing.nowS());
     }
 
     void add(Checkpoint news) {

@@ -8,7 +8,6 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -49,7 +48,6 @@ class DeviceChangeWithoutRegistryTest {
     }
 
     @Test
-    @KnownIssue("the new device's end")
     void theNewDeviceIsNotEndedIfTheBrokersRestartASecondTimeBeforeTheRegistryReturns() throws IOException {
         changeDeviceAndLoseBoth(3);
 
@@ -57,6 +55,32 @@ class DeviceChangeWithoutRegistryTest {
         startRegistry();
         bringBack(current);
         bringBack(old);
+
+        assertOnlyTheNewOneIsLeft();
+    }
+
+    @Test
+    void aDeviceThatNoNodeRemembersDoesNotEndOneThatCameAfterTheRegistryReturned() throws IOException {
+        changeDeviceAndLoseBoth(3);
+        restartBrokers();
+        startRegistry();
+        old = current;
+        current = studio.new App('N', SpeakerOptions.DEFAULT);
+        studio.run(2000);
+
+        bringBack(old);
+
+        assertOnlyTheNewOneIsLeft();
+    }
+
+    @Test
+    void theOldDeviceGivesWayIfItReturnsFirstToBrokersThatHaveForgottenBoth() throws IOException {
+        changeDeviceAndLoseBoth(3);
+        restartBrokers();
+
+        bringBack(old);
+        bringBack(current);
+        startRegistry();
 
         assertOnlyTheNewOneIsLeft();
     }
