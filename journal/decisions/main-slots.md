@@ -22,8 +22,18 @@ A room moves only to a spare in its broker's region. The catalog does not keep t
 ## Details that mattered
 
 - A planned move waits while any holder reaches only the moving broker. With thousands of rooms that is nearly always so, and any speaker could arrange it. For this move only main rooms' holders count.
+- My first rule let the spare take any deposed broker's slot. An overloaded broker misses six probes now and then, so its rooms followed the final onto both spares. Asking the bridges did no better, since their pings are lost too. The spare now takes over only from a broker that has been silent for 5 s.
+  The price is that, with no second spare, a dead broker's small rooms run on one lane for 6.5 s and not 2.1 s.
 - A main room that has its slot to itself does not move.
 - Brokers already learn each room's audience from the cells' subscriptions, so they report large rooms. Counting at the registry would page through every room of every cell.
+
+## Bridges, and brokers with no spare
+
+Every room of a cell crosses the same bridges. One socket cannot be divided, since the kernel drops whatever comes when it is full. So a broker seals standard rooms' frames under a second session, derived from the link's,
+whose number steers them to a second socket. A second session is needed because two queues reorder datagrams by more than the replay window of 64.
+
+A broker reads other nodes on a socket of their own too, so its leases survive any load from speakers. All speakers share one socket, because those of 0.3.0 cannot be steered. `Triage` waited 50 ms before it dropped anything,
+but a socket holds about 6,000 datagrams, which is less than 50 ms at this broker's speed. While a main room's holder is connected, it now goes by the depth of the queue.
 
 ## Checks
 

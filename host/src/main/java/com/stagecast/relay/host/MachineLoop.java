@@ -291,10 +291,11 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     protected long turn() {
-        behind = !receive(main);
+        boolean emptied = receive(main);
         if (clients != null) {
-            receive(clients.socket(), main);
+            emptied &= receive(clients.socket(), main);
         }
+        behind = !emptied;
         for (Port port : fanningOut) {
             receive(port);
         }

@@ -311,7 +311,7 @@ public final class SimProcess implements Env {
         awaitsCore = false;
         if (!paused && !dead) {
             runBacklog(INPUTS_PER_TURN);
-            behind = !backlog.isEmpty();
+            behind = !backlog.isEmpty() || !fromClients.isEmpty();
             tick();
             if (!backlog.isEmpty() || !fromClients.isEmpty()) {
                 awaitCore();

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.time.WallCredit;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ public final class Link {
     private @Nullable Credential credential;
     private @Nullable Session displaced;
     private @Nullable Credential displacedCredential;
+    private @Nullable Session bulk;
+    private @Nullable Session displacedBulk;
     private int vettedSerial;
     private PeerClock clock = new PeerClock();
     private WallCredit wall = new WallCredit(clock);
@@ -179,6 +182,27 @@ public final class Link {
         }
     }
 
+    /**
+     * The same for what may come faster than the other end can take it. It goes under a second session, whose number
+     * {@linkplain Steering steers} it to another socket, so that it cannot crowd out the link's other messages.
+     */
+    public void sendBulk(Writer message) {
+        if (bulk != null) {
+            bulk.send(env, message);
+        }
+    }
+
+    @Nullable
+    Session bulk() {
+        return bulk;
+    }
+
+    /** For the number of one of its sessions. */
+    @Nullable
+    Session session(long id) {
+        return bulk != null && bulk.id() == id ? bulk : isDisplaced(id) ? displaced : session;
+    }
+
     @Nullable
     Session session() {
         return session;
@@ -239,11 +263,14 @@ public final class Link {
 
     /** Forgets its sessions, so that nothing more is sent on them. */
     void cut() {
-        session = displaced = null;
+        session = displaced = bulk = displacedBulk = null;
         credential = displacedCredential = null;
     }
 
     void start(Session newSession, Credential newCredential) {
+        Session newBulk = newSession.equals(displaced) ? displacedBulk : newSession.derive(~newSession.id());
+        displacedBulk = dialed ? null : bulk;
+        bulk = newBulk;
         displaced = dialed ? null : session;
         displacedCredential = dialed ? null : credential;
         renew(newCredential);

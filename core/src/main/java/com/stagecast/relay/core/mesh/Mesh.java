@@ -174,7 +174,7 @@ public final class Mesh implements Machine {
             } else if (type == Datagram.HELLO) {
                 handshakes.onHello(from, id, in, guests);
             } else if (link != null) {
-                onSealed(link, link.isDisplaced(id) ? link.displaced() : link.session(), in);
+                onSealed(link, link.session(id), in);
             } else if (call != null && type == Datagram.SEALED) {
                 onSealed(call.link(), call.dialer().session(), in);
             } else if (call != null) {
@@ -294,7 +294,8 @@ public final class Mesh implements Machine {
     }
 
     private static Stream<Session> sessionsOf(Link link) {
-        return Stream.concat(Stream.ofNullable(link.session()), Stream.ofNullable(link.displaced()));
+        return Stream.of(link.session(), link.displaced(), link.isDialed() ? link.bulk() : null)
+                .flatMap(Stream::ofNullable);
     }
 
     private void tendLinks(long now) {

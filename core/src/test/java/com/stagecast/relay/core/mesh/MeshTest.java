@@ -19,6 +19,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -210,6 +211,22 @@ class MeshTest {
         world.runFor(10 * MS);
         assertThat(NODES).allMatch(this::hasCaughtUp);
         assertThat(meshes.get(VOICE).catalog().whyNoRoom()).isEqualTo(Reason.NO_SUCH_ROOM);
+    }
+
+    @Test
+    void aSessionThatTakesItsLinkBackRepeatsNoNonceOfItsBulkSession() {
+        Link link = meshes.get(BROKER).link(BRIDGE.name(), Role.BRIDGE);
+        Session first = link.session();
+        List<Integer> arrived = new ArrayList<>();
+        meshes.get(BRIDGE).on(Topic.STREAM, (_, message) -> arrived.add(message.u8()));
+
+        link.sendBulk(new Writer().choice(Topic.STREAM).u8(1));
+        link.start(first.derive(7), link.credential());
+        link.start(first, link.credential());
+        link.sendBulk(new Writer().choice(Topic.STREAM).u8(2));
+        world.runFor(10 * MS);
+
+        assertThat(arrived).containsExactly(1, 2);
     }
 
     @Test

@@ -24,6 +24,7 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bridge implements Machine, FrameSink {
     private static final long BROKER_DEAD_AFTER_NS = 450 * Timing.MS;
+
+    /** A bridge that cannot keep up passes some of the standard rooms' frames in time, rather than all of them too late. */
+    private static final long SHED_AFTER_NS = 150 * Timing.MS;
 
     private final Env env;
     private final Node self;
@@ -57,6 +61,7 @@ public final class Bridge implements Machine, FrameSink {
 
     public Bridge(NodeContext context) {
         env = context.env();
+        env.readNodesFirst(); // the other socket gets the standard rooms' frames
         self = context.self();
         mesh = new Mesh(context, Role.BRIDGE);
         Bookmarks bookmarks = new Bookmarks(mesh);
@@ -89,7 +94,11 @@ public final class Bridge implements Machine, FrameSink {
 
     @Override
     public void onDatagram(Address from, Reader datagram) {
-        mesh.onDatagram(from, datagram);
+        if (env.waitedNs() > SHED_AFTER_NS && Steering.socketOf(datagram, 1) != Steering.NODES) {
+            env.counters().dropped("bridge_behind").increment();
+        } else {
+            mesh.onDatagram(from, datagram);
+        }
     }
 
     @Override
@@ -121,7 +130,7 @@ public final class Bridge implements Machine, FrameSink {
         }
         newest.grant = frame.grant();
         newest.brokerEpoch = frame.brokerEpoch();
-        voiceServers.publish(room, frame);
+        voiceServers.publish(room, frame, false);
     }
 
     /** So that operators see the cell's servers while its directory is away. */

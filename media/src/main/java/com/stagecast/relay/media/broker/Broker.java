@@ -48,6 +48,7 @@ public final class Broker implements Machine {
 
     public Broker(NodeContext context) {
         env = context.env();
+        env.readNodesFirst();
         self = context.self();
         mesh = new Mesh(context, Role.BROKER);
         lease = new Lease(env, mesh, self, context.syncedVersion().getAsLong());
@@ -120,7 +121,7 @@ public final class Broker implements Machine {
         witness.onAdmitted(roomId, frame);
         tenure.onAdmitted(frame);
         admitted.increment();
-        bridges.publish(roomId, frame.via(self.lane(), tenure.epoch));
+        bridges.publish(roomId, frame.via(self.lane(), tenure.epoch), !room.isMain());
         return true;
     }
 

@@ -27,6 +27,9 @@ final class Microphone {
     /** Whether its speaker must hear of the floor's next change, having perhaps been told that it is theirs. */
     boolean wasToldOfFloor;
 
+    /** Whether its speaker had or was getting the floor of a main room, when last sent a status. */
+    boolean holdsMainRoom;
+
     /** Whether {@link Triage} made the hole before its next frame. Asking for those would only bring the work back. */
     boolean wasShed;
 

@@ -90,7 +90,7 @@ final class Speakers implements Guests {
         if (connection == null && type == Datagram.SEALED && longTokens.onDatagram(session, datagram)) {
             return;
         }
-        if (connection != null && triage.sheds(connection.microphone)) {
+        if (connection != null && triage.sheds(connection.microphone, now)) {
             connection.microphone.wasShed = true;
             // Or its backup would take over, for a silence that was this broker's doing.
             connection.heardNs = from.equals(connection.session.peer()) ? now : connection.heardNs;

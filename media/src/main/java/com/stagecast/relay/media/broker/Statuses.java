@@ -153,7 +153,9 @@ final class Statuses {
         if (microphone.mustWait(connection, env.nowNs())) {
             return;
         }
-        microphone.wasToldOfFloor |= airtime.concerns(room, microphone.speaker);
+        boolean hasOrGetsTheFloor = airtime.concerns(room, microphone.speaker);
+        microphone.wasToldOfFloor |= hasOrGetsTheFloor;
+        microphone.holdsMainRoom = hasOrGetsTheFloor && room.isMain();
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
                 env.nowNs(),

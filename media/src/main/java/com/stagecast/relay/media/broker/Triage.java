@@ -4,12 +4,13 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
  * Chooses whose datagrams a broker that cannot keep up leaves unopened. Otherwise its socket would choose, and drop the
- * largest room's frames and its own leases with the rest. Speakers without the floor go first, and then
- * ever larger rooms as the wait grows.
+ * largest room's frames with the rest. Speakers without the floor go first, and then
+ * ever larger rooms as the wait grows. While a main room's holder is here, all others go as soon as the socket begins to fill.
  */
 final class Triage {
     /** These waits are short, since a socket holds only 150 ms of what a busy broker reads. */
@@ -23,11 +24,17 @@ final class Triage {
 
     private static final int MOST_DROPS_KEPT = 1024;
 
+    /** A socket with the default buffer holds about 6,000, which a fast broker reads in less than the waits above. */
+    private static final int DEEP_BACKLOG = 512;
+
     private final Env env;
     private final Catalog catalog;
     private final Airtime airtime;
     private final RoomSizes rooms;
     private final Counter shed;
+    private final long[] readNs = new long[DEEP_BACKLOG];
+    private int nextRead;
+    private long mainRoomUntilNs;
     private int dropsWithoutFloor;
 
     Triage(Env env, Catalog catalog, Airtime airtime, RoomSizes rooms) {
@@ -39,8 +46,20 @@ final class Triage {
     }
 
     /** Whether to drop a datagram from this speaker. */
-    boolean sheds(Microphone from) {
+    boolean sheds(Microphone from, long nowNs) {
         long waitedNs = env.behindNs();
+        // It had come already when the datagram that many before it was read.
+        boolean isDeep = nowNs - waitedNs < readNs[nextRead];
+        readNs[nextRead] = nowNs;
+        nextRead = (nextRead + 1) % DEEP_BACKLOG;
+        if (from.holdsMainRoom) {
+            mainRoomUntilNs = nowNs + 2 * SpeakMessage.Ping.REST_NS;
+            return false;
+        }
+        if (isDeep && nowNs < mainRoomUntilNs) {
+            shed.increment();
+            return true;
+        }
         if (waitedNs <= WITHOUT_FLOOR_NS) {
             return false;
         }
@@ -63,9 +82,6 @@ final class Triage {
 
     private boolean isSpared(long room, long waitedNs) {
         int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rooms.sessions(room));
-        Room known = catalog.room(room);
-        return (known != null && known.isMain())
-                || rooms.isLargest(room)
-                || waitedNs <= WITH_FLOOR_NS + doublings * FOR_EACH_DOUBLING_NS;
+        return rooms.isLargest(room) || waitedNs <= WITH_FLOOR_NS + doublings * FOR_EACH_DOUBLING_NS;
     }
 }

@@ -56,7 +56,7 @@ public final class Publisher {
     private final Homecoming homecoming;
     private final Long2ObjectMap<List<Lease>> leasesByRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
-    private final List<Outlet> unsent = new ArrayList<>();
+    private final List<Batch> unsent = new ArrayList<>();
     private final RoomLists rollCalls = new RoomLists(StreamMessage.ROLL_CALL);
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
@@ -76,8 +76,8 @@ public final class Publisher {
 
     private static final class Outlet {
         final Link link;
-        final Writer frames = StreamMessage.FRAMES.start(new Writer());
-        boolean waiting;
+        final Batch urgent = new Batch(this, false);
+        final Batch bulk = new Batch(this, true);
         long renewedNs;
         long sentNs;
         long pulsedNs;
@@ -85,6 +85,19 @@ public final class Publisher {
 
         Outlet(Link link) {
             this.link = link;
+        }
+    }
+
+    /** The frames that wait for one datagram. */
+    private static final class Batch {
+        final Outlet outlet;
+        final boolean isBulk;
+        final Writer frames = StreamMessage.FRAMES.start(new Writer());
+        boolean waiting;
+
+        Batch(Outlet outlet, boolean isBulk) {
+            this.outlet = outlet;
+            this.isBulk = isBulk;
         }
     }
 
@@ -179,8 +192,8 @@ public final class Publisher {
         return homecoming;
     }
 
-    /** Queues a frame for the room's subscribers. It leaves with the next tick. */
-    public void publish(long room, FrameBuffer frame) {
+    /** Queues a frame for the room's subscribers. It leaves with the next tick. See {@link Link#sendBulk}. */
+    public void publish(long room, FrameBuffer frame, boolean isBulk) {
         List<Lease> leases = leasesByRoom.get(room);
         if (leases == null) {
             return;
@@ -190,18 +203,8 @@ public final class Publisher {
         frame.write(out.clear().varint(room));
         for (int i = 0; i < leases.size(); i++) {
             Outlet outlet = leases.get(i).outlet;
-            if (outlet.frames.length() + out.length() > Datagram.MAX_MESSAGE_BYTES) {
-                flush(outlet, now);
-            }
-            if (outlet.frames.length() == StreamMessage.HEADER_BYTES) {
-                outlet.frames.varint(leaseAskedNs.getAsLong() / 1000);
-            }
-            outlet.frames.raw(out.array(), 0, out.length());
             outlet.framesSincePulse += owed;
-            if (!outlet.waiting) {
-                outlet.waiting = true;
-                unsent.add(outlet);
-            }
+            add(isBulk ? outlet.bulk : outlet.urgent, out, now);
         }
         framesSent.add(leases.size());
         flushAtNs = Math.min(flushAtNs, leasesByRoom.size() > MANY_ROOMS ? now + LINGER_NS : now);
@@ -224,9 +227,9 @@ public final class Publisher {
         }
         if (now >= flushAtNs) {
             for (int i = 0; i < unsent.size(); i++) {
-                Outlet outlet = unsent.get(i);
-                flush(outlet, now);
-                outlet.waiting = false;
+                Batch batch = unsent.get(i);
+                flush(batch, now);
+                batch.waiting = false;
             }
             unsent.clear();
             flushAtNs = Long.MAX_VALUE;
@@ -253,11 +256,29 @@ public final class Publisher {
         return leases.getLast();
     }
 
-    private void flush(Outlet outlet, long now) {
+    private void add(Batch batch, Writer frame, long now) {
+        if (batch.frames.length() + frame.length() > Datagram.MAX_MESSAGE_BYTES) {
+            flush(batch, now);
+        }
+        if (batch.frames.length() == StreamMessage.HEADER_BYTES) {
+            batch.frames.varint(leaseAskedNs.getAsLong() / 1000);
+        }
+        batch.frames.raw(frame.array(), 0, frame.length());
+        if (!batch.waiting) {
+            batch.waiting = true;
+            unsent.add(batch);
+        }
+    }
+
+    private void flush(Batch batch, long now) {
         datagramsSent.increment(); // first, since that is how a drill tells this sealed datagram from others
-        outlet.link.send(outlet.frames);
-        outlet.frames.truncate(StreamMessage.HEADER_BYTES);
-        outlet.sentNs = now;
+        if (batch.isBulk) {
+            batch.outlet.link.sendBulk(batch.frames);
+        } else {
+            batch.outlet.link.send(batch.frames);
+        }
+        batch.frames.truncate(StreamMessage.HEADER_BYTES);
+        batch.outlet.sentNs = now;
     }
 
     private void pulse(long now) {

@@ -47,6 +47,16 @@ public final class Session {
         receiveKey3 = Pack.littleEndianToLong(receiveKey, 24);
     }
 
+    /** A session with its own keys and counters, which the other end can derive too. Derive each id only once, or nonces would repeat. */
+    public Session derive(long newId) {
+        Scratch scratch = SCRATCH.get();
+        byte[] context = new Writer().u64(newId).toBytes();
+        byte[] sendKey = Keys.derive(scratch.key(sendKey0, sendKey1, sendKey2, sendKey3), "derived session", context);
+        byte[] receiveKey = Keys.derive(
+                scratch.key(receiveKey0, receiveKey1, receiveKey2, receiveKey3), "derived session", context);
+        return new Session(newId, peer, sendKey, receiveKey);
+    }
+
     public long id() {
         return id;
     }

@@ -12,19 +12,26 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A large room beside small ones that offer more than the relay can take. */
 class MainRoomTest {
     private static final int SMALL_ROOMS = 20;
+
+    private static final int CROWD_OF_ROOMS = 200;
 
     private final Stage stage = new Stage(1, Scale.of(2, 2, 400));
     private int heardInSmallRooms;
@@ -84,12 +91,53 @@ class MainRoomTest {
         Node dead = stage.broker(Lane.A);
 
         stage.cluster.fleet().kill(dead);
-        stage.run(3 * SECOND);
+        stage.run(7 * SECOND);
         assertThat(brokersOf("small0").getFirst()).isEqualTo(brokersOf("semi").getFirst());
 
         stage.cluster.fleet().start(dead);
         stage.run(35 * SECOND);
         assertThat(brokersOf("semi")).doesNotContainAnyElementsOf(brokersOf("small0"));
+    }
+
+    @Slow
+    @ParameterizedTest
+    @CsvSource({
+        "BROKER, frames_admitted_total, true",
+        "BROKER, frames_admitted_total, false",
+        "BRIDGE, frames_sent_total, true"
+    })
+    void aLargeRoomLosesNoFrameWhileSmallRoomsOfferThreeTimesWhatARoleCanTake(
+            Role role, String work, boolean hasSpares) {
+        if (!hasSpares) {
+            stage.cluster.nodes(Role.BROKER).stream()
+                    .map(SimNode::node)
+                    .filter(Node::spare)
+                    .forEach(stage.cluster.fleet()::kill);
+        }
+        openSmallRooms(CROWD_OF_ROOMS);
+        grow();
+        List<SimNode> nodes = stage.cluster.nodes(role).stream()
+                .filter(node -> hasSpares || !node.node().spare())
+                .toList();
+        Map<SimNode, Long> before = nodes.stream().collect(Collectors.toMap(node -> node, node -> node.counter(work)));
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.run(SECOND);
+        long offered = nodes.stream()
+                .mapToLong(node -> node.counter(work) - before.get(node))
+                .max()
+                .orElseThrow();
+        for (SimNode node : nodes) {
+            node.process().setDatagramCostNs(5_000);
+            node.process().setCostNs(work, 3 * SECOND / offered);
+        }
+        heardInSmallRooms = 0;
+
+        stage.run(4 * SECOND);
+
+        assertThat(heardInSmallRooms)
+                .as("the small rooms' frames")
+                .isBetween(4 * 50 * CROWD_OF_ROOMS / 5, 4 * 50 * CROWD_OF_ROOMS * 9 / 10);
+        assertThat(stage.finish(ann)).hasSizeGreaterThan(240).isEqualTo(ann.sent);
     }
 
     private void grow() {

@@ -18,6 +18,9 @@ final class Successors {
     /** How long a broker must have answered before another is deposed in its favour. */
     static final long STEADY_NS = 2 * Timing.SECOND;
 
+    /** With no successor, a silent broker keeps its slot this long, so that it carries again the moment it is back. */
+    static final long PATIENCE_NS = 5 * Timing.SECOND;
+
     /** How long an idle broker must have answered before it relieves one that holds several slots. */
     private static final long REBALANCE_NS = 30 * Timing.SECOND;
 
@@ -25,7 +28,7 @@ final class Successors {
     private final Placement placement;
     private final BrokerWatch brokers;
     private final Coverage coverage;
-    private final Map<Integer, String> lastRegions = new HashMap<>();
+    private final Map<Integer, Node> lastHolders = new HashMap<>();
 
     Successors(Catalog catalog, Placement placement, BrokerWatch brokers, Coverage coverage) {
         this.catalog = catalog;
@@ -35,7 +38,7 @@ final class Successors {
     }
 
     void onHeld(Slot slot, Node holder) {
-        lastRegions.put(slot.id(), holder.region());
+        lastHolders.put(slot.id(), holder);
     }
 
     /**
@@ -43,9 +46,12 @@ final class Successors {
      * rooms' other lanes, steady, not the one just deposed, idle but for main rooms, wholly idle, and where the last holder was.
      */
     Optional<Node> of(Slot slot, long steadyNs) {
+        Node last = lastHolders.get(slot.id());
+        boolean mayJoinMainRooms = slot.isMain() || last == null || isGone(last);
         return catalog.nodes(Role.BROKER).stream()
                 .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
                 .filter(node -> brokers.steadyNs(node.name()) >= steadyNs && !coverage.isCutOff(node))
+                .filter(node -> mayJoinMainRooms || !hasOnlyMainRooms(node))
                 .min(Comparator.<Node, Boolean>comparing(node -> node.drainByMs() != 0)
                         .thenComparing(this::sharesMachine)
                         .thenComparingInt(node -> roomsInOneRegion(slot, node))
@@ -53,7 +59,7 @@ final class Successors {
                         .thenComparing(node -> node.name().equals(slot.deposed()))
                         .thenComparingLong(this::standardSlotsOf)
                         .thenComparingLong(this::slotsOf)
-                        .thenComparing(node -> !node.region().equals(lastRegions.get(slot.id()))));
+                        .thenComparing(node -> last == null || !node.region().equals(last.region())));
     }
 
     /**
@@ -120,6 +126,17 @@ final class Successors {
                 .filter(slot -> slot.lane() != broker.lane())
                 .map(slot -> catalog.node(slot.broker()))
                 .anyMatch(other -> other != null && other.machine().equals(broker.machine()));
+    }
+
+    /** A broker that is only overloaded can miss probes for a second or two, and its rooms would bring that overload to the next. */
+    private boolean isGone(Node broker) {
+        return broker.drainByMs() != 0 || brokers.silentNs(broker.name()) >= PATIENCE_NS;
+    }
+
+    private boolean hasOnlyMainRooms(Node broker) {
+        return standardSlotsOf(broker) == 0
+                && catalog.slots().stream()
+                        .anyMatch(slot -> slot.broker().equals(broker.name()) && placement.rooms(slot) > 0);
     }
 
     private long standardSlotsOf(Node broker) {

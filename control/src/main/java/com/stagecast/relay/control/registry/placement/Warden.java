@@ -16,7 +16,6 @@ import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +31,7 @@ import java.util.function.Predicate;
 public final class Warden {
     private static final long STEADY_NS = Successors.STEADY_NS;
 
-    /** With no successor, a silent broker keeps its slot this long, so that it carries again the moment it is back. */
-    private static final long PATIENCE_NS = 5 * Timing.SECOND;
+    private static final long PATIENCE_NS = Successors.PATIENCE_NS;
 
     private final Env env;
     private final ClusterClock clock;
