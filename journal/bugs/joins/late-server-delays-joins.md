@@ -21,3 +21,5 @@ Three runs of 30cfd09b, in turns with those, gave 0.15 to 0.16 s, up to 89 ms, a
 **Still open.** Letting newcomers in while audio is late would take the time from those who are seated, which is what the rule is for. It was not changed.
 
 **Test.** `LateServerTest.orIfTheyStayLateForThatSecond` is expected to fail.
+
+**Closed** by [the admission queue](../../decisions/admission-queue.md), which lets in 100 joins a second while audio is late.

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Suspects;
+import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Acceptor;
@@ -18,10 +19,11 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the handshakes that arrive at a role's port, off its thread and within a budget for each kind of caller. */
@@ -29,8 +31,8 @@ final class Handshakes {
     private static final String PURPOSE = "node hello";
     private static final int MAX_OPENING_NODES = 64;
 
-    /** Enough to keep them busy. The rest wait here, so that tickets and the later steps of a join go ahead of them. */
-    private static final int MAX_TOKENS_AT_WORKERS = 16;
+    /** A queued client is told to wait this much longer than the queue, for the commit and the way back. */
+    private static final long QUEUED_SLACK_NS = 300 * Timing.MS;
 
     private final Env env;
     private final Keyring keyring;
@@ -39,19 +41,15 @@ final class Handshakes {
     private final Consumer<Arrival> onNode;
     private final int[] opening = new int[Caller.values().length];
 
-    /** Hellos with a token. They count as opening, so the guests bound them. */
-    private final Queue<Waiting> waiting = new ArrayDeque<>();
-
-    private final TurnedAway turnedAway = new TurnedAway();
+    /** The hellos that are in the guests' queue or having their turn, by session. */
+    private final Long2ObjectMap<Queued> queued = new Long2ObjectOpenHashMap<>();
 
     private final Suspects suspects = new Suspects();
-    private long lastAtWorkersNs;
+
     private @Nullable KeySet keysInForce;
 
     /** A node that has proved who it is, and may dial us. */
     record Arrival(Credential credential, Role role, Session session) {}
-
-    private record Waiting(Address from, long id, Acceptor.Knock knock, long sinceNs) {}
 
     Handshakes(NodeContext context, Role role, Consumer<Arrival> onNode) {
         this(
@@ -87,72 +85,82 @@ final class Handshakes {
     }
 
     void onProbe(Address from, long id, Reader in, @Nullable Guests guests) {
-        Caller caller = Acceptor.readProbe(in);
-        if (admits(from, id, caller, guests)) {
-            acceptor.offer(from, id, caller);
+        Acceptor.Probe probe = Acceptor.readProbe(in);
+        if (admits(from, id, probe, guests)) {
+            acceptor.offer(from, id, probe);
         }
     }
 
     void onHello(Address from, long id, Reader in, @Nullable Guests guests) {
         Acceptor.Knock knock = acceptor.readHello(from, id, in);
+        Queued waiting = queued.get(id);
         if (knock == null) {
             env.counters().dropped("bad_cookie").increment();
-            if (Acceptor.mayBeProbe(in) && guests != null && admits(from, id, Caller.TICKET, guests)) {
-                acceptor.offer(from, id, Caller.TICKET);
+            Acceptor.Probe probe = new Acceptor.Probe(Caller.TICKET, false);
+            if (Acceptor.mayBeProbe(in) && guests != null && admits(from, id, probe, guests)) {
+                acceptor.offer(from, id, probe);
             }
+        } else if (waiting != null) {
+            waiting.onRepeat();
         } else if (knock.isRepeat()) {
             if (guests != null && knock.caller() != Caller.NODE) {
                 guests.onHelloAgain(id);
             }
-        } else if (knock.caller() != Caller.TICKET && !suspects.admits(from, env.nowNs())) {
-            env.counters().dropped("suspect_host").increment();
-            acceptor.busy(from, id, Timing.SECOND);
-        } else if (admits(from, id, knock.caller(), guests)) {
-            knock.claim();
-            opening[knock.caller().ordinal()]++;
-            if (guests == null || knock.caller() == Caller.NODE) {
-                env.offload(
-                        () -> Optional.ofNullable(knock.open()).map(this::identify),
-                        Optional.empty(),
-                        finish(from, knock, onNode.andThen(_ -> suspects.onChecked(from, true))));
-            } else if (knock.caller() == Caller.TICKET) {
-                // With no key exchange, opening it costs less than handing it to a worker.
-                this.<Acceptor.Hello>finish(from, knock, hello -> guests.onHello(hello, _ -> {}))
-                        .accept(Optional.ofNullable(knock.open()));
-            } else {
-                waiting.add(new Waiting(from, id, knock, env.nowNs()));
-                openWaiting(guests);
-            }
+        } else if (admits(from, id, knock.probe(), guests)) {
+            take(from, id, knock, guests);
         }
     }
 
-    /** Without the limit on waiting, a slow worker would spend all its time on clients who have given up. */
-    private void openWaiting(Guests guests) {
-        long nowNs = env.nowNs();
-        while (!waiting.isEmpty() && nowNs - waiting.element().sinceNs() + timeToOpenNs(0) > guests.openWithinNs()) {
-            Waiting late = waiting.remove();
-            opening[Caller.TOKEN.ordinal()]--;
-            late.knock().release();
-            turnAway(late.from(), late.id(), guests.busyForNs(Caller.TOKEN, Guests.TOO_MANY));
-        }
-        while (!waiting.isEmpty() && tokensAtWorkers() < MAX_TOKENS_AT_WORKERS) {
-            Waiting next = waiting.remove();
-            Acceptor.Knock knock = next.knock();
-            env.offload(() -> Optional.ofNullable(knock.open()), Optional.<Acceptor.Hello>empty(), opened -> {
-                lastAtWorkersNs = env.nowNs() - nowNs;
-                finish(next.from(), knock, greeter(next.from(), guests)).accept(opened);
-                openWaiting(guests);
+    private void take(Address from, long id, Acceptor.Knock knock, @Nullable Guests guests) {
+        AdmissionQueue queue = queueFor(knock.caller(), guests);
+        Consumer<Boolean> onChecked = passed -> suspects.onChecked(from, passed);
+        if (guests != null && queue != null) {
+            Queued hello = new Queued(from, id, knock, guests, queue);
+            queued.put(id, hello);
+            queue.add(from, knock.probe().isDisplaced(), hello);
+        } else if (guests != null && knock.caller() == Caller.TICKET) {
+            // Opening it costs less than handing it to a worker. Its host is no suspect, since a crowd's tickets go
+            // stale together.
+            knock.claim();
+            greet(guests, Optional.ofNullable(knock.open()), _ -> {});
+        } else if (!suspects.admits(from, env.nowNs())) {
+            env.counters().dropped("suspect_host").increment();
+            acceptor.busy(from, id, Timing.SECOND, false);
+        } else if (guests != null && knock.caller() == Caller.TOKEN) {
+            open(knock, hello -> hello, opened -> greet(guests, opened, onChecked));
+        } else {
+            open(knock, hello -> hello.map(this::identify), arrival -> {
+                arrival.ifPresentOrElse(
+                        onNode, () -> env.counters().dropped("bad_hello").increment());
+                onChecked.accept(arrival.isPresent());
             });
         }
     }
 
-    /** For a hello with this many waiting ahead of it, going by how long the workers took over the last. */
-    private long timeToOpenNs(int ahead) {
-        return lastAtWorkersNs * (tokensAtWorkers() + ahead) / MAX_TOKENS_AT_WORKERS;
+    private <T> void open(
+            Acceptor.Knock knock,
+            Function<Optional<Acceptor.Hello>, Optional<T>> atWorker,
+            Consumer<Optional<T>> done) {
+        knock.claim();
+        opening[knock.caller().ordinal()]++;
+        env.offload(() -> atWorker.apply(Optional.ofNullable(knock.open())), Optional.<T>empty(), opened -> {
+            opening[knock.caller().ordinal()]--;
+            done.accept(opened);
+        });
     }
 
-    private int tokensAtWorkers() {
-        return opening[Caller.TOKEN.ordinal()] - waiting.size();
+    private void greet(Guests guests, Optional<Acceptor.Hello> opened, Consumer<Boolean> onChecked) {
+        String fault = "bad_hello";
+        try {
+            if (opened.isPresent()) {
+                guests.onHello(opened.get(), onChecked);
+                return;
+            }
+        } catch (MalformedException e) {
+            fault = "malformed";
+        }
+        env.counters().dropped(fault).increment();
+        onChecked.accept(false);
     }
 
     byte[] voucherKey() {
@@ -172,30 +180,12 @@ final class Handshakes {
         }
     }
 
-    private Consumer<Acceptor.Hello> greeter(Address from, Guests guests) {
-        return hello -> guests.onHello(hello, passed -> suspects.onChecked(from, passed));
+    private static @Nullable AdmissionQueue queueFor(Caller caller, @Nullable Guests guests) {
+        return guests != null && caller == Caller.TOKEN ? guests.queue() : null;
     }
 
-    private <T> Consumer<Optional<T>> finish(Address from, Acceptor.Knock knock, Consumer<T> next) {
-        return opened -> {
-            opening[knock.caller().ordinal()]--;
-            try {
-                opened.ifPresentOrElse(next, () -> onFailure(from, knock, "bad_hello"));
-            } catch (MalformedException e) {
-                onFailure(from, knock, "malformed");
-            }
-        };
-    }
-
-    /** A ticket costs little to try, and a whole crowd's go stale together. */
-    private void onFailure(Address from, Acceptor.Knock knock, String reason) {
-        env.counters().dropped(reason).increment();
-        if (knock.caller() != Caller.TICKET) {
-            suspects.onChecked(from, false);
-        }
-    }
-
-    private boolean admits(Address from, long id, Caller caller, @Nullable Guests guests) {
+    private boolean admits(Address from, long id, Acceptor.Probe probe, @Nullable Guests guests) {
+        Caller caller = probe.caller();
         int count = opening[caller.ordinal()];
         long busyForNs;
         if (caller == Caller.NODE) {
@@ -203,24 +193,65 @@ final class Handshakes {
         } else if (guests == null) {
             env.counters().dropped("no_clients_here").increment();
             return false;
-        } else if (turnedAway.leftNs(id, env.nowNs()) > 0) {
-            env.counters().dropped("before_its_turn").increment();
-            acceptor.busy(from, id, turnedAway.leftNs(id, env.nowNs()));
-            return false;
         } else {
-            boolean tooLate = caller == Caller.TOKEN && timeToOpenNs(waiting.size()) > guests.openWithinNs();
-            busyForNs = guests.busyForNs(caller, tooLate ? Guests.TOO_MANY : count);
+            busyForNs = guests.busyForNs(caller, count);
+        }
+        AdmissionQueue queue = queueFor(caller, guests);
+        if (busyForNs > 0) {
+            env.counters().dropped("busy").increment();
+        } else if (queue != null) {
+            busyForNs = queue.refusalNs(from, probe.isDisplaced());
         }
         if (busyForNs > 0) {
-            turnAway(from, id, busyForNs);
+            acceptor.busy(from, id, busyForNs, false);
         }
         return busyForNs == 0;
     }
 
-    private void turnAway(Address from, long id, long forNs) {
-        env.counters().dropped("busy").increment();
-        turnedAway.add(id, env.nowNs() + forNs);
-        acceptor.busy(from, id, forNs);
+    /** A hello that is kept unopened until its turn. */
+    private final class Queued implements AdmissionQueue.Join {
+        private final Address from;
+        private final long id;
+        private final Acceptor.Knock knock;
+        private final Guests guests;
+        private final AdmissionQueue queue;
+        private final long deadlineNs = env.nowNs() + AdmissionQueue.DEADLINE_NS;
+        private long toldUntilNs;
+
+        Queued(Address from, long id, Acceptor.Knock knock, Guests guests, AdmissionQueue queue) {
+            this.from = from;
+            this.id = id;
+            this.knock = knock;
+            this.guests = guests;
+            this.queue = queue;
+        }
+
+        /** A client of 0.3.0 leaves after its second wait, so that one lasts as long as the place does. */
+        void onRepeat() {
+            long nowNs = env.nowNs();
+            if (toldUntilNs - nowNs < QUEUED_SLACK_NS / 4) {
+                toldUntilNs =
+                        QUEUED_SLACK_NS + (toldUntilNs == 0 ? nowNs + queue.waitNs() : Math.max(nowNs, deadlineNs));
+            }
+            acceptor.busy(from, id, toldUntilNs - nowNs, true);
+        }
+
+        @Override
+        public void start(Consumer<Boolean> done) {
+            open(
+                    knock,
+                    hello -> hello,
+                    opened -> greet(guests, opened, wasGenuine -> {
+                        queued.remove(id);
+                        done.accept(wasGenuine);
+                    }));
+        }
+
+        @Override
+        public void turnAway(long forNs) {
+            queued.remove(id);
+            acceptor.busy(from, id, forNs, false);
+        }
     }
 
     private @Nullable Arrival identify(Acceptor.Hello hello) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.host.http;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.FairQueue;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that sign and exchange keys for one port's TLS, which would otherwise hold up its sockets' audio. */
 final class Handshakes {
-    private final Rota waiting = new Rota();
+    private final FairQueue<Runnable> waiting = new FairQueue<>();
     private final ThreadPoolExecutor pool;
     private final int mostWaiting;
 

@@ -1,6 +1,7 @@
 package com.stagecast.relay.host.http;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.FairQueue;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +15,7 @@ final class Slices {
     private static final long SLICE_NS = 5 * Timing.MS;
 
     private final EventLoop thread;
-    private final Rota waiting = new Rota();
+    private final FairQueue<Runnable> waiting = new FairQueue<>();
     private long spentNs;
 
     Slices(EventLoop thread) {

@@ -127,11 +127,11 @@ public final class Door {
             foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);
             return new Route.Seats(cell, refusal, List.of(), referrals);
         }
-        List<Node> welcoming = hasTicket ? picked : peers.welcoming(picked, random);
+        List<Node> welcoming = locate.purpose() == Locate.Purpose.RESUME ? picked : peers.welcoming(picked, random);
         if (welcoming.isEmpty()) {
             toldToWait.increment();
             // A client that knows nothing of waits dials these, and is told the same by them.
-            return new Route.Seats(cell, null, addresses(picked, client), referrals, Route.LONGEST_WAIT_MS);
+            return new Route.Seats(cell, null, addresses(picked, client), referrals, peers.retryMs(picked, random));
         }
         return new Route.Seats(cell, null, addresses(welcoming, client), referrals);
     }

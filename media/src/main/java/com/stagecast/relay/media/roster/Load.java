@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -15,7 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  * @param seatsTaken which passes its seats when it has inherited listeners
  * @param forJoins how many newcomers it asks the doors for
  * @param forTickets how many listeners of the cell's other servers it asks them for
- * @param intake the thousandths of its newcomers that a door should send on
+ * @param queue the joins that wait there
  * @param crowds its listeners in each room that has many
  */
 record Load(
@@ -25,14 +26,14 @@ record Load(
         int seatsTaken,
         int forJoins,
         int forTickets,
-        int intake,
+        QueueState queue,
         Long2IntMap crowds) {
     /** As many as fit a datagram, with 8 bytes for a room and 3 for its count. */
     static final int MAX_CROWDS = 100;
 
     Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).bool(busy);
-        out.varint(seatsTaken).varint(forJoins).varint(forTickets).varint(intake);
+        queue.write(out.varint(seatsTaken).varint(forJoins).varint(forTickets));
         return out.list(
                 crowds.long2IntEntrySet(),
                 (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()));
@@ -40,7 +41,14 @@ record Load(
 
     static Load read(Reader in) {
         return new Load(
-                in.bool(), in.bool(), in.bool(), in.count(), in.count(), in.count(), in.count(), readCrowds(in));
+                in.bool(),
+                in.bool(),
+                in.bool(),
+                in.count(),
+                in.count(),
+                in.count(),
+                QueueState.read(in),
+                readCrowds(in));
     }
 
     private static Long2IntMap readCrowds(Reader in) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Machines;
 import com.stagecast.relay.core.catalog.Node;
@@ -36,6 +37,9 @@ public final class Peers {
 
     private static final long REPORT_NS = Timing.SECOND / REPORTS_A_SECOND;
     private static final long SILENT_AFTER_NS = 3 * REPORT_NS + 100 * Timing.MS;
+    /** For a server of up to 8,000 seats. A larger one is taken to have more cores. */
+    private static final int JOINS_A_SECOND = 2000;
+
     private final Env env;
     private final Mesh mesh;
     private final Node self;
@@ -43,7 +47,7 @@ public final class Peers {
     private final Long2IntOpenHashMap listenersByRoom = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap crowdsElsewhere = new Long2IntOpenHashMap();
     private final Writer out = new Writer();
-    private final Intake intake = new Intake();
+    private QueueState queue = QueueState.EMPTY;
     private Machines machines = new Machines(List.of());
     private int seats;
     private int seatsWithReserve;
@@ -91,6 +95,10 @@ public final class Peers {
         return seats - seatsOwed;
     }
 
+    public int seatsWithReserve() {
+        return seatsWithReserve;
+    }
+
     /** How many it may stand by for. A sold-out cell asks for at most half, and more only once it has lost servers. */
     public long mostStandbys() {
         return 2L * seatsWithReserve;
@@ -128,18 +136,25 @@ public final class Peers {
         if (!anyFlooded) {
             return servers;
         }
-        int lot = random.nextInt(Intake.ALL);
+        double lot = random.nextDouble();
         List<Node> welcoming = new ArrayList<>(servers);
         welcoming.removeIf(server -> {
             Report report = reports.get(server.name());
-            return report != null && lot >= report.load().intake();
+            return report != null && lot >= report.load().queue().welcome();
         });
         return welcoming;
     }
 
-    /** This server's own, which it reports with its load. */
-    public Intake intake() {
-        return intake;
+    /** How long a newcomer should stay away from servers of which none is welcoming. */
+    public int retryMs(List<Node> servers, RandomGenerator random) {
+        Report first = reports.get(servers.getFirst().name());
+        QueueState state = first == null ? QueueState.EMPTY : first.load().queue();
+        return (int) (state.retryNs(random.nextDouble()) / Timing.MS);
+    }
+
+    /** Takes the state of this server's own admission queues, which it reports with its load. */
+    public void setQueue(QueueState state) {
+        queue = state;
     }
 
     /** A room's listeners in this cell, not counting other servers of whose listeners it has under 1%. */
@@ -225,10 +240,10 @@ public final class Peers {
             reportAtNs = now + REPORT_NS;
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
             takeStock();
-            int joins = intake.offer(Math.max(0, Math.min(seatsForNewcomers() - seatsTaken, room)), seats);
+            int joins = offer(Math.min(seatsForNewcomers() - seatsTaken, room));
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
             int tickets = Math.max(seatsWithReserve - seatsTaken, room > 0 ? 1 : 0);
-            Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, intake.nextShare(), crowds());
+            Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, queue, crowds());
             note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
             int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
@@ -241,6 +256,15 @@ public final class Peers {
             refresh();
         }
         return reportAtNs;
+    }
+
+    /**
+     * How many of its free seats to offer: those that it could fill in a second. In a stampede time is short and seats are not, so
+     * an empty server is worth no more than another, and one with a long queue is worth less.
+     */
+    private int offer(int free) {
+        int most = Math.min(free - queue.waiting(), Math.max(JOINS_A_SECOND, seats / 4));
+        return free <= 0 ? 0 : Math.max(1, (int) (most * queue.room()));
     }
 
     private void onNodes() {
@@ -316,7 +340,8 @@ public final class Peers {
                 }
             }
         });
-        anyFlooded = reports.values().stream().anyMatch(report -> report.load().intake() < Intake.ALL);
+        anyFlooded = reports.values().stream()
+                .anyMatch(report -> report.load().queue().welcome() < 1);
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
         env.counters().get("cell_servers_live").set(serving.size());

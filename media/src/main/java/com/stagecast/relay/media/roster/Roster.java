@@ -123,6 +123,12 @@ public final class Roster {
      * @param shown a receipt that it does not go on from, but must rank above
      */
     public Claim join(long room, String participant, @Nullable Receipt shown, long begunNs, Claim.Holder holder) {
+        return join(room, participant, shown, 0, begunNs, holder);
+    }
+
+    /** The same, with the generation of a ticket that it has shown and must rank above too, or 0. */
+    public Claim join(
+            long room, String participant, @Nullable Receipt shown, long ticketed, long begunNs, Claim.Holder holder) {
         Seat seat = new Seat(room, participant);
         long begunMs = clockMs() - (env.nowNs() - begunNs) / Timing.MS;
         long generation = newDevices.joinedAt(begunMs);
@@ -132,6 +138,9 @@ public final class Roster {
         boolean overtaken = heldSinceMs > begunMs + DATING_ERROR_MS && heldSinceMs <= clockMs() + DATING_ERROR_MS;
         if (!overtaken && !isOfLaterDevice(generation, held)) {
             generation = newDevices.after(held);
+        }
+        if (!isOfLaterDevice(generation, ticketed)) {
+            generation = newDevices.after(ticketed);
         }
         // A receipt from the past, as nearly all are, changes nothing, and so is not worth its signature check.
         if (shown != null && !isOfLaterDevice(generation, shown.generation()) && isGenuine(shown, seat)) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.door.Door;
@@ -90,13 +91,12 @@ public final class VoiceServer implements Machine {
         seats = new Seats(env, audiences, roster, rules, new Credentials(context, mesh));
         round = new Round(env, seats, rules);
         deadAir = new DeadAir(env.counters(), audiences, roster.peers());
-        admission = new Admission(context, mesh.catalog(), roster, rules, seats, sender.pace, sender.headroom);
+        admission = new Admission(context, mesh, roster, rules, seats, sender.pace, sender.headroom);
         door = new Door(context, mesh, roster.peers());
         Function<Shard.Way, Hub> hub = way -> new RemoteListeners(env, admission, seats, panel, door, way);
         connections = new Connections(env, sender.pace, admission.gate(), hub.apply(Shard.Way.DIRECT), Mailbox.DIRECT);
         shards = new Shards(
-                threads(options.shards()),
-                thread -> new Shard(thread, env, mesh, roster.peers().intake(), options.framesPerDatagram(), hub));
+                threads(options.shards()), thread -> new Shard(thread, env, mesh, options.framesPerDatagram(), hub));
         local = new LocalListeners(env, admission, seats, rules);
         egress = new Egress(env.counters(), audiences, roster.peers(), mesh.catalog());
         second = new Second(env, mesh, context.self());
@@ -217,6 +217,9 @@ public final class VoiceServer implements Machine {
                 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)));
         shards.sendOutlook(outlook, admission.vacancy());
         Shard.Report inShards = shards.total();
+        QueueState queues = admission.gate().queue.state().plus(inShards.queue());
+        roster.peers().setQueue(queues);
+        env.counters().get("joins_waiting").set(queues.waiting());
         Strain strain = sender.step(
                         Math.max(env.load(), threadPace.load(nowNs)),
                         Math.max(0, seated - inShards.seated()),

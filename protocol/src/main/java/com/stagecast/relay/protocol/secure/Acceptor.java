@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * nothing costly for an address until that address has echoed a cookie, and no answer is longer than its question.
  *
  * <pre>
- * PROBE | session (8) | version | caller | zeros, to 400 bytes
+ * PROBE | session (8) | version | caller | displaced | zeros, to 400 bytes
  * OFFER | session (8) | version | cookie (16) | certificate | exchange key (32) | its signature (64)
  * HELLO | session (8) | cookie (16) | caller | key share or ticket | encrypted body | tag (16)
- * BUSY  | session (8) | milliseconds to stay away (2)
+ * BUSY  | session (8) | milliseconds to stay away (2) | queued
  * </pre>
  *
  * A ticket's hello can make its cookie from a {@link Voucher}, and needs no probe. It is then as long as one, and is
@@ -58,8 +58,19 @@ public final class Acceptor {
      * A hello that has opened. Its ticket's contents are empty unless the caller is {@link Caller#TICKET}.
      *
      * @param offeredNs when we made the offer that it answers, however long it has been queued since
+     * @param arrivedNs when it first came
      */
-    public record Hello(Caller caller, Session session, byte[] body, byte[] ticket, byte[] binding, long offeredNs) {}
+    public record Hello(
+            Caller caller,
+            Session session,
+            byte[] body,
+            byte[] ticket,
+            byte[] binding,
+            long offeredNs,
+            long arrivedNs) {}
+
+    /** Who calls, and whether it says that it has lost a seat. */
+    public record Probe(Caller caller, boolean isDisplaced) {}
 
     public Acceptor(Env env, Identity identity, byte[] cellKey) {
         this(env, identity, List.of(cellKey), Keys.random(env.random(), Keys.BYTES));
@@ -87,22 +98,32 @@ public final class Acceptor {
     }
 
     /** Reads a probe past its type and session. */
-    public static Caller readProbe(Reader in) {
+    public static Probe readProbe(Reader in) {
         if (in.limit() < PROBE_BYTES) {
             throw new MalformedException("a probe is not padded");
         }
         in.u8(); // The offer states our version, whatever the caller's is.
-        return in.choice(Caller.values());
+        return new Probe(in.choice(Caller.values()), in.bool());
     }
 
     public void offer(Address to, long id, Caller caller) {
-        out.clear().u8(Datagram.OFFER).u64(id).u8(caller.version());
-        out.raw(cookie(to, id, Math.floorDiv(env.nowNs(), Timing.MS))).raw(showcase.forProbe(id));
+        offer(to, id, new Probe(caller, false));
+    }
+
+    public void offer(Address to, long id, Probe probe) {
+        out.clear().u8(Datagram.OFFER).u64(id).u8(probe.caller().version());
+        out.raw(cookie(to, id, Math.floorDiv(env.nowNs(), Timing.MS), probe.isDisplaced()))
+                .raw(showcase.forProbe(id));
         env.send(to, out.array(), out.length());
     }
 
-    public void busy(Address to, long id, long forNs) {
-        out.clear().u8(Datagram.BUSY).u64(id).u16((int) Math.min(0xffff, forNs / Timing.MS));
+    /** Tells a caller to wait. A hello that is queued will be answered unasked. */
+    public void busy(Address to, long id, long forNs, boolean isQueued) {
+        out.clear()
+                .u8(Datagram.BUSY)
+                .u64(id)
+                .u16((int) Math.min(0xffff, forNs / Timing.MS))
+                .bool(isQueued);
         env.send(to, out.array(), out.length());
     }
 
@@ -110,17 +131,26 @@ public final class Acceptor {
     public @Nullable Knock readHello(Address from, long id, Reader in) {
         byte[] cookie = in.raw(COOKIE_BYTES);
         long nowMs = Math.floorDiv(env.nowNs(), Timing.MS);
-        long offeredMs = nowMs - ((nowMs - new Reader(cookie).u16()) & 0xffff);
+        Reader stated = new Reader(cookie);
+        long offeredMs = nowMs - ((nowMs - stated.u16()) & 0xffff);
+        boolean isDisplaced = stated.bool();
         Caller caller = in.choice(Caller.values());
         boolean offered = offeredMs * Timing.MS / COOKIE_PERIOD_NS >= currentPeriod() - 1
-                && MessageDigest.isEqual(cookie, cookie(from, id, offeredMs));
+                && MessageDigest.isEqual(cookie, cookie(from, id, offeredMs, isDisplaced));
         if (!offered && !(caller == Caller.TICKET && isVouched(from, id, cookie))) {
             return null;
         }
         byte[] share = in.bytes();
         Reader copy = new Reader(Arrays.copyOf(in.array(), in.limit()));
         copy.skip(in.position());
-        return new Knock(from, id, cookie, (offered ? offeredMs : nowMs) * Timing.MS, caller, share, copy);
+        return new Knock(
+                from,
+                id,
+                cookie,
+                (offered ? offeredMs : nowMs) * Timing.MS,
+                new Probe(caller, offered && isDisplaced),
+                share,
+                copy);
     }
 
     /** Whether a hello that was turned down is long enough to be answered as a probe. */
@@ -156,10 +186,18 @@ public final class Acceptor {
                 || MessageDigest.isEqual(cookie, Voucher.cookie(Voucher.issue(voucherKeyBefore, from), id));
     }
 
-    /** The low 16 bits of its time, which span more than its life, and then a tag over all of that time. */
-    private byte[] cookie(Address address, long id, long offeredMs) {
-        byte[] context = new Writer().address(address).u64(id).u64(offeredMs).toBytes();
-        Writer cookie = new Writer().u16((int) (offeredMs & 0xffff)).raw(Keys.derive(cookieKey, "cookie", context));
+    /** The low 16 bits of its time, which span more than its life, whether the caller is displaced, and a tag over that and all of the time. */
+    private byte[] cookie(Address address, long id, long offeredMs, boolean isDisplaced) {
+        byte[] context = new Writer()
+                .address(address)
+                .u64(id)
+                .u64(offeredMs)
+                .bool(isDisplaced)
+                .toBytes();
+        Writer cookie = new Writer()
+                .u16((int) (offeredMs & 0xffff))
+                .bool(isDisplaced)
+                .raw(Keys.derive(cookieKey, "cookie", context));
         return Arrays.copyOf(cookie.array(), COOKIE_BYTES);
     }
 
@@ -169,23 +207,28 @@ public final class Acceptor {
         private final long id;
         private final byte[] cookie;
         private final long offeredNs;
-        private final Caller caller;
+        private final long arrivedNs = env.nowNs();
+        private final Probe probe;
         private final byte[] share;
         private final Reader sealedBody;
 
         private Knock(
-                Address from, long id, byte[] cookie, long offeredNs, Caller caller, byte[] share, Reader sealedBody) {
+                Address from, long id, byte[] cookie, long offeredNs, Probe probe, byte[] share, Reader sealedBody) {
             this.from = from;
             this.id = id;
             this.cookie = cookie;
             this.offeredNs = offeredNs;
-            this.caller = caller;
+            this.probe = probe;
             this.share = share;
             this.sealedBody = sealedBody;
         }
 
         public Caller caller() {
-            return caller;
+            return probe.caller();
+        }
+
+        public Probe probe() {
+            return probe;
         }
 
         /** Whether it was claimed before. Opening a hello twice would use its keys' counters twice. */
@@ -197,14 +240,9 @@ public final class Acceptor {
             claimed.add(id);
         }
 
-        /** Undoes a claim, so that the hello may come again. Only for one that was never opened. */
-        public void release() {
-            claimed.remove(id);
-            claimedBefore.remove(id);
-        }
-
         /** The costly step, for after {@link #claim()} and safe on any thread. Null if the hello is not authentic. */
         public @Nullable Hello open() {
+            Caller caller = caller();
             Ticket.Opened ticket = caller == Caller.TICKET ? Ticket.open(cellKeys, share) : null;
             byte[] secret = ticket != null ? ticket.secret() : caller == Caller.TICKET ? null : exchange.recover(share);
             if (secret == null) {
@@ -216,7 +254,8 @@ public final class Acceptor {
                 return null;
             }
             byte[] contents = ticket == null ? new byte[0] : ticket.contents();
-            return new Hello(caller, keys.atAcceptor(from), body.toBytes(), contents, keys.binding(), offeredNs);
+            return new Hello(
+                    caller, keys.atAcceptor(from), body.toBytes(), contents, keys.binding(), offeredNs, arrivedNs);
         }
     }
 }

@@ -48,7 +48,7 @@ class JoinFloodTest {
     @Test
     void inAFloodTheDoorsTurnTheExcessAwayAndAfterItNobody() {
         offer(FLOOD_PER_SECOND, 1);
-        useUpTheTurns();
+        floodWithProbes();
         offer(FLOOD_PER_SECOND, 3);
         joined = 0;
         int first = visitors.size();
@@ -70,21 +70,17 @@ class JoinFloodTest {
     }
 
     @Test
-    void aRepeatedQuestionTakesNoSecondTurn() {
-        offer(FLOOD_PER_SECOND, 1);
-        Address from = show.cluster.freshAddress();
-        Address to = show.nodes(Role.VOICE, 0).getFirst().process().address();
-        for (long afterNs = 0; afterNs < Timing.SECOND; afterNs += 10_000) {
-            show.world.after(afterNs, () -> show.world.send(from, to, probe(1)));
-        }
-        offer(FLOOD_PER_SECOND, 2);
+    void probesTakeNobodysTurn() {
+        floodWithProbes();
+        offer(JOINS_PER_SECOND / 2, 1);
+        show.run(500);
 
-        assertThat(show.count("dropped_total:before_its_turn")).isPositive();
+        assertThat(visitors).allMatch(visitor -> visitor.played > 0 && !visitor.causes.contains(Cause.OVERLOADED));
         assertThat(show.count("locates_told_to_wait_total")).isZero();
     }
 
-    /** For the next second, bare probes stand in for the tens of thousands whom it takes to make a flood. */
-    private void useUpTheTurns() {
+    /** Sends each server 100,000 in the next second. */
+    private void floodWithProbes() {
         Address from = show.cluster.freshAddress();
         for (SimNode server : show.nodes(Role.VOICE, 0)) {
             for (long afterNs = 0; afterNs < Timing.SECOND; afterNs += 10_000) {

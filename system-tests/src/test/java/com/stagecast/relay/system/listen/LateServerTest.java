@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,8 +20,7 @@ class LateServerTest {
     }
 
     @Test
-    @KnownIssue("newcomers after a second")
-    void orIfTheyStayLateForThatSecond() {
+    void hearWithinASecondThoughTheServersStayLate() {
         assertThat(newcomersAfterASecond(1000)).as("newcomers after a second").allMatch(phone -> phone.played > 0);
     }
 
@@ -38,9 +36,12 @@ class LateServerTest {
         List<Phone> newcomers = IntStream.range(0, 20)
                 .mapToObj(n -> show.phone(show.token("newcomer" + n), ListenerOptions.DEFAULT, 10))
                 .toList();
-        show.run(1000);
-
-        assertThat(show.count("dropped_total:busy")).as("hellos turned away").isPositive();
+        long waited = 0;
+        for (int ms = 0; ms < 1000; ms += 10) {
+            show.run(10);
+            waited += show.count("joins_waiting");
+        }
+        assertThat(waited).as("hellos that had to wait").isPositive();
         return newcomers;
     }
 }

@@ -2,6 +2,8 @@ package com.stagecast.relay.media.voice.admission;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.media.roster.Claim;
@@ -37,13 +39,13 @@ public final class Admission {
 
     private final Env env;
     private final Catalog catalog;
+    private final CatalogFeed feed;
     private final Roster roster;
     private final Rules rules;
     private final Seats seats;
     private final Gate gate;
     private final Repeats repeats = new Repeats();
     private List<Unfed> unfed = new ArrayList<>();
-    private int checking;
 
     /** Whoever asks to be let in. While it waits, it gets either a seat or a refusal. */
     public interface Applicant {
@@ -54,6 +56,9 @@ public final class Admission {
 
         void refuse(Reason reason);
 
+        /** It had stopped waiting when its token was judged. */
+        default void onCheckedTooLate(boolean wasGenuine) {}
+
         /** Its token has been shown too often, which counts against its host as a bad one does. */
         default void refuseRepeat() {
             refuse(Reason.OVERLOADED);
@@ -63,19 +68,14 @@ public final class Admission {
     private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
 
     public Admission(
-            NodeContext context,
-            Catalog catalog,
-            Roster roster,
-            Rules rules,
-            Seats seats,
-            Pace pace,
-            Headroom headroom) {
+            NodeContext context, Mesh mesh, Roster roster, Rules rules, Seats seats, Pace pace, Headroom headroom) {
         this.env = context.env();
-        this.catalog = catalog;
+        catalog = mesh.catalog();
+        feed = mesh.feed();
         this.roster = roster;
         this.rules = rules;
         this.seats = seats;
-        gate = new Gate(pace, headroom, this::vacancy, roster.peers().intake()::onTurnedAway);
+        gate = new Gate(env, pace, headroom, this::vacancy);
     }
 
     /** How long a listener who was turned away for this reason should wait, or 0 if waiting will not help. */
@@ -99,7 +99,6 @@ public final class Admission {
                 !isFull,
                 isFull && (roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1),
                 !seats.isFullOfStandbys(),
-                checking,
                 seats.table.count(Seat.State.JOINING));
     }
 
@@ -110,10 +109,8 @@ public final class Admission {
             env.post(() -> refuseRepeat(applicant));
             return;
         }
-        checking++;
-        roster.peers().intake().onTaken();
+
         seats.credentials.receipts.check(request.token(), request.receipt(), checked -> {
-            checking--;
             if (checked.bearer().claims() != null && !repeats.trySpend(key, env.nowNs())) {
                 refuseRepeat(applicant);
             } else if (applicant.isWaiting()) {
@@ -124,6 +121,31 @@ public final class Admission {
                 if (objection != null) {
                     refuse(applicant, objection);
                 }
+            } else {
+                applicant.onCheckedTooLate(checked.bearer().claims() != null);
+            }
+        });
+    }
+
+    /**
+     * Joins an app that has started afresh with a saved ticket, as a new device. The ticket stands in for its token. It may sit in
+     * the reserve, since the seat that it had is free as soon as it has taken this one.
+     */
+    public void restore(Credentials.Shown shown, long begunNs, Applicant applicant) {
+        Pass saved = shown.pass();
+        if (!repeats.trySpend(saved.token(), env.nowNs())) {
+            refuseRepeat(applicant);
+            return;
+        }
+        feed.whenCurrent(isCurrent -> {
+            Reason objection = isCurrent ? rules.objection(saved) : Reason.UNAVAILABLE;
+            objection = objection != null ? objection : seats.credentials.objection(shown);
+            if (objection != null || seats.isReserveFull()) {
+                refuse(applicant, objection != null ? objection : Reason.OVERLOADED);
+            } else if (applicant.isWaiting()) {
+                Seat seat = applicant.seatFor(saved);
+                seats.reserve(seat);
+                commit(new Unfed(seat, null, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
             }
         });
     }
@@ -154,15 +176,15 @@ public final class Admission {
         if (applicant.isWaiting()) {
             env.counters().dropped("token_repeated").increment();
             applicant.refuseRepeat();
+        } else {
+            applicant.onCheckedTooLate(false);
         }
     }
 
     /** Moves on the joins that wait for a feed. */
     public void step(long nowNs) {
         repeats.step(nowNs);
-        if (checking == 0) {
-            roster.peers().intake().onIdle();
-        }
+
         gate.step(nowNs);
         if (!unfed.isEmpty()) {
             List<Unfed> waiting = unfed;
@@ -184,7 +206,7 @@ public final class Admission {
         }
         Seat seat = applicant.seatFor(pass);
         seats.reserve(seat);
-        gate.onSeatTaken(env.nowNs());
+
         commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
         return null;
     }
@@ -209,7 +231,13 @@ public final class Admission {
     private Claim claim(Seat seat, @Nullable Receipt receipt, long begunNs) {
         long generation = receipt == null ? 0 : seats.credentials.generationAfter(receipt, seat.pass());
         return receipt == null || generation == 0
-                ? roster.join(seat.audience.room, seat.participant, receipt, begunNs, seat)
+                ? roster.join(
+                        seat.audience.room,
+                        seat.participant,
+                        receipt,
+                        seat.pass().generation(),
+                        begunNs,
+                        seat)
                 : roster.rejoin(seat.participant, receipt, generation, begunNs, seat);
     }
 }

@@ -6,8 +6,6 @@ package com.stagecast.relay.media.voice.admission;
  * @param hasSeat whether a seat is free for a newcomer
  * @param hasSeatElsewhere whether, if none is, another server may have one
  * @param hasPlaceForStandby whether it can stand by for one more
- * @param checking how many tokens are being checked
  * @param joining how many joins wait for their commit
  */
-public record Vacancy(
-        boolean hasSeat, boolean hasSeatElsewhere, boolean hasPlaceForStandby, int checking, int joining) {}
+public record Vacancy(boolean hasSeat, boolean hasSeatElsewhere, boolean hasPlaceForStandby, int joining) {}

@@ -14,9 +14,6 @@ public final class AudioShare {
     /** Counted apart, since a new server gets thousands of them before it has listeners of its own. */
     private static final int STANDBY = 6;
 
-    /** A question and its answer, at a door and here. */
-    private static final int REFUSAL = 3;
-
     /** As long as the load is measured over. */
     private static final long MEMORY_NS = 120 * Timing.MS;
 
@@ -44,10 +41,6 @@ public final class AudioShare {
 
     public void onStandby() {
         joins += STANDBY;
-    }
-
-    public void onRefusal() {
-        joins += REFUSAL;
     }
 
     /** Returns the share, from 0 to 1, and lets this much time pass. */

@@ -12,6 +12,7 @@ import com.stagecast.relay.media.voice.room.Audiences;
 import com.stagecast.relay.media.voice.seat.Rules;
 import com.stagecast.relay.media.voice.seat.Seat;
 import com.stagecast.relay.media.voice.seat.Seats;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.SpeakerState;
@@ -86,13 +87,14 @@ public final class LocalListeners {
 
     /** Joins with a token, and a receipt unless that is empty. The seat gets no frames by itself: {@link #subscribe} to its room. */
     public PairedHandle seat(String token, byte[] receipt, SeatEvents events) {
+        return seat(Address.ipv4(0, 0), token, receipt, events);
+    }
+
+    /** The same for a client whose address is known, so that it waits only behind its own host. One with a receipt goes first. */
+    public PairedHandle seat(Address from, String token, byte[] receipt, SeatEvents events) {
         Application application = new Application(events);
-        if (admission.gate().busyForNs(0, env.nowNs()) > 0) {
-            env.post(() -> admission.refuse(application, Reason.OVERLOADED));
-        } else {
-            admission.gate().onJoin();
-            admission.join(new JoinRequest(token, receipt), env.nowNs(), application);
-        }
+        QueuedJoin join = new QueuedJoin(admission, new JoinRequest(token, receipt), env.nowNs(), application, events);
+        env.post(() -> admission.gate().queue.add(from, receipt.length > 0, join));
         return application;
     }
 

@@ -37,6 +37,11 @@ public final class RemoteListeners implements Hub {
     }
 
     @Override
+    public void restore(Applicant applicant, byte[] ticket, long begunNs) {
+        admission.restore(shared.seats().credentials.read(ticket), begunNs, new Application(applicant));
+    }
+
+    @Override
     public void standBy(Applicant applicant, byte[] ticket, String itsServer) {
         if (admission.standBy(shared.seats().credentials.read(ticket), new Application(applicant)) != null) {
             shared.way().replies().send(() -> applicant.connection().onStandingBy(itsServer));

@@ -63,6 +63,13 @@ public final class Seats implements Seat.Owner {
                 >= roster.peers().seatsForNewcomers();
     }
 
+    /** A join that is under way will mostly end a seat here, so the two are bounded apart. */
+    public boolean isReserveFull() {
+        int most = roster.peers().seatsWithReserve();
+        return table.count(Seat.State.SEATED) - notTakenUp.size() > most
+                || table.count(Seat.State.JOINING) + notTakenUp.size() >= most;
+    }
+
     public boolean isFullOfStandbys() {
         return table.count(Seat.State.STANDING_BY) >= roster.peers().mostStandbys();
     }

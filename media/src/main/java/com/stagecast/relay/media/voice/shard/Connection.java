@@ -45,10 +45,10 @@ public final class Connection {
     /** When the hello came, what a repeat of it is told, and the requests that wait for its answer. */
     private record Greeting(long helloNs, Reply answer, List<Runnable> early) {}
 
-    Connection(Shared server, Session session) {
+    Connection(Shared server, Session session, long helloNs) {
         this.server = server;
         this.session = session;
-        greeting = new Greeting(server.env().nowNs(), new Reply.Pending(), new ArrayList<>(0));
+        greeting = new Greeting(helloNs, new Reply.Pending(), new ArrayList<>(0));
         server.counts()[standing]++;
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.shard;
 
+import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.media.voice.admission.Gate;
 import com.stagecast.relay.media.voice.load.Pace;
@@ -14,7 +15,6 @@ import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -24,11 +24,6 @@ import java.util.function.Consumer;
 
 /** One thread's sessions with listeners who speak the native protocol. It hands each datagram to its connection. */
 public final class Connections implements Guests {
-    /** A listener gives up on a hello after 640 ms of silence. */
-    private static final long OPEN_WITHIN_NS = 450 * Timing.MS;
-
-    /** A hello that took this long to open may wait as long again for its token's check, so it is answered first. */
-    private static final long SLOW_HELLO_NS = 200 * Timing.MS;
 
     private final Env env;
     private final Gate gate;
@@ -82,32 +77,37 @@ public final class Connections implements Guests {
         if (stalls.isReadingBacklog(env.nowNs())) {
             return Stalls.BACKLOG_NS;
         }
-        return caller == Caller.TICKET ? gate.busyForTicketNs() : gate.busyForNs(opening, env.nowNs());
+        return caller == Caller.TICKET ? gate.busyForTicketNs() : 0;
     }
 
     @Override
-    public long openWithinNs() {
-        return OPEN_WITHIN_NS;
+    public AdmissionQueue queue() {
+        return gate.queue;
     }
 
     @Override
     public void onHello(Acceptor.Hello hello, Consumer<Boolean> onChecked) {
         if (bySession.containsKey(hello.session().id())) {
+            onChecked.accept(false);
             return; // Session numbers travel in the clear, so a hello must not be able to take over another's.
         }
         if (hello.caller() == Caller.TOKEN) {
             JoinRequest request = JoinRequest.read(new Reader(hello.body()));
-            Hub.Applicant applicant = connect(hello.session(), onChecked);
+            Hub.Applicant applicant = connect(hello, onChecked);
             gate.onJoin();
             toHub.send(() -> hub.join(applicant, request, hello.offeredNs()));
-            if (env.nowNs() - hello.offeredNs() > SLOW_HELLO_NS) {
-                replies.send(hello.session(), new Reply.Pending());
-            }
         } else {
-            String behind = hello.body().length == 0 ? Playback.NOBODY : new Reader(hello.body()).text();
-            Hub.Applicant applicant = connect(hello.session(), onChecked);
-            gate.onStandby();
-            toHub.send(() -> hub.standBy(applicant, hello.ticket(), behind));
+            Reader body = new Reader(hello.body());
+            String behind = body.remaining() == 0 ? Playback.NOBODY : body.text();
+            boolean isRestored = body.remaining() > 0 && body.bool();
+            Hub.Applicant applicant = connect(hello, onChecked);
+            if (isRestored) {
+                gate.onJoin();
+                toHub.send(() -> hub.restore(applicant, hello.ticket(), hello.offeredNs()));
+            } else {
+                gate.onStandby();
+                toHub.send(() -> hub.standBy(applicant, hello.ticket(), behind));
+            }
         }
     }
 
@@ -158,8 +158,9 @@ public final class Connections implements Guests {
         replies.step(nowNs);
     }
 
-    private Hub.Applicant connect(Session session, Consumer<Boolean> onChecked) {
-        Connection connection = new Connection(shared, session);
+    private Hub.Applicant connect(Acceptor.Hello hello, Consumer<Boolean> onChecked) {
+        Session session = hello.session();
+        Connection connection = new Connection(shared, session, hello.arrivedNs());
         bySession.put(session.id(), connection);
         round.add(connection);
         return new Hub.Applicant(connection, session.peer(), onChecked);

@@ -16,6 +16,9 @@ public interface Hub {
 
     void join(Applicant applicant, JoinRequest request, long begunNs);
 
+    /** Takes the contents of a ticket that an app had saved. */
+    void restore(Applicant applicant, byte[] ticket, long begunNs);
+
     /** Takes the contents of the applicant's ticket, and the name of its own server. */
     void standBy(Applicant applicant, byte[] ticket, String itsServer);
 

@@ -1,8 +1,8 @@
 package com.stagecast.relay.media.voice.shard;
 
+import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.roll.Absences;
-import com.stagecast.relay.media.roster.Intake;
 import com.stagecast.relay.media.voice.admission.Gate;
 import com.stagecast.relay.media.voice.admission.Vacancy;
 import com.stagecast.relay.media.voice.delivery.Mirror;
@@ -38,13 +38,13 @@ public final class Shard implements Machine {
     private final Connections connections;
     private final Machine reception;
     private Outlook outlook = Outlook.CALM;
-    private Vacancy vacancy = new Vacancy(true, false, true, 0, 0);
+    private Vacancy vacancy = new Vacancy(true, false, true, 0);
     private Report report = Report.EMPTY;
     private long stepAtNs;
 
     /** How a shard fares, and how many listeners it has. */
-    public record Report(Strain strain, int seated, int joining) {
-        public static final Report EMPTY = new Report(Strain.NONE, 0, 0);
+    public record Report(Strain strain, int seated, int joining, QueueState queue) {
+        public static final Report EMPTY = new Report(Strain.NONE, 0, 0, QueueState.EMPTY);
     }
 
     /** What the hub needs in order to answer one thread's connections. */
@@ -53,7 +53,7 @@ public final class Shard implements Machine {
         public static final Way DIRECT = new Way(Mailbox.DIRECT, null);
     }
 
-    public Shard(Env env, Env hubEnv, Mesh mesh, Intake intake, int framesPerDatagram, Function<Way, Hub> hub) {
+    public Shard(Env env, Env hubEnv, Mesh mesh, int framesPerDatagram, Function<Way, Hub> hub) {
         this.env = env;
         audio = Mailbox.to(env);
         replies = Mailbox.to(env);
@@ -61,11 +61,7 @@ public final class Shard implements Machine {
         Mailbox toHub = Mailbox.to(hubEnv);
         sender = new Sender(env, framesPerDatagram);
         mirrors = new Mirror.Home(env, sender, audio, replies);
-        gate = new Gate(
-                sender.pace,
-                sender.headroom,
-                () -> vacancy,
-                withTurn -> toHub.send(() -> intake.onTurnedAway(withTurn)));
+        gate = new Gate(env, sender.pace, sender.headroom, () -> vacancy);
         connections = new Connections(env, sender.pace, gate, hub.apply(new Way(replies, mirrors)), toHub);
         reception = mesh.receptionOn(env, connections);
     }
@@ -114,7 +110,8 @@ public final class Shard implements Machine {
     private void step(long nowNs) {
         int seated = connections.seated();
         int joining = connections.joining();
-        report = new Report(sender.step(env.load(), seated, joining, outlook, nowNs), seated, joining);
+        report = new Report(
+                sender.step(env.load(), seated, joining, outlook, nowNs), seated, joining, gate.queue.state());
         gate.step(nowNs);
         connections.step(nowNs);
     }

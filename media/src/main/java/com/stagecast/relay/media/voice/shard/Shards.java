@@ -29,7 +29,8 @@ public final class Shards implements Absences.Watcher {
             total = new Shard.Report(
                     total.strain().worst(each.strain()),
                     total.seated() + each.seated(),
-                    total.joining() + each.joining());
+                    total.joining() + each.joining(),
+                    total.queue().plus(each.queue()));
         }
         return total;
     }

@@ -1,0 +1,162 @@
+package com.stagecast.relay.core.admit;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.admit.AdmissionQueue.Passage;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** A queue in front of one worker, which takes 2 ms for a join. */
+class AdmissionQueueTest {
+    private static final int PER_SECOND = 500;
+
+    private final World world = new World(1);
+    private final SimProcess server = world.spawn(host(0));
+    private Passage passage = Passage.OPEN;
+    private final AdmissionQueue queue = new AdmissionQueue(server, () -> passage);
+
+    AdmissionQueueTest() {
+        server.setWorkNs(SECOND / PER_SECOND);
+        step();
+    }
+
+    @Test
+    void servesAtItsFullRateAndInTimeUnderTenTimesItsCapacity() {
+        flood(3, n -> host(n + 1));
+        List<Visitor> visitors = flood(4, n -> host(n + 1));
+        world.runFor(2 * SECOND);
+
+        assertThat(visitors)
+                .filteredOn(Visitor::wasServed)
+                .hasSizeGreaterThan(4 * PER_SECOND * 97 / 100)
+                .allMatch(visitor -> visitor.waitedNs < 1100 * MS);
+        assertThat(visitors).allMatch(visitor -> visitor.wasServed() || visitor.awayNs >= 250 * MS);
+    }
+
+    @Test
+    void aDisplacedListenerGoesBeforeAFullQueueOfNewcomers() {
+        flood(1, n -> host(n + 1));
+
+        Visitor displaced = new Visitor(host(1), true);
+        world.runFor(60 * MS);
+
+        assertThat(displaced.wasServed()).isTrue();
+    }
+
+    @Test
+    void aHostThatFloodsWaitsOnlyBehindItself() {
+        flood(1, _ -> host(1));
+
+        Visitor other = new Visitor(host(2), false);
+        world.runFor(60 * MS);
+
+        assertThat(other.wasServed()).isTrue();
+        assertThat(queue.state().fairWaitNs()).as("the wait that doors hear of").isLessThan(10 * MS);
+    }
+
+    @Test
+    void aStampedeThatComesBackWhenItIsToldTakesLittleLongerThanItsWork() {
+        List<Visitor> tries = new ArrayList<>();
+        for (int n = 0; n < 3 * PER_SECOND; n++) {
+            Address from = host(n + 1);
+            world.after(n * MS / 10, () -> insist(from, tries));
+        }
+
+        world.runFor(3200 * MS);
+
+        assertThat(tries).filteredOn(Visitor::wasServed).hasSize(3 * PER_SECOND);
+    }
+
+    @Test
+    void whoeverFindsNoSeatInTwoSecondsIsSentOn() {
+        passage = Passage.SHUT;
+        Visitor visitor = new Visitor(host(1), false);
+        world.runFor(1900 * MS);
+        assertThat(visitor.awayNs).isZero();
+
+        world.runFor(200 * MS);
+
+        assertThat(visitor.awayNs).isEqualTo(AdmissionQueue.ELSEWHERE);
+    }
+
+    @Test
+    void allWhoWaitAreSentOnOnceOnlyOtherServersHaveSeats() {
+        List<Visitor> visitors = flood(1, n -> host(n + 1));
+        passage = Passage.DIVERTED;
+        world.runFor(60 * MS);
+
+        assertThat(visitors).allMatch(visitor -> visitor.wasServed() || visitor.awayNs > 0);
+    }
+
+    @Test
+    void regainsItsRateAfterALongWaitForSeats() {
+        passage = Passage.SHUT;
+        List<Visitor> visitors = flood(5, n -> host(n + 1));
+        passage = Passage.OPEN;
+        visitors.addAll(flood(1, n -> host(n + 1)));
+
+        assertThat(visitors).filteredOn(Visitor::wasServed).hasSizeGreaterThan(PER_SECOND * 9 / 10);
+    }
+
+    private List<Visitor> flood(int seconds, IntFunction<Address> from) {
+        List<Visitor> visitors = new ArrayList<>();
+        for (int n = 0; n < 10 * PER_SECOND * seconds; n++) {
+            visitors.add(new Visitor(from.apply(n), false));
+            world.runFor(SECOND / (10 * PER_SECOND));
+        }
+        return visitors;
+    }
+
+    private void insist(Address from, List<Visitor> tries) {
+        tries.add(new Visitor(from, false) {
+            @Override
+            public void turnAway(long forNs) {
+                world.after(forNs, () -> insist(from, tries));
+            }
+        });
+    }
+
+    private void step() {
+        queue.step(server.nowNs());
+        world.after(20 * MS, this::step);
+    }
+
+    private static Address host(int number) {
+        return Address.ipv4(0x0a000001 + number, 7000);
+    }
+
+    private class Visitor implements AdmissionQueue.Join {
+        private final long cameNs = world.nowNs();
+        long waitedNs;
+        long awayNs;
+
+        Visitor(Address from, boolean isDisplaced) {
+            queue.add(from, isDisplaced, this);
+        }
+
+        boolean wasServed() {
+            return waitedNs > 0;
+        }
+
+        @Override
+        public void start(Consumer<Boolean> done) {
+            server.offload(() -> true, genuine -> {
+                waitedNs = world.nowNs() - cameNs;
+                done.accept(genuine);
+            });
+        }
+
+        @Override
+        public void turnAway(long forNs) {
+            awayNs = forNs;
+        }
+    }
+}

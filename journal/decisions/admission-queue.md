@@ -1,0 +1,26 @@
+# One admission queue for each thread
+
+## The problem
+
+Ten mechanisms limited joins, and none of them kept a client's place. A busy server told the client when to come back, dealing turns at a fixed 2,500 a second whatever its real rate, and then judged it afresh.
+In the run of one full cell, servers dropped a million datagrams as `busy`. The last thousand listeners sat out a single wait of 5 s, which a server gave once its turns were used up, while other servers had seats.
+Nothing put a displaced listener before a newcomer, or kept one host with good tokens from taking every turn.
+
+## What was built
+
+`AdmissionQueue` keeps the hello, unopened, and answers it when its turn comes. A released client already accepts a welcome while it is waiting out a `BUSY`, so it gains too.
+The queue's length is set by time: one second at the rate that it measures while it is not empty. The doors get its state in the load reports, in place of a share that a controller steered.
+
+It replaces `Intake`, `Turns`, `TurnedAway`, the queue and the time limit in the mesh's `Handshakes`, the count of checks in `Admission`, and the rule that late audio refuses every join.
+Two limiters stay. `Repeats` stops one token that is shown from many addresses, which fairness between hosts cannot. TLS handshakes come before any token and run on other threads, so they keep a queue of their own, of the same `FairQueue` class.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Hold the hello, or deal return times | Return times need no memory, but each is a guess, and repeats and raced probes inflate them | Hold it. The worker never idles, and a probe costs no state |
+| How a server knows that a listener is displaced | Open the hello and check its receipt; or believe a bit in the probe | Believe it. Opening is the cost that the queue rations. A liar gains only its place, still needs a good token, and shares its host's turns |
+| The wait for those who get no place | Always the queue's length; or a virtual queue that counts them too | The length, growing while under a quarter of those who ask get in. The virtual queue is what gave the 5 s. Growing with the time for which the queue had stood was built first, but cannot tell a slow stampede from a flood |
+| Late audio | Stop; or trickle | 100 a second, which closed [a known issue](../bugs/joins/late-server-delays-joins.md) |
+
+**The doors' share first fell in a straight line** from half full to full. Reports are 200 ms late, so at ten times the capacity that oscillated, and the servers of `JoinFloodTest` completed 87% of their peak where it asks for 90%. It now falls as a square.
