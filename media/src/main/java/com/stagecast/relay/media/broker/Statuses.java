@@ -172,7 +172,8 @@ final class Statuses {
                 microphone.newestMediaUs(),
                 lease.isHeld(env.nowNs()),
                 otherAddressOf(room, Lane.A, to),
-                otherAddressOf(room, Lane.B, to));
+                otherAddressOf(room, Lane.B, to),
+                connections.size() > CROWDED_ABOVE && !room.isMain());
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);
     }

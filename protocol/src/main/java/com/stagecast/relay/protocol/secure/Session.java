@@ -81,7 +81,13 @@ public final class Session {
         }
         Scratch scratch = SCRATCH.get();
         Writer out = scratch.out.clear().u8(Datagram.SEALED).u64(id).u64(++sent);
-        Aead.seal(scratch.key(sendKey0, sendKey1, sendKey2, sendKey3), sent, out, message.array(), message.length());
+        byte[] key = scratch.key(sendKey0, sendKey1, sendKey2, sendKey3);
+        NativeAead quicker = NativeAead.forLength(message.length());
+        if (quicker == null) {
+            Aead.seal(key, sent, out, message.array(), message.length());
+        } else {
+            quicker.seal(key, sent, out, message.array(), message.length());
+        }
         env.send(to, out.array(), out.length());
     }
 
@@ -94,13 +100,17 @@ public final class Session {
         long counter = datagram.u64();
         Scratch scratch = SCRATCH.get();
         byte[] key = scratch.key(receiveKey0, receiveKey1, receiveKey2, receiveKey3);
-        if (!ReplayWindow.isNew(highestReceived, received, counter)
-                || !Aead.open(key, counter, datagram, scratch.plain)) {
+        if (!ReplayWindow.isNew(highestReceived, received, counter) || !open(key, counter, datagram, scratch.plain)) {
             return null;
         }
         received = ReplayWindow.seenWith(highestReceived, received, counter);
         highestReceived = Math.max(highestReceived, counter);
         return scratch.in.wrap(scratch.plain.array(), scratch.plain.length());
+    }
+
+    private static boolean open(byte[] key, long counter, Reader in, Writer plain) {
+        NativeAead quicker = NativeAead.forLength(in.remaining());
+        return quicker == null ? Aead.open(key, counter, in, plain) : quicker.open(key, counter, in, plain);
     }
 
     private static final class Scratch {

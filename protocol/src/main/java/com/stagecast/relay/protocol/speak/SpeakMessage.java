@@ -143,6 +143,7 @@ public enum SpeakMessage {
      * @param highestMediaUs where the frame with the {@code highest} sequence starts, by which a twin knows it
      * @param leased whether the broker may forward. One that may not can have been replaced, and not know it
      * @param otherA lane A's broker in the other IP family, so that a speaker does not take that address for another broker
+     * @param mayPair whether the broker has so many speakers that this one should leave out every second datagram of audio, and ping seldom
      */
     public record Status(
             long askedNs,
@@ -159,7 +160,8 @@ public enum SpeakMessage {
             long highestMediaUs,
             boolean leased,
             @Nullable Address otherA,
-            @Nullable Address otherB) {
+            @Nullable Address otherB,
+            boolean mayPair) {
         public Writer write(Writer out) {
             STATUS.start(out)
                     .u64(askedNs)
@@ -174,7 +176,8 @@ public enum SpeakMessage {
                     .bool(keptOut)
                     .varint(highestMediaUs)
                     .bool(leased);
-            return optional(optional(out, otherA), otherB);
+            optional(optional(out, otherA), otherB);
+            return mayPair ? out.bool(true) : out;
         }
 
         public static Status read(Reader in) {
@@ -193,7 +196,8 @@ public enum SpeakMessage {
                     in.varint(),
                     in.bool(),
                     optional(in),
-                    optional(in));
+                    optional(in),
+                    in.remaining() > 0 && in.bool());
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

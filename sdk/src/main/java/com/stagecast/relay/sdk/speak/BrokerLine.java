@@ -41,6 +41,7 @@ final class BrokerLine {
     private boolean leased;
     private boolean far;
     private boolean mayRest;
+    private boolean mayPair;
     private boolean rests;
     private long dialAtNs;
 
@@ -92,11 +93,16 @@ final class BrokerLine {
         return far && isUp();
     }
 
-    /** For each regular turn to ping. A quiet speaker that the broker lets rest skips most of them. */
-    void ping(Writer out, long base, Supply supply, boolean defers, boolean quiet) {
+    /** See {@link SpeakMessage.Status}. */
+    boolean mayPair() {
+        return mayPair;
+    }
+
+    /** For each regular turn to ping. A speaker that the broker lets rest skips most of them. */
+    void ping(Writer out, long base, Supply supply, boolean defers, boolean wouldRest) {
         long nowNs = env.nowNs();
         boolean rested = rests;
-        rests = quiet && mayRest;
+        rests = wouldRest && mayRest;
         if (!rested || !rests || !answered || nowNs - pingedNs >= SpeakMessage.Ping.REST_NS) {
             pingedNs = nowNs;
             answered = false;
@@ -108,6 +114,7 @@ final class BrokerLine {
         answered = true;
         leased = status.leased();
         mayRest = status.mayRest();
+        mayPair = status.mayPair();
     }
 
     void send(Writer message) {

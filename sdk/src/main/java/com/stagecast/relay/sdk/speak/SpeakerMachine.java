@@ -41,6 +41,11 @@ public final class SpeakerMachine implements Machine {
 
     private static final long TAIL_INTERVAL_NS = 15 * Timing.MS;
 
+    /** A frame waits for the next datagram only if that comes soon, and will have room for it. */
+    private static final int LONGEST_PAIRED_US = 20_000;
+
+    private static final int LARGEST_PAIRED_BYTES = 320;
+
     /** A refusal may come from a broker whose catalog is behind, so it is final only when it has stood this long. */
     private static final long REFUSAL_STANDS_NS = 1500 * Timing.MS;
 
@@ -73,6 +78,8 @@ public final class SpeakerMachine implements Machine {
     private long spokenUs;
     private long tailAtNs;
     private int tailsLeft;
+    private int laneInTurn;
+    private boolean newestMayWait;
     private @Nullable Reason refusal;
     private long refusedNs;
     private long lastRefusedNs;
@@ -189,7 +196,8 @@ public final class SpeakerMachine implements Machine {
         }
         Frame frame = take.frame(grant, place.base(), count, mediaUs, payload, durationUs, captureNs);
         recent.add(frame, env.nowNs());
-        recent.sendNewest(this::sendToBoth);
+        newestMayWait = durationUs <= LONGEST_PAIRED_US && payload.length <= LARGEST_PAIRED_BYTES;
+        recent.sendNewest(this::sendAudio);
         spokenUs += durationUs;
         tailsLeft = TAIL_REPEATS;
         tailAtNs = env.nowNs() + durationUs * 1000L + TAIL_INTERVAL_NS;
@@ -246,11 +254,13 @@ public final class SpeakerMachine implements Machine {
         }
         if (now >= pingAtNs) {
             // A yielding source is weighed against its twins by its pings, and one that is due at once has news.
-            boolean quiet = !yields && pingAtNs != 0 && spokenUs <= QUIET_US;
+            boolean isRoutine = !yields && pingAtNs != 0;
+            boolean quiet = spokenUs <= QUIET_US;
             spokenUs = 0;
             pingAtNs = now + pingIntervalNs();
             for (int lane = 0; lane < lines.size(); lane++) {
-                lines.get(lane).ping(out, place.base(), supply, place.defers(lane, now), quiet);
+                BrokerLine line = lines.get(lane);
+                line.ping(out, place.base(), supply, place.defers(lane, now), isRoutine && (quiet || line.mayPair()));
             }
         }
         if (lines.get(0).isFar() || lines.get(1).isFar()) {
@@ -259,7 +269,7 @@ public final class SpeakerMachine implements Machine {
         if (tailsLeft > 0 && now >= tailAtNs) {
             tailsLeft--;
             tailAtNs = now + TAIL_INTERVAL_NS;
-            recent.sendNewest(this::sendToBoth);
+            recent.sendNewest(this::sendAudio);
         }
         int connected = (lines.get(0).isUp() ? 1 : 0) + (lines.get(1).isUp() ? 1 : 0);
         if (connected != toldLanes && (toldLanes > 0 || isPlaced())) {
@@ -409,6 +419,16 @@ public final class SpeakerMachine implements Machine {
             wokeNs = env.nowNs();
             serverTime.forget();
             pingAtNs = 0;
+        }
+    }
+
+    /** Each datagram repeats the frames before it. Crowded brokers get them in turn, so one lane still has each frame at once. */
+    private void sendAudio(Writer message) {
+        laneInTurn = 1 - laneInTurn;
+        for (int lane = 0; lane < lines.size(); lane++) {
+            if (lane == laneInTurn || !newestMayWait || !lines.get(lane).mayPair()) {
+                lines.get(lane).sendToFormerToo(message);
+            }
         }
     }
 

@@ -2,6 +2,8 @@ package com.stagecast.relay.server.node;
 
 import com.stagecast.relay.edge.rtp.GcmCiphers;
 import com.stagecast.relay.protocol.secure.Curves;
+import com.stagecast.relay.protocol.secure.NativeAead;
+import java.security.Provider;
 import org.conscrypt.Conscrypt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +23,9 @@ public final class BoringSsl {
         tried = true;
         try {
             Curves.use(new NativeCurves());
-            GcmCiphers.use(Conscrypt.newProvider());
+            Provider provider = Conscrypt.newProvider();
+            GcmCiphers.use(provider);
+            NativeAead.use(provider);
         } catch (UnsatisfiedLinkError e) {
             LOG.warn(
                     "joins and WebRTC will cost more CPU: BoringSSL needs glibc, and a java.io.tmpdir that is not noexec",

@@ -81,8 +81,10 @@ public final class RunningNode implements AutoCloseable {
         catalogBudgetBytes = cluster.catalogBudgetBytes();
         cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));
 
-        if (config.node().has(Role.VOICE)) {
-            // In time for the handshakes with its whole cell.
+        if (config.node().has(Role.VOICE)
+                || config.node().has(Role.BRIDGE)
+                || config.node().has(Role.BROKER)) {
+            // In time for the handshakes with its neighbours.
             Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
         }
 
@@ -148,7 +150,7 @@ public final class RunningNode implements AutoCloseable {
             }
             switch (role) {
                 case BROKER -> {
-                    loop.stampArrivals();
+                    warmUp(role, loop.counters().get("speakers"));
                     Mesh mesh = run(role, loop, Broker::new).machine().mesh();
                     checkLane(loop, mesh);
                     watchDrain(role, loop, mesh);
@@ -158,7 +160,7 @@ public final class RunningNode implements AutoCloseable {
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> {
-                    warmUp(loop.counters().get("commits_total"));
+                    warmUp(role, loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
                     watchDrain(role, loop, voice.machine().mesh());
                     serveEdges(loop, voice);
@@ -225,9 +227,9 @@ public final class RunningNode implements AutoCloseable {
                 Thread.ofPlatform().name(name).daemon().factory()));
     }
 
-    private void warmUp(Counter realJoins) {
+    private void warmUp(Role role, Counter realJoins) {
         Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(realJoins));
-        health.readyWhen("voice is warming up", () -> !warmUp.isAlive());
+        health.readyWhen(label(role) + " is warming up", () -> !warmUp.isAlive());
     }
 
     private VoiceServer voiceServer(NodeContext context) {

@@ -29,7 +29,7 @@ import java.util.Objects;
 import java.util.Random;
 
 /**
- * Takes a voice server through the cryptography of a join until the JVM has compiled it. A server that replaces another
+ * Takes a voice server or a broker through the cryptography of a join until the JVM has compiled it. A server that replaces another
  * in a stampede meets its whole crowd in its first seconds. The keys are throw-away, and nothing leaves the process.
  */
 final class WarmUp implements Env {

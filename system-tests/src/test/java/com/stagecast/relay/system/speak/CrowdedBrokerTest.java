@@ -5,8 +5,12 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,6 +86,56 @@ class CrowdedBrokerTest {
         stage.run(400 * MS);
 
         assertThat(backup.sent).isNotEmpty();
+    }
+
+    @Test
+    void aHolderSendsEachLaneHalfAsManyDatagramsAndNoFrameWaits() {
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.run(2 * SECOND);
+
+        assertThat(datagramsInASecond(ann)).isBetween(50, 56);
+        assertThat(stage.finish(ann)).isEqualTo(ann.sent);
+        assertThat(stage.heard.subList(50, stage.heard.size()))
+                .isNotEmpty()
+                .allMatch(frame -> frame.playedNs() - frame.capturedNs() < 15 * MS);
+    }
+
+    @Test
+    void oneLaneAloneBringsEveryFrameOfAHolderWhoseUplinkLosesSome() {
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.run(2 * SECOND);
+        Address laneB = stage.broker(Lane.B).addressOf(Role.BROKER);
+        int[] sent = {0};
+        stage.lost = (from, to) -> from.equals(ann.device.address()) && (to.equals(laneB) || ++sent[0] % 7 == 0);
+        stage.run(3 * SECOND);
+
+        assertThat(stage.finish(ann)).hasSizeGreaterThan(200).isEqualTo(ann.sent);
+    }
+
+    @Test
+    void aMainRoomsHolderSendsEveryDatagramToBothLanes() {
+        for (SimNode broker : stage.cluster.nodes(Role.BROKER)) {
+            if (broker.node().spare()) {
+                stage.cluster.fleet().kill(broker.node());
+            }
+        }
+        stage.cluster.ok(new Write.CreateRoom("semi", Tier.MAIN));
+        stage.cluster.ok(new Write.GrantFloor("semi", "cy"));
+        Stage.Caster cy =
+                stage.new Caster(stage.cluster.token("cy", "semi", Claims.Access.SPEAKER), SpeakerOptions.DEFAULT);
+        stage.run(2 * SECOND);
+
+        assertThat(datagramsInASecond(cy)).isGreaterThanOrEqualTo(100);
+    }
+
+    private int datagramsInASecond(Stage.Caster caster) {
+        int[] sent = {0};
+        stage.lost = (from, _) -> {
+            sent[0] += from.equals(caster.device.address()) ? 1 : 0;
+            return false;
+        };
+        stage.run(SECOND);
+        return sent[0];
     }
 
     private Stage.Caster guest(int number) {
