@@ -131,11 +131,11 @@ class KeysCommandTest {
         String toml = new ClusterFile(
                         ClusterFile.of(HostPlan.deal(hosts, 1, 10, 7400)).nodes(), false)
                 .toToml();
-        Files.writeString(dir.clusterFile(), toml.replace("catalog_mib = 32", ""));
+        Files.writeString(dir.clusterFile(), toml.replace("catalog_mib = 256", ""));
 
         Process refused = keys("issue");
         assertThat(refused.waitFor()).isNotZero();
-        assertThat(refused.getErrorStream()).asString(UTF_8).contains("catalog_mib = 32", "rooms");
+        assertThat(refused.getErrorStream()).asString(UTF_8).contains("catalog_mib = 256", "rooms");
 
         Files.writeString(dir.clusterFile(), toml);
         assertThat(keys("issue").waitFor()).isZero();

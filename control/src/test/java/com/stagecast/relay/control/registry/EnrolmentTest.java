@@ -11,6 +11,7 @@ import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -263,7 +264,7 @@ class EnrolmentTest {
         NodeContext context = context(witness, restored);
         Mesh mesh = ((SimProcess) context.env())
                 .run(new Mesh(context, witness.roles().getFirst()));
-        mesh.feed().restore(1L << 50, FirstCatalog.of(restored));
+        mesh.feed().restore(1L << 50, Records.of(FirstCatalog.of(restored).stream()));
         start(file(1), file(1));
         world.runFor(5 * SECOND);
         return call("core-1", new Write.PutCell("next", 100));

@@ -6,8 +6,6 @@ import com.stagecast.relay.protocol.wire.Role;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntCollections;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,21 +18,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The registry's records as of one version: nodes, cells, broker slots and rooms. Every role keeps a whole copy, so
  * that none has to ask the registry anything in order to carry audio. Each entry raises the version by one.
+ *
+ * <p>At a voice server, the floor of a room that it does not carry reads as free.
  */
 public final class Catalog {
     private final NavigableMap<String, Node> nodes = new TreeMap<>();
     private final NavigableMap<String, Cell> cells = new TreeMap<>();
     private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
-    private final NavigableMap<String, Room> rooms = new TreeMap<>();
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final NavigableMap<String, Denial> denials = new TreeMap<>();
-    private final Long2ObjectMap<Room> roomsById = new Long2ObjectOpenHashMap<>();
     private final Long2IntOpenHashMap removalsByRoom = new Long2IntOpenHashMap();
+    private RoomTable rooms = new RoomTable.Builder().build();
     private long version;
     private long heardOfVersion;
     private boolean catchingUp;
     private boolean inTouch = true;
-    private long weight;
+    private long weight; // of all but the rooms
     private int retiredTokenKeys;
 
     /** Starts at version 0, which knows only whom to ask for the real catalog. */
@@ -48,7 +47,7 @@ public final class Catalog {
 
     /** The {@link Weight} of all its records. */
     public long weight() {
-        return weight;
+        return weight + rooms.weight();
     }
 
     /** Whether it is as new as the registry's, as far as its role can know. */
@@ -99,21 +98,27 @@ public final class Catalog {
         version++;
     }
 
+    /** Passes over an entry that changes only a floor. */
+    public void skip() {
+        version++;
+    }
+
     /** Replaces everything by the {@link #entries()} of another version. */
-    public void restore(long newVersion, List<Entry> entries) {
-        List.of(nodes, cells, slots, rooms, removedParticipants, denials, roomsById, removalsByRoom)
+    public void restore(long newVersion, Records records) {
+        List.of(nodes, cells, slots, removedParticipants, denials, removalsByRoom)
                 .forEach(each -> each.clear());
         weight = 0;
         retiredTokenKeys = 0;
-        entries.forEach(this::put);
+        rooms = records.rooms.copy();
+        records.others.forEach(this::put);
         version = newVersion;
     }
 
     /** A copy of every record. */
-    public List<Entry> entries() {
-        List<Entry> all = new ArrayList<>();
-        List.of(nodes, cells, slots, rooms, removedParticipants, denials).forEach(each -> all.addAll(each.values()));
-        return all;
+    public Records entries() {
+        List<Entry> others = new ArrayList<>();
+        List.of(nodes, cells, slots, removedParticipants, denials).forEach(each -> others.addAll(each.values()));
+        return new Records(others, rooms.copy());
     }
 
     public @Nullable Node node(String name) {
@@ -172,12 +177,16 @@ public final class Catalog {
     }
 
     public @Nullable Room room(long id) {
-        return roomsById.get(id);
+        return rooms.get(id);
     }
 
-    /** The rooms by name. */
-    public NavigableMap<String, Room> rooms() {
-        return Collections.unmodifiableNavigableMap(rooms);
+    public RoomTable rooms() {
+        return rooms;
+    }
+
+    /** For a voice server, which learns of floors apart from the versions. */
+    public void amend(Room room) {
+        rooms.put(room);
     }
 
     public @Nullable RemovedParticipant removedParticipant(long room, String participant) {
@@ -258,10 +267,7 @@ public final class Catalog {
                 removalsByRoom.addTo(removed.room(), removedParticipants.containsKey(removed.key()) ? 0 : 1);
                 put(removedParticipants, removed.key(), removed);
             }
-            case Room room -> {
-                put(rooms, room.name(), room);
-                roomsById.put(room.id(), room);
-            }
+            case Room room -> rooms.put(room);
             case Denial denial -> {
                 retiredTokenKeys +=
                         denial.kind() == Denial.Kind.TOKEN_KEY && !denials.containsKey(denial.key()) ? 1 : 0;
@@ -287,13 +293,11 @@ public final class Catalog {
                 }
             }
             case ROOM -> {
-                Room ended = rooms.remove(removal.key());
+                Room ended = rooms.end(removal.key());
                 if (ended != null) {
-                    roomsById.remove(ended.id());
                     removalsByRoom.remove(ended.id());
                     Collection<RemovedParticipant> barred = removedFrom(ended.id());
-                    weight -= Weight.of(ended)
-                            + barred.stream().mapToLong(Weight::of).sum();
+                    weight -= barred.stream().mapToLong(Weight::of).sum();
                     barred.clear();
                 }
             }

@@ -19,6 +19,12 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
         }
     }
 
+    default byte[] toBytes() {
+        Writer out = new Writer();
+        write(out, this);
+        return out.toBytes();
+    }
+
     static void write(Writer out, Entry entry) {
         switch (entry) {
             case Node node

@@ -62,6 +62,15 @@ public record Room(
         return new Room(id, name, cells, newA, newB, fastHandoff, floor, notice, tier);
     }
 
+    /** Whether the other differs in nothing but its floor and notice. */
+    public boolean equalsButForFloor(Room other) {
+        return with(other.floor).with(other.notice).equals(other);
+    }
+
+    Room withKey(long newId, String newName) {
+        return new Room(newId, newName, cells, slotA, slotB, fastHandoff, floor, notice, tier);
+    }
+
     void write(Writer out) {
         out.varint(id).text(name).list(cells, Writer::text).varint(slotA).varint(slotB);
         out.bool(fastHandoff).varint(floor.grant()).text(floor.speaker()).bool(floor.pending());

@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.catalog;
 
 import com.stagecast.relay.protocol.name.Names;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ public final class Weight {
     private static final int STRING = 48;
 
     /** It includes the longest speaker's name, so that no grant ever needs more memory. */
-    private static final int ROOM = 224 + STRING + Names.MAX_BYTES;
+    private static final int ROOM = 64 + Names.MAX_BYTES;
 
     /** The key repeats the name, behind the room's id. */
     private static final int REMOVAL = 120;
@@ -24,9 +25,7 @@ public final class Weight {
     private Weight() {}
 
     public static long ofRoom(String name, List<String> cells) {
-        return ROOM
-                + of(name)
-                + cells.stream().mapToLong(cell -> Long.BYTES + of(cell)).sum();
+        return ROOM + packed(name) + cells.stream().mapToLong(Weight::packed).sum();
     }
 
     public static long ofRemoval(String participant) {
@@ -46,6 +45,10 @@ public final class Weight {
             case Denial denial -> 2 * ofRemoval(denial.name()); // the node's own deny-list has it too
             default -> NODE;
         };
+    }
+
+    private static long packed(String text) {
+        return 2L + text.getBytes(StandardCharsets.UTF_8).length;
     }
 
     /** One character outside Latin-1 doubles a whole string. */

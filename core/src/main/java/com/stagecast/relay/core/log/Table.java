@@ -16,11 +16,11 @@ import java.util.function.Supplier;
  * One part of a replicated state, as rows for a {@link TaggedSnapshot}. Each row is stored with its length, so a later release
  * may add fields at its end, and read them if any bytes remain.
  *
- * @param copy the rows as they are now. Another thread writes them out, so neither the list nor a row may change afterwards
+ * @param copy the rows as they are now. Another thread writes them out, so they must not change afterwards
  * @param replace takes a snapshot's rows in place of all that the part holds. A snapshot from before the table gives none
  */
 public record Table<T>(
-        Supplier<List<T>> copy, BiConsumer<Writer, T> write, Function<Reader, T> read, Consumer<List<T>> replace) {
+        Supplier<Iterable<T>> copy, BiConsumer<Writer, T> write, Function<Reader, T> read, Consumer<List<T>> replace) {
 
     /** A collection of values that never change. */
     public static <T> Table<T> of(Collection<T> rows, BiConsumer<Writer, T> write, Function<Reader, T> read) {

@@ -35,7 +35,7 @@ public final class TaggedSnapshot {
     }
 
     private static <T> Snapshot take(int tag, Table<T> table) {
-        List<T> rows = table.copy().get();
+        Iterable<T> rows = table.copy().get();
         return stream -> {
             Writer head = new Writer();
             Writer body = new Writer();

@@ -97,7 +97,7 @@ final class CopyFetch {
         int end = Math.min(toAsk.nextClearBit(first), first + Math.min(room, CatalogCopy.PAGES_PER_ASK));
         toAsk.clear(first, end);
         asks.add(new Ask(first, end, now + 2 * source.clock().rttNs() + ANSWER_NS));
-        label.write(out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.WANT_PAGES));
+        label.write(CatalogFeed.Kind.WANT_PAGES.start(out));
         source.send(out.varint(first).varint(end - first));
         askAtNs = now + CatalogCopy.PAGES_PER_ASK * Link.PAGE_COST_NS;
         return askAtNs;

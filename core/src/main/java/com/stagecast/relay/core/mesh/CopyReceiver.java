@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class CopyReceiver {
     private final Env env;
     private final Catalog catalog;
+    private final boolean keepsFloors;
     private final BiConsumer<CatalogCopy, byte[]> onWhole;
     private @Nullable CopyFetch fetch;
     private boolean unpacking;
 
-    CopyReceiver(Env env, Catalog catalog, BiConsumer<CatalogCopy, byte[]> onWhole) {
+    CopyReceiver(Env env, Catalog catalog, boolean keepsFloors, BiConsumer<CatalogCopy, byte[]> onWhole) {
         this.env = env;
         this.catalog = catalog;
+        this.keepsFloors = keepsFloors;
         this.onWhole = onWhole;
     }
 
@@ -42,11 +44,12 @@ final class CopyReceiver {
         if (packed != null) {
             fetch = null;
             unpacking = true;
-            env.offload(() -> Optional.of(CatalogCopy.unpack(packed)), Optional.<CatalogCopy>empty(), copy -> {
-                unpacking = false;
-                copy.filter(whole -> whole.version() > catalog.version())
-                        .ifPresent(whole -> onWhole.accept(whole, packed));
-            });
+            env.offload(
+                    () -> Optional.of(CatalogCopy.unpack(packed, keepsFloors)), Optional.<CatalogCopy>empty(), copy -> {
+                        unpacking = false;
+                        copy.filter(whole -> whole.version() > catalog.version())
+                                .ifPresent(whole -> onWhole.accept(whole, packed));
+                    });
         }
     }
 }

@@ -82,7 +82,7 @@ final class CopySource {
                 env.counters().dropped("over_allowance").increment();
                 return;
             }
-            label.write(out.clear().choice(Topic.CATALOG).choice(CatalogFeed.Kind.PAGE));
+            label.write(CatalogFeed.Kind.PAGE.start(out));
             link.send(out.varint(page).raw(offered.packed(), page * CatalogCopy.PAGE_BYTES, label.bytesOf(page)));
         }
     }

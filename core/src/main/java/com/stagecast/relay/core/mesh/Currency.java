@@ -53,8 +53,9 @@ final class Currency {
         news = true;
     }
 
-    Touch touch() {
-        return leads ? Touch.LEADS : catalog.isUpToDate() ? Touch.HEARS : Touch.NONE;
+    /** @param isOverdue whether the catalog has lacked a version for longer than entries take to come */
+    Touch touch(boolean isOverdue) {
+        return leads ? Touch.LEADS : catalog.isInTouch() && !isOverdue ? Touch.HEARS : Touch.NONE;
     }
 
     /** Notes that the catalog or a neighbour's claim has changed. */

@@ -2,6 +2,7 @@ package com.stagecast.relay.core.mesh;
 
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.StrayRemovals;
@@ -54,7 +55,7 @@ final class KeptRemovals {
     }
 
     /** Replaces the catalog by another node's. */
-    void restore(long version, List<Entry> entries) {
+    void restore(long version, Records entries) {
         List<Known> known = new ArrayList<>();
         for (RemovedParticipant removed : catalog.removedParticipants()) {
             Room room = catalog.room(removed.room());

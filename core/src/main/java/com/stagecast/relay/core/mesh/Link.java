@@ -52,6 +52,7 @@ public final class Link {
     private WallCredit wall = new WallCredit(clock);
     private final ClockHistory history = new ClockHistory();
     private DenyListReport denials = new DenyListReport();
+    private FeedState feed;
     private long creditNs;
     private long heardNs;
     private long catalogVersion = UNCLAIMED;
@@ -71,6 +72,7 @@ public final class Link {
         this.cell = cell;
         this.dialed = dialed;
         answers = new Answers(env);
+        feed = new FeedState(dialed);
     }
 
     public String node() {
@@ -223,6 +225,10 @@ public final class Link {
         allowance.refund();
     }
 
+    FeedState feed() {
+        return feed;
+    }
+
     Allowance allowance() {
         return allowance;
     }
@@ -278,6 +284,7 @@ public final class Link {
         clock = new PeerClock();
         wall = new WallCredit(clock);
         denials = new DenyListReport();
+        feed = new FeedState(dialed);
         creditNs = 0;
         catalogVersion = UNCLAIMED;
         rememberedVersion = UNCLAIMED;

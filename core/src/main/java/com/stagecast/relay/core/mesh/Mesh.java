@@ -193,7 +193,7 @@ public final class Mesh implements Machine {
     public long onTick() {
         long now = env.nowNs();
         long next = feed.onTick(now);
-        boolean fellBehind = role == Role.BRIDGE && !saidBehind && catalog().isBehind();
+        boolean fellBehind = role == Role.BRIDGE && !saidBehind && feed.isOverdue();
         if (nodesChanged || now >= pingAtNs || saidCaughtUp != catalog().hasCaughtUp() || fellBehind) {
             tendLinks(now);
         }
@@ -301,7 +301,7 @@ public final class Mesh implements Machine {
     private void tendLinks(long now) {
         pingAtNs = now + Link.PING_INTERVAL_NS;
         saidCaughtUp = catalog().hasCaughtUp();
-        saidBehind = catalog().isBehind();
+        saidBehind = feed.isOverdue();
         handshakes.expire();
         clock.settle();
         wallClocks.review();

@@ -39,6 +39,11 @@ final class Topology {
         };
     }
 
+    /** Whether a role takes from another the entries that have a genuine {@link Seals seal}. */
+    static boolean takesSealed(Role follower, Role source) {
+        return follower == Role.BROKER && source == Role.BRIDGE;
+    }
+
     static boolean isInCell(Role role) {
         return role != Role.BROKER && role != Role.REGISTRY;
     }

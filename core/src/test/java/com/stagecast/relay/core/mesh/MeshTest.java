@@ -13,6 +13,7 @@ import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.env.Address;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -268,7 +270,8 @@ class MeshTest {
         link.send(new Writer()
                 .choice(Topic.CATALOG)
                 .choice(CatalogFeed.Kind.WANT_ENTRIES)
-                .varint(0));
+                .varint(0)
+                .varint(Long.MAX_VALUE));
         world.runFor(10 * MS);
         Writer ask = new Writer().choice(Topic.CATALOG).choice(CatalogFeed.Kind.WANT_PAGES);
         labels.getFirst().write(ask).varint(0).varint(1_000_000);
@@ -464,7 +467,8 @@ class MeshTest {
     @Test
     void followsTheClusterFilesBridgeWhenARestoredCatalogNamesOnlyOneThatIsGone() {
         CatalogFeed registry = meshes.get(REGISTRY).feed();
-        registry.restore(1 << 20, List.of(REGISTRY, BROKER, node(6, Role.BRIDGE, "one"), DIRECTORY, VOICE));
+        registry.restore(
+                1 << 20, Records.of(Stream.of(REGISTRY, BROKER, node(6, Role.BRIDGE, "one"), DIRECTORY, VOICE)));
         world.runFor(5 * SECOND);
         assertCurrent(VOICE);
 
@@ -520,8 +524,10 @@ class MeshTest {
         assertThat(meshes.get(node).catalog().version())
                 .as(node.name())
                 .isEqualTo(meshes.get(REGISTRY).catalog().version());
-        assertThat(meshes.get(node).catalog().entries())
-                .isEqualTo(meshes.get(REGISTRY).catalog().entries());
+        assertThat(List.copyOf(meshes.get(node).catalog().entries()))
+                .isEqualTo(meshes.get(REGISTRY).catalog().entries().stream()
+                        .map(entry -> node.equals(VOICE) && entry instanceof Room room ? room.with(Floor.FREE) : entry)
+                        .toList());
     }
 
     private long dropped(Node node, String reason) {

@@ -44,7 +44,7 @@ final class Forger {
         long nowNs = context.env().nowNs();
         if (nowNs >= forgeAtNs) {
             forgeAtNs = nowNs + INTERVAL_NS;
-            mesh.catalog().rooms().values().stream().findFirst().ifPresent(this::forgeGrant);
+            mesh.catalog().rooms().stream().findFirst().ifPresent(this::forgeGrant);
             mesh.catalog().nodes(Role.BRIDGE).forEach(this::forgeProgress);
         }
     }

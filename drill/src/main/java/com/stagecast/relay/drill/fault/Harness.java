@@ -155,9 +155,8 @@ public final class Harness implements Hooks {
         }
         Catalog catalog = broker.catalog();
         Room asked = catalog.room(room);
-        long rooms = catalog.rooms().values().stream()
-                .filter(each -> brokers(catalog, each))
-                .count();
+        long rooms =
+                catalog.rooms().stream().filter(each -> brokers(catalog, each)).count();
         return new Status(counters, leads, rooms, asked != null && brokers(catalog, asked), faulty.audioSentAgoNs());
     }
 

@@ -188,8 +188,10 @@ final class BrowserSocket extends SocketHandler implements Client {
         } else {
             room = opened.status().room();
             sockets.statusQueue.add(room, this);
+            if (sockets.statusQueue.knowsFloor(room)) {
+                onChanged();
+            }
         }
-        onChanged();
     }
 
     @Override

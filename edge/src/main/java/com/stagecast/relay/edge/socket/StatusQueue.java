@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.FollowedFloors;
 import com.stagecast.relay.protocol.env.Env;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ final class StatusQueue {
     private static final int BATCH = 100;
 
     private final Env env;
+    private final FollowedFloors floors;
     private final Map<Long, Set<BrowserSocket>> byRoom = new HashMap<>();
     private final Set<BrowserSocket> waiting = new HashSet<>();
 
@@ -39,6 +41,7 @@ final class StatusQueue {
 
     StatusQueue(Env env, CatalogFeed feed) {
         this.env = env;
+        floors = feed.floors();
         feed.watch(change -> {
             if (change.entry() instanceof Room room) {
                 byRoom.getOrDefault(room.id(), Set.of()).stream()
@@ -51,13 +54,24 @@ final class StatusQueue {
     void add(long room, BrowserSocket socket) {
         if (byRoom.computeIfAbsent(room, _ -> new LinkedHashSet<>()).add(socket)) {
             sockets++;
+            floors.follow(room);
         }
+        if (!floors.isKnown(room)) {
+            asking.add(socket);
+        }
+    }
+
+    /** If not, a bridge has been asked, and its answer brings a status. */
+    boolean knowsFloor(long room) {
+        return floors.isKnown(room);
     }
 
     void remove(long room, BrowserSocket socket) {
         Set<BrowserSocket> inRoom = byRoom.get(room);
         if (inRoom != null && inRoom.remove(socket)) {
             sockets--;
+            asking.remove(socket);
+            floors.drop(room);
             if (inRoom.isEmpty()) {
                 byRoom.remove(room);
             }

@@ -14,9 +14,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,7 @@ final class Airtime {
     private final Lease lease;
     private final Holds holds;
     private final Long2ObjectMap<List<Turn>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
-    private final Map<String, Floor> heldFloors = new HashMap<>(); // so that a notice need not repeat who is leaving
+
     private long openAtNs = NEVER;
     private long missedUpTo;
 
@@ -229,33 +227,28 @@ final class Airtime {
         switch (change.entry()) {
             case null -> {
                 byRoom.clear(); // the entries that were skipped may have ended any of them
-                heldFloors.clear();
+
                 missedUpTo = catalog.version();
-                catalog.rooms().values().forEach(this::onRoom);
+                catalog.rooms().forEach(room -> onRoom(room, null));
             }
-            case Room room -> onRoom(room);
+            case Room room -> onRoom(room, change.before());
             case RemovedParticipant removed ->
                 byRoom.computeIfPresent(removed.room(), (_, turns) -> {
                     turns.removeIf(turn -> turn.speaker.equals(removed.participant()));
                     return turns;
                 });
-            case Entry.Removal(Entry.Removal.Kind kind, String name)
-            when kind == Entry.Removal.Kind.ROOM -> {
-                heldFloors.remove(name);
-                byRoom.keySet().removeIf((long room) -> catalog.room(room) == null);
-            }
+            case Entry.Removal(Entry.Removal.Kind kind, String _)
+            when kind == Entry.Removal.Kind.ROOM -> byRoom.keySet().removeIf((long room) -> catalog.room(room) == null);
             default -> {}
         }
     }
 
-    private void onRoom(Room room) {
-        Floor floor = room.floor();
-        Floor held =
-                floor.isHeldBy(floor.speaker()) ? heldFloors.put(room.name(), floor) : heldFloors.remove(room.name());
+    private void onRoom(Room room, @Nullable Room before) {
         if (!room.notice().isGiven()) {
             byRoom.remove(room.id());
         } else if (room.notice().fence() == catalog.version()) {
-            onNotice(room, held);
+            Floor last = before == null ? Floor.FREE : before.floor();
+            onNotice(room, last.isHeldBy(last.speaker()) ? last : null);
         } else {
             awaitSuccessor(room);
         }

@@ -41,11 +41,13 @@ public final class CellFeed {
     }
 
     public void want(long room) {
+        mesh.feed().floors().follow(room);
         laneA.want(room);
         laneB.want(room);
     }
 
     public void drop(long room) {
+        mesh.feed().floors().drop(room);
         laneA.drop(room);
         laneB.drop(room);
     }

@@ -34,7 +34,7 @@ public final class Homecoming {
 
     void onTick(long nowNs) {
         if (settledAtNs == Long.MAX_VALUE && catalog.hasCaughtUp()) {
-            boolean anyFloor = catalog.rooms().values().stream()
+            boolean anyFloor = catalog.rooms().stream()
                     .anyMatch(room -> !room.floor().speaker().isEmpty());
             settledAtNs = anyFloor ? nowNs + TAKES_NS : nowNs;
         }

@@ -29,6 +29,11 @@ final class Voter {
     private static final long BROKERS_KNOW_AFTER_NS =
             FenceMessage.Progress.LIFE_NS + Timing.BROKER_LEASE_NS + 2 * Timing.CLOCK_MARGIN_NS;
 
+    /** With a larger electorate each voter reports less often, so that the registry gets under 7,000 reports a second. */
+    private static final long REST_NS_PER_CELL = 300_000;
+
+    private static final long LEAST_REST_NS = 3 * Timing.MS;
+
     private final Env env;
     private final Mesh mesh;
     private final Node self;
@@ -39,6 +44,12 @@ final class Voter {
     private final Map<Lane, Long> votesFromVersion = new EnumMap<>(Lane.class);
     private final Writer out = new Writer();
     private long reportedVersion;
+
+    /** How many room servers have yet to be told of that version. */
+    private int untold;
+
+    private int turn;
+    private long newsAtNs;
     private long reportAtNs;
 
     Voter(Env env, Mesh mesh, Node self, Role role) {
@@ -74,26 +85,47 @@ final class Voter {
 
     long onTick() {
         long now = env.nowNs();
-        long version = mesh.catalog().version();
-        boolean regular = now >= reportAtNs;
-        if (!regular && version == reportedVersion) {
-            return reportAtNs;
+        List<Link> roomServers = mesh.links(Role.DIRECTORY);
+        if (reportedVersion != mesh.catalog().version()) {
+            reportedVersion = mesh.catalog().version();
+            untold = roomServers.size();
         }
-        if (regular) {
-            reportAtNs = now + FenceMessage.Progress.INTERVAL_NS;
-            if (votesFromVersion.size() < Lane.values().length) {
-                tellRoomServers(new FenceMessage.LeaseRequest(startNonce));
-            }
+        if (now >= reportAtNs) {
+            report(now);
+        } else if (untold > 0 && now >= newsAtNs) {
+            tellNext(roomServers, now);
         }
-        reportedVersion = version;
-        FenceMessage.Progress progress = new FenceMessage.Progress(name, version, now / 1000);
-        if (regular && upstream == Role.BROKER) {
+        return untold > 0 ? Math.min(reportAtNs, newsAtNs) : reportAtNs;
+    }
+
+    /** The regular report, through every room server. */
+    private void report(long now) {
+        reportAtNs = now + FenceMessage.Progress.INTERVAL_NS;
+        untold = 0;
+        if (votesFromVersion.size() < Lane.values().length) {
+            tellRoomServers(new FenceMessage.LeaseRequest(startNonce));
+        }
+        if (upstream == Role.BROKER) {
             env.counters().get("voting").set(isCaughtUp(self.lane()) ? 1 : 0);
-            FenceMessage.Sight.of(progress, answeringBrokers()).forEach(this::tellRoomServers);
+            FenceMessage.Sight.of(progress(now), answeringBrokers()).forEach(this::tellRoomServers);
         } else {
-            tellRoomServers(progress);
+            tellRoomServers(progress(now));
         }
-        return reportAtNs;
+    }
+
+    /** One room server is enough, but any may be dead or cut off. So they take turns, until each has had the newest version. */
+    private void tellNext(List<Link> roomServers, long now) {
+        newsAtNs =
+                now + LEAST_REST_NS + REST_NS_PER_CELL * mesh.catalog().cells().size();
+        untold--;
+        if (!roomServers.isEmpty()) {
+            turn = (turn + 1) % roomServers.size();
+            roomServers.get(turn).send(progress(now).write(out));
+        }
+    }
+
+    private FenceMessage.Progress progress(long now) {
+        return new FenceMessage.Progress(name, reportedVersion, now / 1000);
     }
 
     private List<String> answeringBrokers() {

@@ -3,6 +3,7 @@ package com.stagecast.relay.server.canary;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.FollowedFloors;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.local.LocalListeners;
@@ -22,11 +23,14 @@ final class Lookout {
 
     private final String cell;
     private final Catalog catalog;
+    private final FollowedFloors floors;
     private final Peers peers;
     private final LocalListeners local;
 
     /** When the canary last found each room silent. */
     private final Map<Long, Long> silentAtNs = new HashMap<>();
+
+    private List<Room> followed = List.of();
 
     /**
      * @param awake whether this server runs the cell's canary
@@ -38,6 +42,7 @@ final class Lookout {
     Lookout(String cell, VoiceServer voice) {
         this.cell = cell;
         catalog = voice.mesh().catalog();
+        floors = voice.mesh().feed().floors();
         peers = voice.peers();
         local = voice.local();
     }
@@ -63,10 +68,11 @@ final class Lookout {
                                 .limit(ROOMS_COMPARED)
                                 .mapToObj(catalog::room)
                                 .flatMap(Stream::ofNullable),
-                        catalog.rooms().values().stream().limit(ROOMS_COMPARED))
+                        catalog.rooms().stream().limit(ROOMS_COMPARED))
                 .filter(this::isOpenHere)
                 .sorted(Comparator.comparingInt(room -> -peers.listeners(room.id())))
                 .toList();
+        follow(peers.runsCanary() ? largestFirst : List.of());
         return largestFirst.stream()
                 .filter(room -> !local.recent(room.id()).isEmpty())
                 .findFirst()
@@ -75,6 +81,17 @@ final class Lookout {
                                         (Room room) -> room.floor().speaker().isEmpty())
                                 .thenComparingLong(room -> silentAtNs.getOrDefault(room.id(), 0L))))
                 .orElse(null);
+    }
+
+    /** So that the next look knows which of them have a floor holder. */
+    private void follow(List<Room> rooms) {
+        for (Room room : rooms) {
+            floors.follow(room.id());
+        }
+        for (Room room : followed) {
+            floors.drop(room.id());
+        }
+        followed = rooms;
     }
 
     private boolean isOpenHere(Room room) {

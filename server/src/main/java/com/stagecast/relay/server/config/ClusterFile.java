@@ -26,8 +26,11 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
     public static final int DEFAULT_PORT = 7400;
     public static final int DEFAULT_SEATS = 8000;
 
-    /** About 60,000 rooms, which a registry holds on a host of 2 GiB. */
-    private static final int DEFAULT_CATALOG_MIB = 32;
+    /** About 1,000,000 rooms, which a registry holds on a host of 6 GiB. */
+    private static final int DEFAULT_CATALOG_MIB = 256;
+
+    /** For a file from before the setting, whose nodes may have no heap for more. */
+    private static final int UNSET_CATALOG_MIB = 32;
 
     private static final int MAX_CATALOG_MIB = 4096;
     private static final long MIB = 1 << 20;
@@ -92,15 +95,13 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
             throw new IllegalArgumentException(
                     "cluster.toml must say how large the catalog may grow. Begin it with \"catalog_mib = "
                             + DEFAULT_CATALOG_MIB
-                            + "\" for up to 60,000 rooms at once, or with more in proportion. docs/sizing.md gives the heap that each node then needs");
+                            + "\" for up to 60,000 rooms at once, or with more or less in proportion. docs/sizing.md gives the heap that each node then needs");
         }
     }
 
     /** A cluster for development has no budget unless it sets one, so that it runs in whatever heap it is given. */
     public long catalogBudgetBytes() {
-        return development && catalogMib.isEmpty()
-                ? NodeContext.NO_BUDGET
-                : catalogMib.orElse(DEFAULT_CATALOG_MIB) * MIB;
+        return development && catalogMib.isEmpty() ? NodeContext.NO_BUDGET : catalogMib.orElse(UNSET_CATALOG_MIB) * MIB;
     }
 
     /** Throws {@link IllegalArgumentException} if a full catalog would not fit this node's heap. */

@@ -37,7 +37,7 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
                     "-XX:TieredStopAtLevel=1",
                     "-Xms24m",
                     "-Xmn8m",
-                    "-Xmx1g", // Only a large catalog makes the heap grow.
+                    "-Xmx2g", // Only a large catalog makes the heap grow.
                     "-Xss512k",
                     // Checking the bytecode of our own jars is a tenth of a start.
                     "-XX:+UnlockDiagnosticVMOptions",

@@ -95,13 +95,13 @@ class ReleasedRecordsTest {
         Catalog catalog = state.catalog();
 
         assertThat(catalog.version()).isEqualTo(17);
-        assertThat(catalog.rooms().values())
+        assertThat(catalog.rooms())
                 .extracting(Room::id, Room::name, Room::cells, Room::fastHandoff)
                 .containsExactly(
                         tuple(FINAL, "final", List.of(), false),
                         tuple(FINALE, "finale é", List.of("cell-1"), true),
                         tuple(LATE, "late", List.of("cell-1", "cell-2"), false));
-        assertThat(catalog.rooms().values())
+        assertThat(catalog.rooms())
                 .extracting(Room::floor)
                 .extracting(Floor::grant, Floor::speaker, Floor::pending)
                 .containsExactly(tuple(12L, "bob", false), tuple(0L, "", false), tuple(15L, "", false));
@@ -159,7 +159,7 @@ class ReleasedRecordsTest {
         Catalog catalog = state.catalog();
 
         assertThat(catalog.version()).isEqualTo(1799342591409012L);
-        assertThat(catalog.rooms().values())
+        assertThat(catalog.rooms())
                 .extracting(room -> tuple(room.id(), room.name(), room.floor()))
                 .containsExactly(
                         tuple(FINAL, "final", new Floor(1799342591409003L, "", false)),
@@ -219,7 +219,7 @@ class ReleasedRecordsTest {
                 .isEqualTo(answer(fixture, "cluster", JsonNode.class)
                         .get("version")
                         .asLong());
-        assertThat(catalog.rooms().values().stream().map(RoomInfo::of)).containsExactly(rooms(fixture));
+        assertThat(catalog.rooms().stream().map(RoomInfo::of)).containsExactly(rooms(fixture));
         assertThat(state.events().after("", 0, 100).events()).containsExactly(answer(fixture, "events", Event[].class));
         assertThat(catalog.removedParticipant(FINAL, "troll")).isNotNull();
         assertThat(catalog.removedParticipant(catalog.room("late").id(), "heckler"))

@@ -12,6 +12,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.Build;
+import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
@@ -78,6 +79,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -656,7 +658,7 @@ class RunningNodeTest {
             broker.join().mesh().feed().watch(_ -> {
                 throw bug;
             });
-            broker.join().mesh().feed().restore(1, List.of());
+            broker.join().mesh().feed().restore(1, Records.of(Stream.empty()));
         });
 
         assertThat(running.getFirst().failure()).succeedsWithin(Duration.ofSeconds(10));

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
@@ -117,7 +118,8 @@ class LanesApartTest {
             apart.forEach(name -> assertThat(regionsOf(stage, name)).doesNotHaveDuplicates());
         }
 
-        assertThat(stage.catalog().rooms().keySet())
+        assertThat(stage.catalog().rooms())
+                .extracting(Room::name)
                 .allSatisfy(name -> assertThat(regionsOf(stage, name)).containsExactlyInAnyOrder("eu", "us"));
         assertThat(stage.catalog().slots()).extracting(Slot::broker).doesNotHaveDuplicates();
         List.of("broker-a1", "broker-b1", "broker-a3", "broker-b3").forEach(stage::kill);

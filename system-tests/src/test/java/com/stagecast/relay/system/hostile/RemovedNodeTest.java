@@ -7,8 +7,8 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
@@ -68,7 +68,7 @@ class RemovedNodeTest {
         Mesh mesh = new Mesh(context, Role.BRIDGE);
         Catalog catalog =
                 cluster.nodes(Role.REGISTRY).getFirst().machine(Registry.class).catalog();
-        List<Entry> backup = catalog.entries();
+        Records backup = catalog.entries();
         cluster.ok(new Write.RemoveNode(removed.name()));
         cluster.world().runFor(SECOND);
         mesh.feed().restore(catalog.version(), catalog.entries());
@@ -85,7 +85,8 @@ class RemovedNodeTest {
         Catalog catalog =
                 cluster.nodes(Role.REGISTRY).getFirst().machine(Registry.class).catalog();
         Minter minter = new Minter(SigningKey.generate(cluster.world().random()));
-        String token = minter.mint(new Claims("fan", catalog.rooms().firstKey(), Claims.Access.LISTENER, 1000, 9000));
+        String token = minter.mint(
+                new Claims("fan", catalog.rooms().iterator().next().name(), Claims.Access.LISTENER, 1000, 9000));
         Bearer checked = Bearer.of(new TokenKeys(minter.jwks(), ""), token, 1000, 0, _ -> false);
         assertThat(checked.judge(catalog, Claims.Access.LISTENER)).isInstanceOf(Bearer.Admitted.class);
 

@@ -37,7 +37,7 @@ public final class DrainRules {
         List<Node> targets = targets(catalog, write);
         return targets.isEmpty()
                 ? List.of()
-                : catalog.rooms().values().stream()
+                : catalog.rooms().stream()
                         .filter(room -> room.cells().contains(targets.getFirst().cell()))
                         .toList();
     }
@@ -111,7 +111,7 @@ public final class DrainRules {
         if (open.contains(cell)) {
             return;
         }
-        for (Room room : catalog.rooms().values()) {
+        for (Room room : catalog.rooms()) {
             if (isLive.test(room) && room.allows(cell) && open.stream().noneMatch(room::allows)) {
                 throw conflict("room \"" + room.name() + "\" has no other cell that works and takes listeners."
                         + " Assign it one first" + FORCE);

@@ -70,7 +70,7 @@ final class Regrouping {
 
     private static Stream<Long> roomsOf(Catalog catalog, Slot slot, List<Slot> twins) {
         List<Integer> twinIds = twins.stream().map(Slot::id).toList();
-        return catalog.rooms().values().stream()
+        return catalog.rooms().stream()
                 .filter(room -> room.slot(slot.lane()) == slot.id()
                         && twinIds.contains(room.slot(slot.lane().other())))
                 .map(Room::id);

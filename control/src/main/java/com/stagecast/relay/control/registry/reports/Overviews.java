@@ -90,7 +90,7 @@ final class Overviews {
                 Stream.ofNullable(catalog.room(search)).iterator(),
                 heard.iterator(),
                 withSpeakers.iterator(),
-                catalog.rooms().values().iterator())) {
+                catalog.rooms().iterator())) {
             while (found.size() < limit && rooms.hasNext()) {
                 Room room = rooms.next();
                 if (room != null && SearchKey.of(room.name()).contains(wanted)) {

@@ -143,9 +143,7 @@ public final class Reads {
     }
 
     private Read.RoomPage rooms(String after, int limit) {
-        // Not a stream, which would count the whole tail first.
-        Iterator<Room> rest =
-                state.catalog().rooms().tailMap(after, false).values().iterator();
+        Iterator<Room> rest = state.catalog().rooms().after(after);
         List<RoomInfo> page = new ArrayList<>();
         while (page.size() < limit && rest.hasNext()) {
             page.add(RoomInfo.of(rest.next()));

@@ -84,7 +84,7 @@ final class ClusterRules {
                 .filter(node -> node.cell().equals(name))
                 .toList();
         nodes.forEach(this::requireRemovable);
-        List<Room> assigned = catalog.rooms().values().stream()
+        List<Room> assigned = catalog.rooms().stream()
                 .filter(room -> room.cells().contains(name))
                 .toList();
         for (Room room : assigned) {

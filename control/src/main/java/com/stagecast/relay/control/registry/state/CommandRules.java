@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -54,7 +55,8 @@ final class CommandRules {
             case Command.Seed(List<Entry> entries) -> {
                 if (state.catalog.version() == 0) {
                     // As a whole, so that no node sees half a state.cluster.
-                    state.feed.restore(Math.max(FirstCatalog.VERSION, state.events.lastGap()), entries);
+                    state.feed.restore(
+                            Math.max(FirstCatalog.VERSION, state.events.lastGap()), Records.of(entries.stream()));
                 }
             }
             case Command.Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->

@@ -114,7 +114,7 @@ public final class Placement {
     void recount() {
         roomsBySlots.clear();
         mainRoomsBySlot.clear();
-        catalog.rooms().values().forEach(room -> count(room, 1));
+        catalog.rooms().forEach(room -> count(room, 1));
     }
 
     private Int2IntOpenHashMap byTwin(Slot slot) {

@@ -42,7 +42,7 @@ final class RestoreRules {
         state.feed.restore(version, catalog.entries());
         tellReaders.accept(version);
         deposeAll();
-        List.copyOf(catalog.rooms().values()).forEach(newGrant);
+        List.copyOf(catalog.rooms()).forEach(newGrant);
     }
 
     /** Empties every slot and every lane's voters, to be filled afresh once the brokers have answered. */

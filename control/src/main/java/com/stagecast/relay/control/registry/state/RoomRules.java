@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What each write does to a room. A rule refuses before it publishes anything. */
 public final class RoomRules {
-    /** These hold whatever the memory. The leader refuses sooner if some node has too little. */
-    static final int MAX_ROOMS = 200_000;
+    /** For creations that name no slots, as those in older logs do. For the rest, the catalog's budget is the only limit. */
+    private static final int MAX_UNPLACED_ROOMS = 200_000;
 
+    /** It holds whatever the memory. The leader refuses sooner if the budget is used up. */
     public static final int MAX_REMOVED_PARTICIPANTS = 200_000;
 
     final StrayRemovals strays = new StrayRemovals();
@@ -59,8 +60,8 @@ public final class RoomRules {
         if (catalog.room(write.room()) != null) {
             throw new RefusedException(Problem.ALREADY_EXISTS, "room \"" + write.room() + "\" exists already");
         }
-        if (catalog.rooms().size() >= MAX_ROOMS) {
-            throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_ROOMS + " rooms already");
+        if (place == null && catalog.rooms().size() >= MAX_UNPLACED_ROOMS) {
+            throw new RefusedException(Problem.LIMIT_REACHED, "there are " + MAX_UNPLACED_ROOMS + " rooms already");
         }
         requireCells(write.cells());
         int a = place != null

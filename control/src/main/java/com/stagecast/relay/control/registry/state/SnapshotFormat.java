@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.core.log.Table;
@@ -53,11 +54,14 @@ final class SnapshotFormat {
                 .with(CATALOG_VERSION, Table.ofNumber(state.catalog::version, version::set))
                 .with(
                         CATALOG,
-                        new Table<Entry>(
-                                state.catalog::entries,
-                                Entry::write,
-                                Entry::read,
-                                entries -> state.feed.restore(version.get(), entries)))
+                        new Table<byte[]>(
+                                () -> written(state.catalog.entries()),
+                                Writer::raw,
+                                in -> in.raw(in.remaining()),
+                                rows -> state.feed.restore(
+                                        version.get(),
+                                        Records.of(
+                                                rows.stream().map(Reader::new).map(Entry::read)))))
                 .with(FORMER_VOTERS, Table.of(state.formerVoters, FormerVoters::write, FormerVoters::read))
                 .with(FENCES, state.fences.table())
                 .with(NOTICE_LEAVERS, state.fences.leaversTable())
@@ -80,6 +84,10 @@ final class SnapshotFormat {
                 .with(REMOVED_CELLS, Table.of(state.cluster.removedCells, Writer::text, Reader::text))
                 .with(RESTORE_VERSION, state.restoreBarrier.versionTable())
                 .with(AWAITED_BROKERS, state.restoreBarrier.awaitedTable());
+    }
+
+    private static Iterable<byte[]> written(Records records) {
+        return () -> records.stream().map(Entry::toBytes).iterator();
     }
 
     static Snapshot take(RegistryState state) {

@@ -150,7 +150,12 @@ public final class Audiences implements FrameSink {
             audience.outageNs = nowNs;
         }
         return Math.min(
-                audience.merge.dueNs(), audience.tick(alive, audience.attendance.look(room, alive, nowNs), nowNs));
+                audience.merge.dueNs(),
+                audience.tick(
+                        alive,
+                        audience.attendance.look(
+                                room, alive && mesh.feed().floors().isKnown(audience.room), nowNs),
+                        nowNs));
     }
 
     private void remove(Audience audience) {
