@@ -347,7 +347,7 @@ public final class MachineLoop extends Loop implements Env {
                 int length = inbox.read(i, datagram);
                 if (length < 0) {
                     oversize.increment();
-                } else if (machine != null) {
+                } else if (machine != null && !sending.takesAnswer(datagram, length)) {
                     deliver(machine, inbox.caller(i, defaultSource), reader.wrap(datagram, length));
                 }
             }

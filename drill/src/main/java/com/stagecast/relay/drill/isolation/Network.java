@@ -31,9 +31,8 @@ public final class Network implements AutoCloseable {
     private static final int FIRST_HEARING_IP = 0x0a000001;
 
     private static final int FIRST_DEAF_IP = 0x0a800001;
-    private static final String DEAF_RANGE = "10.128.0.0/9";
     private static final int IPS_PER_SWARM = 1 << 17;
-    private static final Pattern PACKETS = Pattern.compile("packets ([0-9]+)");
+    private static final Pattern DROPPED = Pattern.compile("dropped ([0-9]+)");
 
     /** A count of packets, and when it was read. */
     public record Count(long packets, long timeNs) {
@@ -48,6 +47,7 @@ public final class Network implements AutoCloseable {
     private int nextHost = FIRST_SPARE_HOST;
     private int hearingSwarms;
     private int deafSwarms;
+    private long droppedBeforeCut;
 
     private Network() {}
 
@@ -157,29 +157,26 @@ public final class Network implements AutoCloseable {
     /** A swarm whose native audio is dropped as it comes out of a veth pair, so that no server pays for its delivery. */
     public Swarm deafSwarm(String name) throws IOException {
         for (int server = 0; server < holders.size() && deafSwarms == 0; server++) {
-            drop(
-                    List.of(),
-                    "deaf" + server,
-                    "load" + server,
-                    "ip daddr " + DEAF_RANGE + " @nh,224,8 " + Datagram.AUDIO);
+            drop(List.of(), "load" + server, Sieve.audioTo(FIRST_DEAF_IP - 1, 9));
         }
         return swarmFrom(name, FIRST_DEAF_IP + deafSwarms++ * IPS_PER_SWARM);
     }
 
     /** The first server's datagrams that have been dropped on their way to deaf swarms. */
     public Count droppedAudio() throws IOException {
-        return new Count(deafSwarms == 0 ? 0 : dropped("deaf0"), System.nanoTime());
+        return new Count(deafSwarms == 0 ? 0 : dropped(), System.nanoTime());
     }
 
     /** Drops all packets to and from the first server. They are dropped on arrival, since AF_XDP passes by the sender's rules. */
     public void cutServerOff() throws IOException {
-        drop(List.of(), "cut", "load0", "");
-        drop(enterServer(), "cut", SERVER_INTERFACE, "");
+        drop(List.of(), "load0", Sieve.EVERYTHING);
+        drop(enterServer(), SERVER_INTERFACE, Sieve.EVERYTHING);
+        droppedBeforeCut = dropped();
     }
 
     /** How many of the server's packets the cut has dropped. */
     public long droppedByCut() throws IOException {
-        return dropped("cut");
+        return dropped() - droppedBeforeCut;
     }
 
     private static Swarm swarmFrom(String name, int firstIp) throws IOException {
@@ -202,19 +199,20 @@ public final class Network implements AutoCloseable {
         return isVeth() ? InetAddress.ofLiteral(onVeth) : InetAddress.getLoopbackAddress();
     }
 
-    private static void drop(List<String> where, String table, String device, String match) throws IOException {
-        run(
-                where,
-                List.of("nft", "-f", "-"),
-                "table netdev " + table + " { chain arrivals { type filter hook ingress device " + device
-                        + " priority 0; " + match + " counter drop; }; }");
+    private static void drop(List<String> where, String device, String sieve) throws IOException {
+        tc(where, "qdisc replace dev " + device + " ingress", "filter add dev " + device + " ingress bpf da bytecode \"" + sieve + "\"");
     }
 
-    private static long dropped(String table) throws IOException {
-        return PACKETS.matcher(run(List.of(), List.of("nft", "-f", "-"), "list table netdev " + table))
+    /** How many of the first server's packets have been dropped. */
+    private static long dropped() throws IOException {
+        return DROPPED.matcher(tc(List.of(), "qdisc show dev load0 ingress"))
                 .results()
                 .mapToLong(count -> Long.parseLong(count.group(1)))
                 .sum();
+    }
+
+    private static String tc(List<String> where, String... commands) throws IOException {
+        return run(where, List.of("tc", "-stats", "-batch", "-"), String.join("\n", commands));
     }
 
     private static void ip(List<String> where, String... commands) throws IOException {

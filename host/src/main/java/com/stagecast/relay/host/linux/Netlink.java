@@ -46,6 +46,9 @@ public final class Netlink implements AutoCloseable {
     /** Null unless it is a plain route to another host. Without {@code from}, the kernel chooses the source. */
     public @Nullable Route route(Address to, @Nullable Address from) {
         boolean ipv4 = to.isIpv4();
+        if (from != null && from.isIpv4() != ipv4) {
+            return null;
+        }
         byte prefixBits = (byte) (ipv4 ? 32 : 128);
         begin(RTM_GETROUTE, to);
         bytes.put(BODY + 1, prefixBits);

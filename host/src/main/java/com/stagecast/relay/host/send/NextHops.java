@@ -95,7 +95,7 @@ final class NextHops implements AutoCloseable {
             hops.clear();
         }
         Address from = source == null ? to.via() : source;
-        Netlink.Route route = from == null || from.isIpv4() == to.isIpv4() ? kernel.route(to, from) : null;
+        Netlink.Route route = kernel.route(to, from);
         Hop hop = route == null || route.interfaceIndex() != interfaceIndex
                 ? null
                 : hops.computeIfAbsent(route, Hop::new);

@@ -9,11 +9,11 @@ public interface Sending {
     /** Ordinary UDP, on the caller's thread. */
     Sending UDP = UdpOutlet::new;
 
-    /** Through AF_XDP on a network interface. Opening it fails, with the cause, where that cannot be done. */
-    static Sending xdp(String interfaceName) {
-        return (socket, counters) -> XdpOutlet.open(interfaceName, socket, counters);
-    }
-
     /** The counters belong to the thread that will use the outlet. */
     Outlet open(Socket socket, Counters counters) throws IOException;
+
+    /** Is shown each datagram that arrives, and says whether that answers one of its own, so that no machine gets it. */
+    default boolean takesAnswer(byte[] datagram, int length) {
+        return false;
+    }
 }

@@ -16,6 +16,7 @@ final class XdpOutlet implements Outlet {
     private static final int BATCH = 64;
     private static final int MIN_MTU = 1280;
 
+    private final String name;
     private final Outlet ordinary;
     private final EthernetFrame frame;
     private final NextHops hops;
@@ -27,48 +28,68 @@ final class XdpOutlet implements Outlet {
     private int queued;
     private boolean ordinaryHasSome;
 
-    private XdpOutlet(NetworkInterface device, Socket socket, Counters counters) throws IOException {
-        Address local = socket.localAddress();
+    private XdpOutlet(NetworkInterface device, XdpSocket xdp, Socket socket, Counters counters) throws IOException {
+        this.xdp = xdp;
+        name = "AF_XDP on " + device.getName() + (xdp.isZeroCopy() ? " (zero-copy)" : " (copy mode)");
         ordinary = new UdpOutlet(socket, counters);
         frame = new EthernetFrame(device.getHardwareAddress());
-        xdp = new XdpSocket(device.getIndex());
-        hops = new NextHops(device.getIndex(), local);
+        hops = new NextHops(device.getIndex(), socket.localAddress());
         sent = counters.get("xdp_sent_total");
         refused = counters.dropped("xdp_driver_refused");
         full = counters.dropped("xdp_ring_full");
     }
 
-    static XdpOutlet open(String interfaceName, Socket socket, Counters counters) throws IOException {
+    static XdpOutlet open(NetworkInterface device, boolean triesZeroCopy, Socket socket, Counters counters)
+            throws IOException {
+        if (device.getHardwareAddress() == null || device.getMTU() < MIN_MTU) {
+            throw new IOException(device.getName() + " is not an Ethernet interface with an MTU of at least " + MIN_MTU);
+        }
+        XdpSocket xdp = XdpSocket.open(device.getIndex(), triesZeroCopy);
         try {
-            NetworkInterface device = NetworkInterface.getByName(interfaceName);
-            if (device == null || !device.isUp()) {
-                throw new IOException("no interface of that name is up and has an address");
-            }
-            if (device.getHardwareAddress() == null || device.getMTU() < MIN_MTU) {
-                throw new IOException("it is not an Ethernet interface with an MTU of at least " + MIN_MTU);
-            }
-            return new XdpOutlet(device, socket, counters);
+            return new XdpOutlet(device, xdp, socket, counters);
         } catch (IOException e) {
-            throw new IOException("cannot send through AF_XDP on " + interfaceName + ": " + e.getMessage(), e);
+            xdp.close();
+            throw e;
         }
     }
 
-    /** At most one of the two ways holds datagrams at any time, which keeps their order. */
+    boolean isZeroCopy() {
+        return xdp.isZeroCopy();
+    }
+
     @Override
     public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
+        if (!trySend(from, to, datagram, offset, length)) {
+            sendOrdinarily(from, to, datagram, offset, length);
+        }
+    }
+
+    /** Returns false, and sends nothing, if the kernel must send this datagram. */
+    boolean trySend(Socket from, Address to, byte[] datagram, int offset, int length) {
         if (queued == 0) {
             nowNs = System.nanoTime();
         }
         NextHops.Hop hop = hops.find(to, nowNs);
-        if (ordinaryHasSome != (hop == null)) {
+        if (hop != null) {
+            queue(frame.wrap(hop.ethernetAddress(), hop.source(), from.port(), to, datagram, offset, length));
+        }
+        return hop != null;
+    }
+
+    /** At most one of the two ways holds datagrams at any time, which keeps their order. */
+    private void sendOrdinarily(Socket from, Address to, byte[] datagram, int offset, int length) {
+        if (queued > 0) {
             flush();
         }
-        if (hop == null) {
-            ordinary.send(from, to, datagram, offset, length);
-            ordinaryHasSome = true;
-        } else if (!xdp.add(
-                frame.bytes(),
-                frame.wrap(hop.ethernetAddress(), hop.source(), from.port(), to, datagram, offset, length))) {
+        ordinary.send(from, to, datagram, offset, length);
+        ordinaryHasSome = true;
+    }
+
+    private void queue(int frameLength) {
+        if (ordinaryHasSome) {
+            flush();
+        }
+        if (!xdp.add(frame.bytes(), frameLength)) {
             full.increment();
             flush();
         } else if (++queued == BATCH) {
@@ -88,7 +109,12 @@ final class XdpOutlet implements Outlet {
     @Override
     public void close() {
         flush();
-        xdp.close();
         hops.close();
+        Thread.ofPlatform().name("xdp-close").daemon().start(xdp::close); // the kernel takes tens of milliseconds
+    }
+
+    @Override
+    public String toString() {
+        return name;
     }
 }

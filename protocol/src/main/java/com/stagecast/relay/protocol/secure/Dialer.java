@@ -85,12 +85,17 @@ public final class Dialer {
                 : probed == null ? Steering.clientId(env.random()) : probed.session();
         startedNs = probed == null ? env.nowNs() : probed.atNs();
         sendAtNs = probed == null ? 0 : env.nowNs() + FIRST_RETRY_NS;
-        message = new Writer()
+        message = probe(id, greeting.caller(), greeting.isDisplaced());
+    }
+
+    /** The datagram that begins a handshake. */
+    public static byte[] probe(long session, Caller caller, boolean isDisplaced) {
+        return new Writer()
                 .u8(Datagram.PROBE)
-                .u64(id)
-                .u8(greeting.caller().version())
-                .choice(greeting.caller())
-                .bool(greeting.isDisplaced())
+                .u64(session)
+                .u8(caller.version())
+                .choice(caller)
+                .bool(isDisplaced)
                 .padTo(Acceptor.PROBE_BYTES)
                 .toBytes();
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.config;
 
-import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.media.voice.VoiceOptions;
 
 /**
@@ -8,7 +7,7 @@ import com.stagecast.relay.media.voice.VoiceOptions;
  *
  * @param framesPerDatagram 1 to {@link #MOST_FRAMES}, or {@link #AUTO} to follow the load
  * @param sendThreads how many threads serve listeners, or {@link #AUTO} to follow the number of cores
- * @param xdpInterface the network interface to send on through AF_XDP, or empty for ordinary UDP
+ * @param xdpInterface the network interface to send on through AF_XDP, or empty to let the node choose
  */
 public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInterface) {
     public static final int AUTO = 0;
@@ -19,10 +18,6 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
 
     /** What one thread serves with a frame in each datagram. More threads would only wake for each frame. */
     private static final int LEAST_SEATS_A_THREAD = 2000;
-
-    public Sending sending() {
-        return xdpInterface.isEmpty() ? Sending.UDP : Sending.xdp(xdpInterface);
-    }
 
     /** One core in eight is left to the hub and to key exchanges. */
     public int threads(int seats, int cores) {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.node;
 
+import java.util.stream.Stream;
+import com.stagecast.relay.host.send.ShortestPath;
 import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
@@ -140,10 +142,18 @@ public final class RunningNode implements AutoCloseable {
         }
     }
 
+    /** The ports of the cell's other nodes to which a voice server has links. */
+    private List<Address> neighbours() {
+        return seeds.stream()
+                .filter(node -> node.cell().equals(config.node().cell()) && !node.name().equals(config.name()))
+                .flatMap(node -> Stream.of(Role.VOICE, Role.BRIDGE).filter(node::has).map(node::addressOf))
+                .toList();
+    }
+
     private void startRoles() throws IOException {
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
-            Sending sending = role == Role.VOICE ? config.tuning().sending() : Sending.UDP;
+            Sending sending = role == Role.VOICE ? ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours) : Sending.UDP;
             MachineLoop loop = loop(label(role), config.bindOf(role), sending);
             if (hooks.putsAudioFirst() && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER)) {
                 loop.putFirst();

@@ -61,6 +61,7 @@ class AnyNetworkTest {
         hosts.startApp(IPV4 + IPV6);
 
         hosts.assertAppHearsWithAStandby();
+        hosts.assertDropped("ipv4");
     }
 
     @Test
@@ -73,6 +74,8 @@ class AnyNetworkTest {
         hosts.startApp(IPV4 + IPV6);
 
         hosts.assertAppHearsWithAStandby();
+        hosts.assertDropped("udp");
+        hosts.assertDropped("ipv4");
     }
 
     @Test
@@ -84,6 +87,7 @@ class AnyNetworkTest {
         hosts.startApp(IPV4);
 
         hosts.assertAppHearsWithAStandby();
+        hosts.assertDropped("dport");
     }
 
     @Test
@@ -101,6 +105,7 @@ class AnyNetworkTest {
         hosts.drop("meta l4proto udp");
 
         hosts.assertAppHears(100);
+        hosts.assertDropped("udp");
     }
 
     @Test

@@ -71,7 +71,12 @@ final class TwoHosts implements AutoCloseable {
 
     /** The network loses what the phone sends that matches, in the words of nftables. */
     void drop(String match) throws Exception {
-        inCloud("nft add rule inet way in iifname uplink " + match + " drop");
+        inCloud("nft add rule inet way in iifname uplink " + match + " counter drop");
+    }
+
+    /** Shows that a cut, named by some words of its match, took effect on a path that the phone used. */
+    void assertDropped(String words) throws Exception {
+        inCloud("nft list chain inet way in | grep '" + words + ".* packets [1-9]'");
     }
 
     void dropUdpToBrokers() throws Exception {

@@ -64,7 +64,7 @@ final class FanOutCommand implements Callable<Integer> {
     @Option(
             names = "--crowd",
             description = "Most listeners join, ping and keep standbys, but their audio is dropped past the veth pair."
-                    + " Implies --veth, and needs nft.")
+                    + " Implies --veth.")
     private boolean crowd;
 
     @Option(

@@ -1,0 +1,120 @@
+package com.stagecast.relay.host.send;
+
+import com.stagecast.relay.host.linux.BootClock;
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread's outlet on the {@link ShortestPath}. It starts on UDP, and uses AF_XDP from when its self-test passes until
+ * that fails. It then tries again, less and less often, and without zero-copy if that is what failed.
+ */
+final class FallbackOutlet implements Outlet {
+    private static final Logger LOG = LoggerFactory.getLogger(FallbackOutlet.class);
+    private static final long FIRST_RETRY_NS = Timing.SECOND / 2;
+    private static final long LONGEST_RETRY_NS = 32 * Timing.SECOND;
+
+    /** The nodes of a cell start at different times, so a shorter wait for a witness is not worth a warning. */
+    private static final long PATIENCE_NS = 5 * Timing.SECOND;
+
+    private final ShortestPath path;
+    private final Socket socket;
+    private final Counters counters;
+    private final Outlet udp;
+    private Outlet inUse;
+    private @Nullable TestedXdp xdp;
+    private boolean triesZeroCopy = true;
+    private long openAtNs;
+    private long retryNs = FIRST_RETRY_NS;
+    private String reason = "";
+
+    FallbackOutlet(ShortestPath path, Socket socket, Counters counters) {
+        this.path = path;
+        this.socket = socket;
+        this.counters = counters;
+        udp = new UdpOutlet(socket, counters);
+        inUse = udp;
+        count(1);
+    }
+
+    @Override
+    public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
+        inUse.send(from, to, datagram, offset, length);
+    }
+
+    /** A loop calls it in every turn, which also drives the self-test. */
+    @Override
+    public void flush() {
+        inUse.flush();
+        long nowNs = BootClock.nowNs();
+        if (xdp != null) {
+            heed(xdp, nowNs);
+        } else if (nowNs >= openAtNs) {
+            open(nowNs);
+        }
+    }
+
+    @Override
+    public void close() {
+        udp.close();
+        if (xdp != null) {
+            xdp.close();
+        }
+    }
+
+    private void open(long nowNs) {
+        try {
+            XdpOutlet outlet = XdpOutlet.open(path.device(socket.localAddress()), triesZeroCopy, socket, counters);
+            xdp = new TestedXdp(path, socket, outlet, udp);
+            openAtNs = nowNs;
+        } catch (IOException e) {
+            retryLater(String.valueOf(e.getMessage()), nowNs);
+        }
+    }
+
+    private void heed(TestedXdp tested, long nowNs) {
+        SelfTest.Verdict verdict = tested.test.step(nowNs);
+        if (verdict == SelfTest.Verdict.PASSES && inUse == udp) {
+            use(tested.outlet);
+            reason = "";
+            LOG.info("sending through {}", tested.outlet);
+        } else if (verdict == SelfTest.Verdict.FAILS) {
+            use(udp);
+            xdp = null;
+            triesZeroCopy &= !tested.outlet.isZeroCopy();
+            tested.close();
+            retryLater("other nodes get what is sent by UDP, but not through " + tested.outlet, nowNs);
+        } else if (verdict == SelfTest.Verdict.UNDECIDED && nowNs - openAtNs > PATIENCE_NS) {
+            openAtNs = nowNs;
+            explain("no other node of the cell has answered through " + tested.outlet);
+        }
+    }
+
+    private void retryLater(String why, long nowNs) {
+        openAtNs = nowNs + retryNs;
+        retryNs = Math.min(2 * retryNs, LONGEST_RETRY_NS);
+        explain(why);
+    }
+
+    private void explain(String why) {
+        if (!why.equals(reason)) {
+            reason = why;
+            LOG.warn("sending by UDP, because {}", why);
+        }
+    }
+
+    private void use(Outlet outlet) {
+        count(-1);
+        inUse = outlet;
+        count(1);
+    }
+
+    private void count(int change) {
+        counters.get(inUse == udp ? "xdp_fallback_threads" : "xdp_threads").add(change);
+    }
+}

@@ -1,0 +1,106 @@
+package com.stagecast.relay.host.send;
+
+import com.stagecast.relay.host.linux.Capabilities;
+import com.stagecast.relay.host.linux.Netlink;
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Steering;
+import java.io.IOException;
+import java.net.NetworkInterface;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends through AF_XDP while that is shown to work, and by UDP otherwise. All the threads of one role share it. */
+public final class ShortestPath implements Sending {
+    private static final Logger LOG = LoggerFactory.getLogger(ShortestPath.class);
+
+    /** Stand for any listener when the kernel is asked for a route. They are reserved for documentation. */
+    private static final List<Address> FAR_AWAY =
+            List.of(Address.ipv4(0xcb007101, 0), new Address(0x20010db8ffff0000L, 1, 0));
+
+    final Supplier<List<Address>> witnesses;
+    final Random random = new SecureRandom();
+
+    private final String interfaceName;
+    private final Map<Long, Runnable> awaited = new ConcurrentHashMap<>();
+
+    private ShortestPath(String interfaceName, Supplier<List<Address>> witnesses) {
+        this.interfaceName = interfaceName;
+        this.witnesses = witnesses;
+    }
+
+    /**
+     * AF_XDP passes by the host's firewall, so it is tried only if the operator has given the capability or named an interface.
+     *
+     * @param interfaceName empty for that of the default route
+     * @param witnesses ports of other nodes, for the {@link SelfTest}. Any thread may ask for them
+     */
+    public static Sending choose(String interfaceName, Supplier<List<Address>> witnesses) throws IOException {
+        if (interfaceName.isEmpty() && !Capabilities.wasGivenNetRaw()) {
+            LOG.info("sending by UDP, because the node was not given CAP_NET_RAW, which the cheaper AF_XDP needs");
+            return Sending.UDP;
+        }
+        return new ShortestPath(interfaceName, witnesses);
+    }
+
+    @Override
+    public Outlet open(Socket socket, Counters counters) {
+        return new FallbackOutlet(this, socket, counters);
+    }
+
+    @Override
+    public boolean takesAnswer(byte[] datagram, int length) {
+        Runnable onAnswer = length > Long.BYTES && datagram[0] == Datagram.OFFER
+                ? awaited.get(ByteBuffer.wrap(datagram).getLong(1))
+                : null;
+        if (onAnswer != null) {
+            onAnswer.run();
+        }
+        return onAnswer != null;
+    }
+
+    /** A fresh number for probes, whose answers run the given task on whichever thread reads them. */
+    long await(Runnable onAnswer) {
+        long id = Steering.idFor(Steering.NODES, random);
+        awaited.put(id, onAnswer);
+        return id;
+    }
+
+    void forget(long id) {
+        awaited.remove(id);
+    }
+
+    NetworkInterface device(Address bound) throws IOException {
+        NetworkInterface device =
+                interfaceName.isEmpty() ? ofDefaultRoute(bound) : NetworkInterface.getByName(interfaceName);
+        if (device == null || !device.isUp()) {
+            throw new IOException(
+                    interfaceName.isEmpty()
+                            ? "the node's address has no default route; name an interface with xdp_interface"
+                            : "no interface named " + interfaceName + " is up and has an address");
+        }
+        return device;
+    }
+
+    private static @Nullable NetworkInterface ofDefaultRoute(Address bound) throws IOException {
+        try (Netlink kernel = new Netlink()) {
+            for (Address far : FAR_AWAY) {
+                Netlink.Route route = kernel.route(far, bound.isWildcard() ? null : bound);
+                if (route != null) {
+                    return NetworkInterface.getByIndex(route.interfaceIndex());
+                }
+            }
+            return null;
+        }
+    }
+}
