@@ -7,6 +7,7 @@ import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.send.Outlet;
 import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -251,6 +252,11 @@ public final class MachineLoop extends Loop implements Env {
     @Override
     public void send(Address to, byte[] bytes, int length) {
         main.send(to, bytes, length);
+    }
+
+    @Override
+    public void sendCopies(Copies copies) {
+        main.sendCopies(copies);
     }
 
     @Override

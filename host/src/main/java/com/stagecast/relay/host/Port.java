@@ -3,6 +3,7 @@ package com.stagecast.relay.host;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.send.Outlet;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -87,6 +88,17 @@ public final class Port implements Env, AutoCloseable {
             loop.advance();
             sentBytes.add(length);
             outlet.send(socket, to, datagram, 0, length);
+        }
+    }
+
+    @Override
+    public void sendCopies(Copies copies) {
+        if (copies.length() > Datagram.MAX_BYTES) {
+            counters().dropped("oversize_datagram").add(copies.count());
+        } else if (open) {
+            loop.advance();
+            sentBytes.add((long) copies.length() * copies.count());
+            outlet.send(socket, copies);
         }
     }
 

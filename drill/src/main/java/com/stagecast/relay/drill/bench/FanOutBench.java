@@ -62,7 +62,8 @@ final class FanOutBench {
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
             if (testbed.scrape(Testbed.SERVER).sum("xdp_fallback_threads") > 0) {
-                throw new IOException("the server does not send through AF_XDP. It needs a kernel that has it, and root or user namespaces");
+                throw new IOException(
+                        "the server does not send through AF_XDP. It needs a kernel that has it, and root or user namespaces");
             }
             Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
             if (plan != null && deaf != null && plan.fault() != CrowdPlan.Fault.NONE) {

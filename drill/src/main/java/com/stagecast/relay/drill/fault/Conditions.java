@@ -80,4 +80,9 @@ public record Conditions(
     public boolean reaches(String node) {
         return !cutFrom.contains(node);
     }
+
+    /** Whether what is sent to listeners leaves untouched. */
+    boolean sparesListeners() {
+        return loss == 0 && duplicate == 0 && delayNs == 0 && byteNs == 0 && !muteToListeners;
+    }
 }

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.fault;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -146,6 +147,16 @@ final class FaultyRole implements Env, Machine {
             } else {
                 delayed.hold(nowNs() + delayNs, to, datagram, 0, length);
             }
+        }
+    }
+
+    /** Copies are for listeners. They take the host's quick path only while no fault is meant for them. */
+    @Override
+    public void sendCopies(Copies copies) {
+        if (harness.conditions().sparesListeners()) {
+            host.sendCopies(copies);
+        } else {
+            Env.super.sendCopies(copies);
         }
     }
 

@@ -2,7 +2,6 @@ package com.stagecast.relay.drill.isolation;
 
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.protocol.wire.Datagram;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -200,7 +199,10 @@ public final class Network implements AutoCloseable {
     }
 
     private static void drop(List<String> where, String device, String sieve) throws IOException {
-        tc(where, "qdisc replace dev " + device + " ingress", "filter add dev " + device + " ingress bpf da bytecode \"" + sieve + "\"");
+        tc(
+                where,
+                "qdisc replace dev " + device + " ingress",
+                "filter add dev " + device + " ingress bpf da bytecode \"" + sieve + "\"");
     }
 
     /** How many of the first server's packets have been dropped. */

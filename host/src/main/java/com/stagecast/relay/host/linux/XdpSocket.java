@@ -67,7 +67,9 @@ public final class XdpSocket implements AutoCloseable {
             socket.requestBuffers(2 * FRAMES * FRAME_BYTES);
             frames = registerFrames(FRAMES + (zeroCopy ? RECEIVE_FRAMES : 0));
             for (int ring : new int[] {XDP_UMEM_FILL_RING, XDP_UMEM_COMPLETION_RING, XDP_TX_RING}) {
-                Syscall.check(socket.set(SOL_XDP, ring, ring == XDP_UMEM_FILL_RING ? RECEIVE_FRAMES : FRAMES), "make an AF_XDP ring");
+                Syscall.check(
+                        socket.set(SOL_XDP, ring, ring == XDP_UMEM_FILL_RING ? RECEIVE_FRAMES : FRAMES),
+                        "make an AF_XDP ring");
             }
             transmit = mapRing(1, FRAMES * DESCRIPTOR_BYTES, XDP_PGOFF_TX_RING);
             completion = mapRing(3, FRAMES * Long.BYTES, XDP_UMEM_PGOFF_COMPLETION_RING);
@@ -103,7 +105,7 @@ public final class XdpSocket implements AutoCloseable {
     }
 
     /** Queues an Ethernet frame for {@link #kick}. Returns false if the interface still has every buffer. */
-    public boolean add(byte[] frame, int length) {
+    public boolean add(byte[] frame, int offset, int length) {
         if (freeCount == 0) {
             reclaim();
             if (freeCount == 0) {
@@ -111,7 +113,7 @@ public final class XdpSocket implements AutoCloseable {
             }
         }
         int at = free[--freeCount];
-        frames.put(at, frame, 0, length);
+        frames.put(at, frame, offset, length);
         int entry = transmit.entries() + (produced++ & (FRAMES - 1)) * DESCRIPTOR_BYTES;
         transmit.bytes().putLong(entry, at).putInt(entry + 8, length);
         return true;
@@ -203,7 +205,10 @@ public final class XdpSocket implements AutoCloseable {
         int queue = 0;
         long result;
         do {
-            argument.bytes().putShort(0, (short) AF_XDP).putShort(2, zeroCopy ? XDP_ZEROCOPY : XDP_COPY).putInt(4, interfaceIndex);
+            argument.bytes()
+                    .putShort(0, (short) AF_XDP)
+                    .putShort(2, zeroCopy ? XDP_ZEROCOPY : XDP_COPY)
+                    .putInt(4, interfaceIndex);
             argument.bytes().putInt(8, queue++).putInt(12, 0);
             result = Syscall.BIND.call(socket.fd(), argument.address(), 16);
         } while (result == -EBUSY);

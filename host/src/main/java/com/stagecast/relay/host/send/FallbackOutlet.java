@@ -3,6 +3,7 @@ package com.stagecast.relay.host.send;
 import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
@@ -47,6 +48,11 @@ final class FallbackOutlet implements Outlet {
         inUse.send(from, to, datagram, offset, length);
     }
 
+    @Override
+    public void send(Socket from, Copies copies) {
+        inUse.send(from, copies);
+    }
+
     /** A loop calls it in every turn, which also drives the self-test. */
     @Override
     public void flush() {
@@ -79,7 +85,7 @@ final class FallbackOutlet implements Outlet {
 
     private void heed(TestedXdp tested, long nowNs) {
         SelfTest.Verdict verdict = tested.test.step(nowNs);
-        if (verdict == SelfTest.Verdict.PASSES && inUse == udp) {
+        if (verdict == SelfTest.Verdict.PASSES && inUse.equals(udp)) {
             use(tested.outlet);
             reason = "";
             LOG.info("sending through {}", tested.outlet);
@@ -115,6 +121,6 @@ final class FallbackOutlet implements Outlet {
     }
 
     private void count(int change) {
-        counters.get(inUse == udp ? "xdp_fallback_threads" : "xdp_threads").add(change);
+        counters.get(inUse.equals(udp) ? "xdp_fallback_threads" : "xdp_threads").add(change);
     }
 }

@@ -5,25 +5,33 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of the kernel's own routing decisions for one interface. It asks again often enough to follow changes. */
 final class NextHops implements AutoCloseable {
-    private static final int MAX_DESTINATIONS = 65_536;
+    /** Twice the listeners and standbys of a full thread that has inherited as many again. */
+    private static final int MAX_DESTINATIONS = 196_608;
+
     private static final long ROUTE_LIFE_NS = 10 * Timing.SECOND;
     private static final long NEIGHBOUR_LIFE_NS = Timing.SECOND;
     private static final long UNRESOLVED_LIFE_NS = 10 * Timing.MS;
 
     /** What the frames for any number of destinations have in common. */
     static final class Hop {
+        /** For a {@link RouteNote}. It is 0 once the numbers have run out. */
+        final int number;
+
         private final Netlink.Route route;
         private long ethernetAddress = Netlink.UNRESOLVED;
         private long expiresNs;
 
-        Hop(Netlink.Route route) {
+        Hop(int number, Netlink.Route route) {
+            this.number = number;
             this.route = route;
         }
 
@@ -45,6 +53,7 @@ final class NextHops implements AutoCloseable {
 
     private final Long2ObjectOpenHashMap<Entry> byDestination = new Long2ObjectOpenHashMap<>();
     private final Map<Netlink.Route, Hop> hops = new HashMap<>();
+    private final List<Hop> numbered = new ArrayList<>();
     private final Netlink kernel = new Netlink();
     private final int interfaceIndex;
     private final @Nullable Address source;
@@ -72,9 +81,16 @@ final class NextHops implements AutoCloseable {
             byDestination.put(key, entry);
         }
         Hop hop = entry.hop();
-        if (hop == null) {
-            return null;
-        }
+        return hop == null ? null : ifUsable(hop, nowNs);
+    }
+
+    /** The same for a hop that was found earlier. */
+    @Nullable
+    Hop numbered(int number, long nowNs) {
+        return ifUsable(numbered.get(number - 1), nowNs);
+    }
+
+    private @Nullable Hop ifUsable(Hop hop, long nowNs) {
         if (nowNs > hop.expiresNs) {
             hop.ethernetAddress = kernel.neighbour(interfaceIndex, hop.route.nextHop());
             hop.expiresNs =
@@ -89,16 +105,24 @@ final class NextHops implements AutoCloseable {
         kernel.close();
     }
 
+    private Hop newHop(Netlink.Route route) {
+        if (numbered.size() == RouteNote.MOST_HOPS) {
+            return new Hop(0, route);
+        }
+        numbered.add(new Hop(numbered.size() + 1, route));
+        return numbered.getLast();
+    }
+
     private Entry lookUp(Address to, long nowNs) {
         if (byDestination.size() >= MAX_DESTINATIONS || hops.size() >= MAX_DESTINATIONS) {
             byDestination.clear();
-            hops.clear();
+            hops.values().removeIf(hop -> hop.number == 0);
         }
         Address from = source == null ? to.via() : source;
         Netlink.Route route = kernel.route(to, from);
         Hop hop = route == null || route.interfaceIndex() != interfaceIndex
                 ? null
-                : hops.computeIfAbsent(route, Hop::new);
+                : hops.computeIfAbsent(route, this::newHop);
         // Lives differ, so that those who joined together are not all looked up again in one round of sending.
         long lifeNs = ROUTE_LIFE_NS + Math.floorMod(to.low() * 0x9E3779B97F4A7C15L, ROUTE_LIFE_NS);
         return new Entry(to.high(), to.low(), to.via(), hop, nowNs + lifeNs);

@@ -3,6 +3,7 @@ package com.stagecast.relay.host.send;
 import com.stagecast.relay.host.linux.Messages;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 
@@ -13,6 +14,9 @@ final class UdpOutlet implements Outlet {
     private final Counter refused;
     private final Counter wrongFamily;
     private Socket socket;
+
+    @SuppressWarnings("unused") // keeps the compiler from dropping the loads that fetch the addresses
+    private int touched;
 
     UdpOutlet(Socket socket, Counters counters) {
         this.socket = socket;
@@ -35,6 +39,16 @@ final class UdpOutlet implements Outlet {
         if (batch.count() == Messages.CAPACITY) {
             flush();
         }
+    }
+
+    @Override
+    public void send(Socket from, Copies copies) {
+        int ports = 0;
+        for (int i = 0; i < copies.count(); i++) {
+            ports += copies.to(i).port(); // in a loop this short, the cache misses overlap
+        }
+        touched = ports;
+        Outlet.super.send(from, copies);
     }
 
     @Override

@@ -3,10 +3,12 @@ package com.stagecast.relay.host.send;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.linux.XdpSocket;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import java.io.IOException;
 import java.net.NetworkInterface;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands finished Ethernet frames to an interface's driver, past the kernel's UDP, IP, firewall and queueing layers.
@@ -42,7 +44,8 @@ final class XdpOutlet implements Outlet {
     static XdpOutlet open(NetworkInterface device, boolean triesZeroCopy, Socket socket, Counters counters)
             throws IOException {
         if (device.getHardwareAddress() == null || device.getMTU() < MIN_MTU) {
-            throw new IOException(device.getName() + " is not an Ethernet interface with an MTU of at least " + MIN_MTU);
+            throw new IOException(
+                    device.getName() + " is not an Ethernet interface with an MTU of at least " + MIN_MTU);
         }
         XdpSocket xdp = XdpSocket.open(device.getIndex(), triesZeroCopy);
         try {
@@ -64,6 +67,37 @@ final class XdpOutlet implements Outlet {
         }
     }
 
+    /** The datagram is summed once, and a copy with a fresh {@link RouteNote} needs no look-up. */
+    @Override
+    public void send(Socket from, Copies copies) {
+        nowNs = System.nanoTime();
+        long[] notes = copies.routeNotes();
+        for (int i = 0; i < copies.count(); i++) {
+            byte[] copy = copies.copy(i);
+            if (i == 0) {
+                frame.setDatagram(copy, 0, copies.length());
+            }
+            NextHops.Hop hop = RouteNote.isFresh(notes[i], nowNs)
+                    ? hops.numbered(RouteNote.hop(notes[i]), nowNs)
+                    : lookUp(copies, i);
+            if (hop == null) {
+                sendOrdinarily(from, copies.to(i), copy, 0, copies.length());
+                continue;
+            }
+            frame.setOwnBytes(copy);
+            boolean ipv4 = hop.source().isIpv4();
+            long high = ipv4 ? 0 : copies.to(i).high();
+            long low = ipv4 ? RouteNote.ipv4(notes[i]) : copies.to(i).low();
+            queue(frame.address(hop, from.port(), high, low, RouteNote.port(notes[i])));
+        }
+    }
+
+    private NextHops.@Nullable Hop lookUp(Copies copies, int index) {
+        NextHops.Hop hop = hops.find(copies.to(index), nowNs);
+        copies.routeNotes()[index] = RouteNote.of(copies.to(index), hop == null ? 0 : hop.number, nowNs);
+        return hop;
+    }
+
     /** Returns false, and sends nothing, if the kernel must send this datagram. */
     boolean trySend(Socket from, Address to, byte[] datagram, int offset, int length) {
         if (queued == 0) {
@@ -71,7 +105,8 @@ final class XdpOutlet implements Outlet {
         }
         NextHops.Hop hop = hops.find(to, nowNs);
         if (hop != null) {
-            queue(frame.wrap(hop.ethernetAddress(), hop.source(), from.port(), to, datagram, offset, length));
+            frame.setDatagram(datagram, offset, length);
+            queue(frame.address(hop, from.port(), to.high(), to.low(), to.port()));
         }
         return hop != null;
     }
@@ -85,11 +120,11 @@ final class XdpOutlet implements Outlet {
         ordinaryHasSome = true;
     }
 
-    private void queue(int frameLength) {
+    private void queue(int frameStart) {
         if (ordinaryHasSome) {
             flush();
         }
-        if (!xdp.add(frame.bytes(), frameLength)) {
+        if (!xdp.add(frame.bytes(), frameStart, frame.end() - frameStart)) {
             full.increment();
             flush();
         } else if (++queued == BATCH) {

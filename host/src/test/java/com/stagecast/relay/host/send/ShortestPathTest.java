@@ -74,7 +74,8 @@ class ShortestPathTest {
         assertArrives(loop, replies, 1, "xdp_sent_total");
     }
 
-    private static void assertArrives(MachineLoop loop, Probe replies, int xdpThreads, String counter) throws Exception {
+    private static void assertArrives(MachineLoop loop, Probe replies, int xdpThreads, String counter)
+            throws Exception {
         Probe.await(() -> loop.counters().get("xdp_threads").value() == xdpThreads);
         long before = loop.counters().get(counter).value();
         for (int i = 0; i < 100; i++) {

@@ -31,17 +31,33 @@ final class TwoNamespaces {
             ip route add default via 192.0.2.2; ip -6 route add default via 2001:db8::2
             nsenter -t $far -n "$@" echo >/dev/null 2>&1 & echo=$!
             export far
-            %s "$@" %s
+            $prefix "$@" $arguments
             """;
 
     private TwoNamespaces() {}
 
     /** Returns what the near side printed. Its command line starts with the prefix. */
     static String run(Class<?> main, String prefix, String arguments) {
-        assumeTrue(output("unshare", "-rn", "sh", "-c", "ip link add type veth && nft list tables").isEmpty(), "needs namespaces, ip and nft");
+        assumeTrue(
+                output("unshare", "-rn", "sh", "-c", "ip link add type veth && nft list tables")
+                        .isEmpty(),
+                "needs namespaces, ip and nft");
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        String output = output("unshare", "-rn", "bash", "-c", NETWORK.formatted(prefix, arguments), "bash", java,
-                "--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path"), main.getName());
+        String output = output(
+                "env",
+                "prefix=" + prefix,
+                "arguments=" + arguments,
+                "unshare",
+                "-rn",
+                "bash",
+                "-c",
+                NETWORK,
+                "bash",
+                java,
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName());
         assumeTrue(!output.contains("this kernel lacks"), output);
         return output;
     }

@@ -1,15 +1,12 @@
 package com.stagecast.relay.host.send;
 
-import java.net.NetworkInterface;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -17,12 +14,14 @@ import com.stagecast.relay.sim.Probe;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
+import java.net.NetworkInterface;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,7 +33,12 @@ class XdpOutletTest {
     @Test
     void ordinarySocketsAcceptEveryLengthOverIpv4AndIpv6OnTheLinkAndBehindAGateway() throws Exception {
         assertThat(TwoNamespaces.run(XdpOutletTest.class, "", "send"))
-                .contains("checked 192.0.2.2", "checked 198.51.100.9", "checked 2001:db8::2", "checked 2001:db8:1::9");
+                .contains(
+                        "checked 192.0.2.2",
+                        "checked 198.51.100.9",
+                        "checked 2001:db8::2",
+                        "checked 2001:db8:1::9",
+                        "checked copies");
     }
 
     public static void main(String[] args) throws Exception {
@@ -45,10 +49,12 @@ class XdpOutletTest {
         try (MachineLoop loop = MachineLoop.bind(
                 "near",
                 new Address(0, 0, 0),
-                (Socket socket, Counters _) -> XdpOutlet.open(NetworkInterface.getByName("near"), true, socket, counters))) {
+                (Socket socket, Counters _) ->
+                        XdpOutlet.open(NetworkInterface.getByName("near"), true, socket, counters))) {
             Probe replies = loop.start(_ -> Probe.silent());
             Probe sharedReplies = Probe.silent();
             Port shared = loop.ask(() -> openSecondPort(loop, sharedReplies)).join();
+            List<Address> all = new ArrayList<>();
             for (String ip : new String[] {"192.0.2.2", "198.51.100.9", "2001:db8::2", "2001:db8:1::9"}) {
                 Address to = Address.of(new InetSocketAddress(InetAddress.ofLiteral(ip), TwoNamespaces.ECHO_PORT));
                 long before = counters.get("xdp_sent_total").value();
@@ -63,7 +69,56 @@ class XdpOutletTest {
                 checkEveryLength(shared, sharedReplies, to);
                 assertThat(counters.get("xdp_sent_total").value() - before).isGreaterThan(Datagram.MAX_BYTES / 2);
                 System.out.println("checked " + ip);
+                all.add(to);
             }
+            long before = counters.get("xdp_sent_total").value();
+            checkCopies(loop, replies, all);
+            assertThat(counters.get("xdp_sent_total").value() - before).isGreaterThan(3 * Datagram.MAX_BYTES);
+            System.out.println("checked copies");
+        }
+    }
+
+    /** Each copy's own bytes are its index. */
+    private record Numbered(List<Address> all, byte[] datagram, long[] routeNotes) implements Copies {
+        @Override
+        public int count() {
+            return all.size();
+        }
+
+        @Override
+        public int length() {
+            return datagram.length;
+        }
+
+        @Override
+        public Address to(int index) {
+            return all.get(index);
+        }
+
+        @Override
+        public byte[] copy(int index) {
+            byte[] copy = datagram.clone();
+            Arrays.fill(copy, 0, Math.min(length(), OWN_BYTES), (byte) index);
+            return copy;
+        }
+    }
+
+    private static void checkCopies(Env loop, Probe replies, List<Address> all) throws InterruptedException {
+        SplittableRandom random = new SplittableRandom(1);
+        long[] notes = new long[all.size()];
+        for (int length = 1; length <= Datagram.MAX_BYTES; length++) {
+            Numbered copies = new Numbered(all, new byte[length], notes);
+            random.nextBytes(copies.datagram());
+            loop.post(() -> loop.sendCopies(copies));
+            Set<Byte> arrived = new HashSet<>();
+            for (int i = 0; i < all.size(); i++) {
+                Probe.Received reply = TwoNamespaces.nextEcho(replies);
+                byte index = reply.bytes()[0];
+                assertThat(reply.bytes()).isEqualTo(copies.copy(index));
+                assertThat(reply.from().isIpv4()).isEqualTo(all.get(index).isIpv4());
+                arrived.add(index);
+            }
+            assertThat(arrived).hasSameSizeAs(all);
         }
     }
 
@@ -96,5 +151,4 @@ class XdpOutletTest {
                     .isTrue();
         }
     }
-
 }

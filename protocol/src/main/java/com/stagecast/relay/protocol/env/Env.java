@@ -19,6 +19,13 @@ public interface Env {
     /** Sends the first {@code length} bytes as one datagram, or drops them. The caller may reuse the array at once. */
     void send(Address to, byte[] datagram, int length);
 
+    /** Sends each copy in turn. A host may do once what they have in common. */
+    default void sendCopies(Copies copies) {
+        for (int i = 0; i < copies.count(); i++) {
+            send(copies.to(i), copies.copy(i), copies.length());
+        }
+    }
+
     /** The same for a datagram that must not leave late. A host that queues datagrams drops it at the deadline. */
     default void sendBy(long deadlineNs, Address to, byte[] datagram, int length) {
         send(to, datagram, length);

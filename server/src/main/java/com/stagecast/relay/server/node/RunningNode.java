@@ -1,7 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import java.util.stream.Stream;
-import com.stagecast.relay.host.send.ShortestPath;
 import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
@@ -17,6 +15,7 @@ import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.host.send.Sending;
+import com.stagecast.relay.host.send.ShortestPath;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.stream.Homecoming;
@@ -49,6 +48,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -145,15 +145,19 @@ public final class RunningNode implements AutoCloseable {
     /** The ports of the cell's other nodes to which a voice server has links. */
     private List<Address> neighbours() {
         return seeds.stream()
-                .filter(node -> node.cell().equals(config.node().cell()) && !node.name().equals(config.name()))
-                .flatMap(node -> Stream.of(Role.VOICE, Role.BRIDGE).filter(node::has).map(node::addressOf))
+                .filter(node ->
+                        node.cell().equals(config.node().cell()) && !node.name().equals(config.name()))
+                .flatMap(node ->
+                        Stream.of(Role.VOICE, Role.BRIDGE).filter(node::has).map(node::addressOf))
                 .toList();
     }
 
     private void startRoles() throws IOException {
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
-            Sending sending = role == Role.VOICE ? ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours) : Sending.UDP;
+            Sending sending = role == Role.VOICE
+                    ? ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours)
+                    : Sending.UDP;
             MachineLoop loop = loop(label(role), config.bindOf(role), sending);
             if (hooks.putsAudioFirst() && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER)) {
                 loop.putFirst();
