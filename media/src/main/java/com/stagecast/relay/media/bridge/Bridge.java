@@ -9,6 +9,7 @@ import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.media.door.DeadCells;
 import com.stagecast.relay.media.roll.RollCall;
 import com.stagecast.relay.media.stream.Bookmarks;
 import com.stagecast.relay.media.stream.CellFeed;
@@ -50,6 +51,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Publisher voiceServers;
     private final Teller teller;
     private final RollCall rollCall;
+    private final DeadCells.Reporter deadCells;
     private final Long2ObjectMap<Newest> newestByRoom = new Long2ObjectOpenHashMap<>();
     private long censusAtNs;
 
@@ -76,6 +78,7 @@ public final class Bridge implements Machine, FrameSink {
                 this::onDemand);
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
+        deadCells = new DeadCells.Reporter(env, mesh);
         mesh.on(Topic.ROLL, rollCall::onAnswer);
         mesh.on(Topic.FENCE, teller::onMessage);
         mesh.on(Topic.DIRECTORY, this::onMissing);
@@ -108,7 +111,8 @@ public final class Bridge implements Machine, FrameSink {
             takeCensus();
         }
         long audioNs = Math.min(voiceServers.onTick(), brokers.onTick());
-        return Math.min(Math.min(audioNs, rollCall.onTick()), Math.min(teller.onTick(), mesh.onTick()));
+        long callsNs = Math.min(rollCall.onTick(), deadCells.onTick());
+        return Math.min(Math.min(audioNs, callsNs), Math.min(teller.onTick(), mesh.onTick()));
     }
 
     @Override

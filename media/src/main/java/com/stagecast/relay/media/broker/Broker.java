@@ -9,6 +9,7 @@ import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.media.door.DeadCells;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -68,6 +69,7 @@ public final class Broker implements Machine {
         census = new CensusTaker(mesh, airtime, microphones);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);
+        DeadCells.judge(env, mesh);
         mesh.on(Topic.STREAM, bridges::onMessage);
         mesh.on(Topic.FENCE, this::onFence);
         mesh.on(Topic.CENSUS, census::onMessage);

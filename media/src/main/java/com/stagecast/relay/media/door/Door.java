@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.door.Route;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +38,27 @@ public final class Door {
 
     private static final long BURST_NS = 200 * Timing.MS;
 
+    /**
+     * A door that takes a listener itself saves it a round trip. It does so 500 times a second at most, since in a stampede an even
+     * spread is worth more than that.
+     */
+    private static final long KEEP_COST_NS = Timing.SECOND / 500;
+
+    private static final long KEEP_BURST_NS = 20 * KEEP_COST_NS;
+
     private final Env env;
     private final Catalog catalog;
     private final String cell;
+    private final Node self;
     private final Peers peers;
+    private final DeadCells deadCells;
     private final TimeService time;
     private final RandomGenerator random; // Hints are no secret, and the environment's generator is costly.
     private final Arrivals fromOutside = new Arrivals();
     private final Arrivals toThisCell = new Arrivals();
     private final Writer out = new Writer();
     private final Allowance allowance = new Allowance(COST_NS, BURST_NS);
+    private final Allowance keeping = new Allowance(KEEP_COST_NS, KEEP_BURST_NS);
     private final Counter answered;
     private final Counter unanswered;
     private final Counter foundFull;
@@ -56,7 +69,9 @@ public final class Door {
         env = context.env();
         catalog = mesh.catalog();
         cell = context.self().cell();
+        self = context.self();
         this.peers = peers;
+        deadCells = new DeadCells(env, mesh, Role.BRIDGE);
         time = new TimeService(context, mesh.wallClocks());
         random = new SplittableRandom(env.random().nextLong());
         answered = env.counters().get("locates_total");
@@ -66,17 +81,36 @@ public final class Door {
         mesh.feed().watch(change -> map = change.touchesNodes() ? null : map);
     }
 
-    /** Answers a {@code LOCATE} whose type and nonce have been read. */
-    public void onLocate(Address from, long nonce, Reader in) {
+    /**
+     * Answers a {@code LOCATE} whose type and nonce have been read.
+     *
+     * @return null, or the kind of caller whose probe it is too. The server is to answer that, with the nonce as its session
+     */
+    public @Nullable Caller onLocate(Address from, long nonce, Reader in) {
         if (!allowance.trySpend(env.nowNs())) {
             unanswered.increment();
-            return;
+            return null;
         }
         Locate locate = Locate.read(in);
         // The answer states our version, and gives a reason that every version knows.
-        (locate == null ? new Route.Unknown(Reason.WRONG_SERVER) : route(locate, from)).write(out, nonce);
+        Route route = locate == null ? new Route.Unknown(Reason.WRONG_SERVER) : route(locate, from);
+        route.write(out, nonce);
         env.send(from, out.array(), out.length());
         answered.increment();
+        if (locate == null || !locate.isProbe() || !namesItselfFirst(route, from)) {
+            return null;
+        }
+        return hasTicket(locate) ? Caller.TICKET : Caller.TOKEN;
+    }
+
+    private boolean namesItselfFirst(Route route, Address client) {
+        return route instanceof Route.Seats seats
+                && seats.waitMs() == 0
+                && seats.servers().indexOf(self.addressFor(client, Role.VOICE)) == 0;
+    }
+
+    private boolean hasTicket(Locate locate) {
+        return locate.purpose() == Locate.Purpose.RESUME && cell.equals(locate.preferredCell());
     }
 
     /** Answers a {@code TIME_QUERY} whose type and nonce have been read. */
@@ -110,7 +144,7 @@ public final class Door {
         if (own.drainByMs() != 0) {
             return new Route.Seats(cell, Reason.DRAINING, List.of(), referrals);
         }
-        boolean hasTicket = locate.purpose() == Locate.Purpose.RESUME && cell.equals(locate.preferredCell());
+        boolean hasTicket = hasTicket(locate);
         Placement placement = peers.placement(!hasTicket);
 
         // A referred client asks two doors drawn from the whole cell, so each that we see stands for several more.
@@ -133,7 +167,23 @@ public final class Door {
             // A client that knows nothing of waits dials these, and is told the same by them.
             return new Route.Seats(cell, null, addresses(picked, client), referrals, peers.retryMs(picked, random));
         }
-        return new Route.Seats(cell, null, addresses(welcoming, client), referrals);
+        boolean isRightCell = referrals.isEmpty() || referrals.getFirst().cell().equals(cell);
+        Node keeper = locate.isProbe() && isRightCell ? placement.ifAmongBest(self.name(), room.id(), listeners) : null;
+        List<Node> servers = keeper != null && mayKeep(keeper) ? startingWith(keeper, welcoming) : welcoming;
+        return new Route.Seats(cell, null, addresses(servers, client), referrals);
+    }
+
+    /** A URL may name only a few doors, which must not fill up before the other servers. */
+    private boolean mayKeep(Node own) {
+        return !peers.isFullerThanPeers()
+                && !peers.welcoming(List.of(own), random).isEmpty()
+                && keeping.trySpend(env.nowNs());
+    }
+
+    private static List<Node> startingWith(Node first, List<Node> servers) {
+        return Stream.concat(Stream.of(first), servers.stream().filter(server -> !server.name().equals(first.name())))
+                .limit(Route.MAX_SERVERS)
+                .toList();
     }
 
     private static List<Address> addresses(List<Node> servers, Address client) {
@@ -147,12 +197,12 @@ public final class Door {
         int seen = Math.max(fromOutside.recent(room.id(), env.nowNs()), peers.listeners(room.id()));
         fromOutside.add(room.id());
         boolean scatter = seen >= Placement.LISTENERS_PER_SERVER || locate.step() == Locate.Step.AGAIN;
-        return map().refer(room, locate.preferredCell(), scatter, random, client);
+        return map().refer(room, locate.preferredCell(), scatter, deadCells.names(), random, client);
     }
 
     /** The same for all of a room's speakers, and as many of each cell as of any other. */
     private List<Address> doorsForASpeaker(Room room, Address client) {
-        List<Route.Referral> cells = map().refer(room, "", false, new SplittableRandom(room.id()), client);
+        List<Route.Referral> cells = map().refer(room, "", false, deadCells.names(), new SplittableRandom(room.id()), client);
         return cells.stream()
                 .flatMap(each -> each.doors().stream().limit(Route.MAX_DOORS_FOR_A_SPEAKER / cells.size()))
                 .toList();
@@ -160,7 +210,7 @@ public final class Door {
 
     private CellMap map() {
         if (map == null) {
-            map = new CellMap(catalog);
+            map = new CellMap(catalog, self.region());
         }
         return map;
     }

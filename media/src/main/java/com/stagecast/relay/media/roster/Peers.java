@@ -53,6 +53,7 @@ public final class Peers {
     private int seatsWithReserve;
     private int seatsTaken;
     private int seatsOwed;
+    private double evenSeats; // taken here, if every server were equally full
     private int room = Integer.MAX_VALUE;
     private boolean busy;
     private boolean overworked;
@@ -126,6 +127,12 @@ public final class Peers {
         return needsDirectory ? forJoins : forTickets;
     }
 
+    /** Whether this server has well over the mean share of its cell's listeners, by the last reports. */
+    public boolean isFullerThanPeers() {
+        return seatsTaken > evenSeats * Standbys.UNEVEN + Placement.LISTENERS_PER_SERVER / 4.0
+                || seatsTaken >= seatsForNewcomers();
+    }
+
     /** Whether the doors have another server to offer a newcomer. */
     public boolean hasSeatElsewhere() {
         return placement(true).hasSeatBesides(self.name());
@@ -133,23 +140,24 @@ public final class Peers {
 
     /** Those of some servers that want one more newcomer, which is all of them unless joins are flooding in. */
     public List<Node> welcoming(List<Node> servers, RandomGenerator random) {
-        if (!anyFlooded) {
+        if (!anyFlooded && queue.welcome() == 1) {
             return servers;
         }
         double lot = random.nextDouble();
         List<Node> welcoming = new ArrayList<>(servers);
-        welcoming.removeIf(server -> {
-            Report report = reports.get(server.name());
-            return report != null && lot >= report.load().queue().welcome();
-        });
+        welcoming.removeIf(server -> lot >= queueOf(server).welcome());
         return welcoming;
     }
 
     /** How long a newcomer should stay away from servers of which none is welcoming. */
     public int retryMs(List<Node> servers, RandomGenerator random) {
-        Report first = reports.get(servers.getFirst().name());
-        QueueState state = first == null ? QueueState.EMPTY : first.load().queue();
-        return (int) (state.retryNs(random.nextDouble()) / Timing.MS);
+        return (int) (queueOf(servers.getFirst()).retryNs(random.nextDouble()) / Timing.MS);
+    }
+
+    /** A flood fills a queue between two reports, so this server's own is taken as it is now. */
+    private QueueState queueOf(Node server) {
+        Report report = reports.get(server.name());
+        return server.name().equals(self.name()) ? queue : report == null ? QueueState.EMPTY : report.load().queue();
     }
 
     /** Takes the state of this server's own admission queues, which it reports with its load. */
@@ -283,6 +291,8 @@ public final class Peers {
         long free = freeHere;
         long owed = 0;
         int stray = 0;
+        long cellSeats = seats;
+        long cellTaken = seatsTaken;
         for (Map.Entry<String, Report> each : reports.entrySet()) {
             Node node = mesh.catalog().node(each.getKey());
             if (node != null && !node.name().equals(self.name())) {
@@ -292,10 +302,13 @@ public final class Peers {
                 free += Math.max(0, left);
                 owed += Math.max(0, -left);
                 Load load = each.getValue().load();
+                cellSeats += node.seats();
+                cellTaken += load.seatsTaken();
                 stray += load.seatsTaken() > 0 && !load.committing() ? 1 : 0;
             }
         }
         seatsOwed = (int) (owed >= free ? freeHere : Math.ceilDiv(owed * freeHere, free));
+        evenSeats = (double) cellTaken * seats / Math.max(1, cellSeats);
         inheritance = machines.worstLoss(standingBy);
         env.counters().get("inheritance").set(inheritance);
         env.counters().get(Vitals.STRAY_PEERS_GAUGE).set(stray);

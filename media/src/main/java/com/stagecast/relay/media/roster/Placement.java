@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Picks servers of one cell for a listener. Each room ranks the servers in an order of its own, the same at every door,
@@ -48,14 +49,8 @@ public final class Placement {
 
     /** Up to {@code count} servers with a free seat, best first, for a room with this many listeners in the cell. */
     public List<Node> pick(long room, long listeners, int count, RandomGenerator random) {
-        int width = width(listeners);
-        List<Server> left =
-                width >= withSeats.size() ? new ArrayList<>(withSeats) : ranked(room, withSeats, Server::node);
-        long free = 0;
-        for (int i = 0; i < left.size() && free < listeners; i++) {
-            free += left.get(i).freeSeats();
-            width = Math.max(width, i + 1);
-        }
+        List<Server> left = inOrder(room, listeners);
+        int width = widthWithRoom(left, listeners);
         List<Node> picked = new ArrayList<>(count);
         for (; picked.size() < count && !left.isEmpty(); width--) {
             // Whoever gets to the last has found the others full: the room has outgrown what any door knew of it.
@@ -64,6 +59,34 @@ public final class Placement {
             picked.add(left.remove(draw(left.subList(0, among), random)).node());
         }
         return picked;
+    }
+
+    /** The named server, if {@link #pick} puts it first at least half as often as the mean of those that it may. */
+    public @Nullable Node ifAmongBest(String name, long room, long listeners) {
+        List<Server> servers = inOrder(room, listeners);
+        List<Server> best = servers.subList(0, Math.min(servers.size(), widthWithRoom(servers, listeners)));
+        Server named = null;
+        long free = 0;
+        for (Server server : best) {
+            named = server.node().name().equals(name) ? server : named;
+            free += server.freeSeats();
+        }
+        return named != null && 2L * named.freeSeats() * best.size() >= free ? named.node() : null;
+    }
+
+    private List<Server> inOrder(long room, long listeners) {
+        return width(listeners) >= withSeats.size() ? new ArrayList<>(withSeats) : ranked(room, withSeats, Server::node);
+    }
+
+    /** The room's width, or more if those servers lack the seats for it to double. */
+    private static int widthWithRoom(List<Server> inOrder, long listeners) {
+        int width = width(listeners);
+        long free = 0;
+        for (int i = 0; i < inOrder.size() && free < listeners; i++) {
+            free += inOrder.get(i).freeSeats();
+            width = Math.max(width, i + 1);
+        }
+        return width;
     }
 
     /** How many servers a room with this many listeners in the cell is spread over. */

@@ -94,7 +94,8 @@ public final class VoiceServer implements Machine {
         admission = new Admission(context, mesh, roster, rules, seats, sender.pace, sender.headroom);
         door = new Door(context, mesh, roster.peers());
         Function<Shard.Way, Hub> hub = way -> new RemoteListeners(env, admission, seats, panel, door, way);
-        connections = new Connections(env, sender.pace, admission.gate(), hub.apply(Shard.Way.DIRECT), Mailbox.DIRECT);
+        Shard.Way direct = new Shard.Way(Mailbox.DIRECT, null, mesh::onDatagram);
+        connections = new Connections(env, sender.pace, admission.gate(), hub.apply(direct), Mailbox.DIRECT);
         shards = new Shards(
                 threads(options.shards()), thread -> new Shard(thread, env, mesh, options.framesPerDatagram(), hub));
         local = new LocalListeners(env, admission, seats, rules);

@@ -14,8 +14,10 @@ import com.stagecast.relay.protocol.door.Route;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class CellMapTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Catalog catalog = new Catalog(List.of());
+    private final Set<String> dead = new HashSet<>();
 
     @BeforeEach
     void addSixCells() {
@@ -57,10 +60,10 @@ class CellMapTest {
 
     @Test
     void givesEachSmallRoomOneHomeAndEachCellItsShareOfThem() {
-        CellMap map = new CellMap(catalog);
+        CellMap map = new CellMap(catalog, "");
         Map<String, Long> homes = tally(IntStream.range(0, 12_000).mapToObj(id -> {
-            List<String> order = cells(map.refer(room(id), "", false, random, Address.ipv4(1, 1)));
-            assertThat(cells(map.refer(room(id), "", false, random, Address.ipv4(1, 1))))
+            List<String> order = cells(map.refer(room(id), "", false, dead, random, Address.ipv4(1, 1)));
+            assertThat(cells(map.refer(room(id), "", false, dead, random, Address.ipv4(1, 1))))
                     .isEqualTo(order);
             return order.getFirst();
         }));
@@ -73,14 +76,48 @@ class CellMapTest {
         catalog.append(new Cell("c1", Cell.DEFAULT_WEIGHT, 1, "", ""));
         IntStream.range(1, 40).forEach(server -> catalog.append(server(2, server, 1)));
 
-        assertThat(new CellMap(catalog).refer(room(1, "c1", "c2"), "c0", true, random, Address.ipv4(1, 1)))
+        assertThat(new CellMap(catalog, "").refer(room(1, "c1", "c2"), "c0", true, dead, random, Address.ipv4(1, 1)))
                 .containsExactly(new Route.Referral("c2", List.of(Address.ipv4(2, 0))));
     }
 
+    @Test
+    void namesItsOwnRegionFirstAndKeepsPlacesForOthers() {
+        addFarCells(40);
+        List<List<String>> orders = orders(6000, "").toList();
+        assertThat(orders).allSatisfy(order -> {
+            assertThat(order.subList(0, 3)).noneMatch(cell -> cell.startsWith("far"));
+            assertThat(order.subList(3, 6)).allMatch(cell -> cell.startsWith("far"));
+        });
+        assertThat(tally(orders.stream().map(List::getFirst)).values())
+                .hasSize(6)
+                .allSatisfy(count -> assertThat(count).isCloseTo(1000, withinPercentage(10)));
+    }
+
+    @Test
+    void namesAPreferredCellOfAnotherRegionFirst() {
+        addFarCells(4);
+        assertThat(orders(100, "far2")).allMatch(order -> order.getFirst().equals("far2"));
+    }
+
+    @Test
+    void namesADeadCellLastEvenToThoseWhoPreferIt() {
+        dead.add("c3");
+        assertThat(orders(100, "c3")).allMatch(order -> order.getLast().equals("c3"));
+    }
+
+    private void addFarCells(int count) {
+        for (int cell = 0; cell < count; cell++) {
+            String name = "far" + cell;
+            catalog.append(new Cell(name, Cell.DEFAULT_WEIGHT, 0, "", ""));
+            catalog.append(new Node(
+                    name + "-0", List.of(Role.VOICE), name, Lane.A, false, "far", "", Address.ipv4(100 + cell, 1), 8000, 0));
+        }
+    }
+
     private Stream<List<String>> orders(int listeners, String preferredCell) {
-        CellMap map = new CellMap(catalog);
+        CellMap map = new CellMap(catalog, "");
         return IntStream.range(0, listeners)
-                .mapToObj(_ -> cells(map.refer(room(1), preferredCell, true, random, Address.ipv4(1, 1))));
+                .mapToObj(_ -> cells(map.refer(room(1), preferredCell, true, dead, random, Address.ipv4(1, 1))));
     }
 
     private static List<String> cells(List<Route.Referral> referrals) {

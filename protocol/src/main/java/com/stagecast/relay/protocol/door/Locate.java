@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's question to a door. It is padded, and no {@link Route} is longer, so a door amplifies nothing.
  *
- * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | zeros, to 400 bytes</pre>
+ * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | zeros, to 400 or 800 bytes</pre>
  *
  * @param preferredCell empty to leave the choice to the door
+ * @param isProbe whether it is twice as long, which pays for an {@code OFFER} from a door that names itself first
  */
-public record Locate(Purpose purpose, Step step, String room, String preferredCell) {
+public record Locate(Purpose purpose, Step step, String room, String preferredCell, boolean isProbe) {
     public static final int BYTES = 400;
+
+    public Locate(Purpose purpose, Step step, String room, String preferredCell) {
+        this(purpose, step, room, preferredCell, false);
+    }
 
     /** What the client is looking for. */
     public enum Purpose {
@@ -37,7 +42,7 @@ public record Locate(Purpose purpose, Step step, String room, String preferredCe
 
     public Writer write(Writer out, long nonce) {
         out.clear().u8(Datagram.LOCATE).u64(nonce).u8(Datagram.VERSION);
-        return out.choice(purpose).choice(step).text(room).text(preferredCell).padTo(BYTES);
+        return out.choice(purpose).choice(step).text(room).text(preferredCell).padTo(isProbe ? 2 * BYTES : BYTES);
     }
 
     /** Reads one past its type and nonce. Null if it is of another version. */
@@ -48,6 +53,6 @@ public record Locate(Purpose purpose, Step step, String room, String preferredCe
         if (in.u8() != Datagram.VERSION) {
             return null;
         }
-        return new Locate(in.choice(Purpose.values()), in.choice(Step.values()), in.text(), in.text());
+        return new Locate(in.choice(Purpose.values()), in.choice(Step.values()), in.text(), in.text(), in.limit() >= 2 * BYTES);
     }
 }

@@ -13,6 +13,8 @@ import com.stagecast.relay.media.voice.shard.Shard;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -52,12 +54,20 @@ public final class RemoteListeners implements Hub {
     public void ask(Address from, int type, long nonce, Reader question) {
         try {
             if (type == Datagram.LOCATE) {
-                door.onLocate(from, nonce, question);
+                onLocate(from, nonce, question);
             } else {
                 door.onTimeQuery(from, nonce, question);
             }
         } catch (MalformedException e) {
             shared.env().counters().dropped("malformed").increment();
+        }
+    }
+
+    private void onLocate(Address from, long nonce, Reader question) {
+        Caller prober = door.onLocate(from, nonce, question);
+        if (prober != null) {
+            Shard.Way way = shared.way();
+            way.replies().send(() -> way.reception().accept(from, new Reader(Dialer.probe(nonce, prober, false))));
         }
     }
 

@@ -16,6 +16,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +48,12 @@ public final class Shard implements Machine {
         public static final Report EMPTY = new Report(Strain.NONE, 0, 0, QueueState.EMPTY);
     }
 
-    /** What the hub needs in order to answer one thread's connections. */
-    public record Way(Mailbox replies, Mirror.@Nullable Home mirrors) {
-        /** For those on the hub's own thread. */
-        public static final Way DIRECT = new Way(Mailbox.DIRECT, null);
-    }
+    /**
+     * What the hub needs in order to answer one thread's connections.
+     *
+     * @param reception for that thread: takes a datagram as if a client had sent it
+     */
+    public record Way(Mailbox replies, Mirror.@Nullable Home mirrors, BiConsumer<Address, Reader> reception) {}
 
     public Shard(Env env, Env hubEnv, Mesh mesh, int framesPerDatagram, Function<Way, Hub> hub) {
         this.env = env;
@@ -62,7 +64,8 @@ public final class Shard implements Machine {
         sender = new Sender(env, framesPerDatagram);
         mirrors = new Mirror.Home(env, sender, audio, replies);
         gate = new Gate(env, sender.pace, sender.headroom, () -> vacancy);
-        connections = new Connections(env, sender.pace, gate, hub.apply(new Way(replies, mirrors)), toHub);
+        Way way = new Way(replies, mirrors, this::receive);
+        connections = new Connections(env, sender.pace, gate, hub.apply(way), toHub);
         reception = mesh.receptionOn(env, connections);
     }
 
@@ -92,6 +95,10 @@ public final class Shard implements Machine {
     @Override
     public void onDatagram(Address from, Reader datagram) {
         sender.pace.share.onReceived();
+        receive(from, datagram);
+    }
+
+    private void receive(Address from, Reader datagram) {
         reception.onDatagram(from, datagram);
     }
 
