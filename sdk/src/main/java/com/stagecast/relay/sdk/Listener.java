@@ -1,5 +1,8 @@
 package com.stagecast.relay.sdk;
 
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -13,10 +16,35 @@ import java.net.InetAddress;
  * on its own thread; any thread may call it.
  */
 public final class Listener implements AutoCloseable {
-    private final ClientLoop<ListenerMachine> loop;
+    private final Relay relay;
+    private final ClientLoop<Current> loop;
 
-    private Listener(ClientLoop<ListenerMachine> loop) {
-        this.loop = loop;
+    /** The machine for the room that is being listened to. */
+    private static final class Current implements Machine {
+        ListenerMachine machine;
+
+        Current(ListenerMachine machine) {
+            this.machine = machine;
+        }
+
+        @Override
+        public void onDatagram(Address from, Reader datagram) {
+            machine.onDatagram(from, datagram);
+        }
+
+        @Override
+        public long onTick() {
+            return machine.onTick();
+        }
+    }
+
+    private Listener(Relay relay, String token, ListenerOptions options, ListenerEvents events) throws IOException {
+        this.relay = relay;
+        loop = new ClientLoop<>(
+                "stagecast-listener",
+                relay,
+                host -> new Current(machine(host, relay, token, options, events)),
+                current -> current.machine.fail());
     }
 
     /** Starts joining the room that the token names. It does not wait for the network. */
@@ -26,25 +54,49 @@ public final class Listener implements AutoCloseable {
 
     public static Listener join(String url, String token, ListenerOptions options, ListenerEvents events)
             throws IOException {
-        Relay relay = Relay.named(url, InetAddress::getAllByName);
-        return new Listener(new ClientLoop<>(
-                "stagecast-listener",
-                relay,
-                loop -> new ListenerMachine(loop, relay, token, options, new Callbacks.OfListener(events), loop::aside),
-                ListenerMachine::fail));
+        return new Listener(Relay.named(url, InetAddress::getAllByName), token, options, events);
+    }
+
+    /**
+     * Leaves the present room, whose events end with {@code LEFT}, and joins the one that the token names. It keeps its thread, its
+     * socket and its tunnels, and asks the way at its present server. It does nothing once the listener is closed.
+     *
+     * @throws IllegalArgumentException if the token is no JWT for a room or is too long. The listener then stays where it is
+     */
+    public void changeRoom(String token, ListenerEvents events) {
+        ListenerMachine.checkToken(token);
+        loop.post(() -> {
+            Current current = loop.machine();
+            current.machine.leave();
+            ListenerOptions options = ListenerOptions.DEFAULT.restoring(current.machine.resumption());
+            current.machine = machine(loop, relay, token, options, events);
+        });
     }
 
     public ListenerStats stats() {
-        return loop.ask(ListenerMachine::stats);
+        return loop.ask(current -> current.machine.stats());
     }
 
     /** For {@link ListenerOptions#resuming}. It is renewed every minute or two, and each stands in for the token for five. */
     public byte[] receipt() {
-        return loop.ask(ListenerMachine::receipt);
+        return loop.ask(current -> current.machine.receipt());
+    }
+
+    /**
+     * For {@link ListenerOptions#restoring}. It is good for at least three minutes, so save it at each {@code onSeated} and once a
+     * minute. Keep it as secret as the token. It is empty before the first join.
+     */
+    public String resumption() {
+        return loop.ask(current -> current.machine.resumption());
     }
 
     @Override
     public void close() {
-        loop.stopAfter(() -> loop.machine().leave());
+        loop.stopAfter(() -> loop.machine().machine.leave());
+    }
+
+    private static ListenerMachine machine(
+            ClientLoop<Current> host, Relay relay, String token, ListenerOptions options, ListenerEvents events) {
+        return new ListenerMachine(host, relay, token, options, new Callbacks.OfListener(events), host::aside);
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,11 @@ final class Backups {
     boolean hasSpare() {
         return spare != null
                 && (standby == null || standby.keys() == null || !spare.name().equals(standby.server()));
+    }
+
+    @Nullable
+    Address spareAddress() {
+        return spare == null ? null : spare.address();
     }
 
     boolean isTryingSpare() {

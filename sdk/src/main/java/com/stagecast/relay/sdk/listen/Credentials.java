@@ -30,6 +30,17 @@ final class Credentials {
         this.receipt = receipt.clone();
     }
 
+    /** Takes over what an earlier listener had. */
+    void restore(byte[] savedReceipt, @Nullable Ticket savedTicket) {
+        receipt = savedReceipt;
+        ticket = savedTicket;
+    }
+
+    /** Whether a join of this very listener has been acknowledged. */
+    boolean hasJoined() {
+        return hasJoined;
+    }
+
     byte[] receipt() {
         return receipt.clone();
     }

@@ -51,6 +51,7 @@ final class Gate {
 
     final Jam jam = new Jam();
     final Repeats repeats = new Repeats();
+    final Succession succession = new Succession();
     final Gaps gaps;
 
     private final Env env;
@@ -176,6 +177,8 @@ final class Gate {
             return null;
         } else if (!isInTime(frame, nowNs)) {
             late += frame.isTooOld(nowNs + HAND_OVER_NS) ? 1 : 0; // or else its speaker's turn is over
+            return null;
+        } else if (!succession.admit(frame)) {
             return null;
         }
         if (last != null && last.grant() == frame.grant() && !frame.startsTake()) {

@@ -33,6 +33,7 @@ final class Line implements Failover.Standby {
     final long id;
     final Address address;
     final long dialedNs;
+    final boolean showsTicket;
     final PeerClock clock = new PeerClock();
     final Reception heard = new Reception();
 
@@ -64,7 +65,15 @@ final class Line implements Failover.Standby {
     private long rttNs;
 
     /** Dials a voice server of the cluster: the named one, or whichever has the address if the name is empty. */
-    Line(Env env, Jam jam, Trust trust, Address address, String server, Dialer.Greeting greeting) {
+    Line(
+            Env env,
+            Jam jam,
+            Trust trust,
+            Address address,
+            String server,
+            Dialer.Greeting greeting,
+            Dialer.@Nullable Probed probed) {
+        showsTicket = greeting.ticket() != null;
         this.env = env;
         this.jam = jam;
         this.address = address;
@@ -75,7 +84,8 @@ final class Line implements Failover.Standby {
                 trust,
                 address,
                 peer -> peer.roles().contains(Role.VOICE) && (server.isEmpty() || server.equals(peer.node())),
-                greeting);
+                greeting,
+                probed);
         dialer = call;
         id = call.id();
         dialedNs = call.startedNs();
@@ -98,6 +108,11 @@ final class Line implements Failover.Standby {
 
     boolean isSentAway() {
         return dialer != null && dialer.isSentAway();
+    }
+
+    /** Whether the hello waits in the server's queue, so that another would only waste a join. */
+    boolean isQueued() {
+        return dialer != null && dialer.isQueued();
     }
 
     /** Says hello at once, to a server of this cell that is about as far away as the last. */
@@ -132,14 +147,14 @@ final class Line implements Failover.Standby {
         return session != null && Math.max(heardNs, busyUntilNs) > helloNs;
     }
 
-    /** How often the server has answered the handshake by saying that it is busy. */
+    /** How often the server has answered the handshake by turning it away for a time. */
     int busyAnswers() {
         return busyAnswers;
     }
 
     /** Whether the server was still busy at the turn that it gave us, and a second wait is over. */
     boolean hasWaitedInVain(long nowNs) {
-        return keys == null && busyAnswers > 1 && nowNs >= busyUntilNs;
+        return keys == null && busyAnswers > 1 && nowNs >= busyUntilNs && !isQueued();
     }
 
     /** The handshake rests until then, as the server asked. */
@@ -211,7 +226,7 @@ final class Line implements Failover.Standby {
             if (type == Datagram.BUSY && env.nowNs() >= busyUntilNs) {
                 long forNs = dialer.busyForNs();
                 busyUntilNs = env.nowNs() + forNs + Jitter.below(env, forNs / 8);
-                busyAnswers++;
+                busyAnswers += dialer.isQueued() ? 0 : 1;
             }
             Certificate peer = dialer.peer();
             if (peer != null && session != dialer.session()) {

@@ -5,7 +5,10 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +149,18 @@ final class Lines {
             all.add(left);
         }
         return all;
+    }
+
+    /** Of the server, the standby and the spare, in that order. */
+    List<Address> bestAddresses() {
+        Line standby = standby();
+        return Stream.of(
+                        server == null ? null : server.address,
+                        standby == null ? null : standby.address,
+                        backups.spareAddress())
+                .filter(Objects::nonNull)
+                .distinct()
+                .collect(Collectors.toList());
     }
 
     void setOnPanel(boolean isOnPanel) {

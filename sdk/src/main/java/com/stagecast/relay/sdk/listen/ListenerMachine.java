@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -12,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One listener. It joins the room that its token names, plays each frame once, in order and in time, and keeps itself
  * hearing through whatever fails, until it leaves or is turned away for good. Call it only on the thread that runs it.
  *
- * <p>This class hands each datagram to its line. {@link Playback} gives frames to the application, {@link Steering} chooses
+ * <p>This class hands each datagram to its line. {@link Playback} gives frames to the application, {@link Navigator} chooses
  * the servers, and {@link Status} tells the application how things stand.
  */
 public final class ListenerMachine implements Machine {
@@ -30,7 +32,8 @@ public final class ListenerMachine implements Machine {
     private final Status status;
     private final Playback playback;
     private final Search search;
-    private final Steering steering;
+    private final Navigator navigator;
+    private final Resumer resumer;
     private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
     private long dueNs;
 
@@ -53,7 +56,15 @@ public final class ListenerMachine implements Machine {
         status = new Status(events, aside, gate.gaps);
         playback = new Playback(env, gate, lines, status, events, aside, this::onSleep);
         search = new Search(env, gate.jam, relay, token, options, this::onSetback);
-        steering = new Steering(gate, lines, search, status);
+        navigator = new Navigator(gate, lines, search, status);
+        resumer = new Resumer(env, relay.trust(), token, gate.succession, lines, search);
+        resumer.restore(options.resumption());
+    }
+
+    /** Throws what the constructor would throw for this token. */
+    public static void checkToken(String token) {
+        TokenRoom.of(token);
+        JoinRequest.checkFits(token, new byte[0]);
     }
 
     public ListenerState state() {
@@ -80,6 +91,11 @@ public final class ListenerMachine implements Machine {
         return search.credentials.receipt();
     }
 
+    /** For {@link ListenerOptions#restoring}. It can still be had after the end, and is empty if there is nothing to save. */
+    public String resumption() {
+        return resumer.save();
+    }
+
     public ListenerStats stats() {
         Line server = lines.server();
         return gate.stats(status.switches(), server == null ? 0 : server.rttNs());
@@ -90,7 +106,7 @@ public final class ListenerMachine implements Machine {
         Seating seating = status.seating();
         if (seating == null || !seating.cell().equals(cell)) {
             search.prefer(cell);
-            steering.startMove(true, env.nowNs());
+            navigator.startMove(true, env.nowNs());
             dueNs = 0;
         }
     }
@@ -117,8 +133,8 @@ public final class ListenerMachine implements Machine {
             Line dialled = search.line();
             Line line = dialled != null && dialled.id == id ? dialled : lines.find(id);
             dueNs = 0;
-            if (type == Datagram.ROUTE) {
-                search.onRoute(from, type, id, in);
+            if (type != Datagram.SEALED && (line == null || line == dialled)) {
+                search.onAnswer(from, type, id, in);
             } else if (line == null) {
                 env.counters().dropped("unknown_session").increment();
             } else if (type == Datagram.SEALED) {
@@ -137,7 +153,7 @@ public final class ListenerMachine implements Machine {
         if (nowNs >= dueNs && !status.hasEnded()) {
             dueNs = Long.MAX_VALUE;
             playback.play(nowNs);
-            long nextNs = status.hasEnded() ? Long.MAX_VALUE : steering.onTick(env.nowNs());
+            long nextNs = status.hasEnded() ? Long.MAX_VALUE : navigator.onTick(env.nowNs());
             dueNs = Math.min(dueNs, nextNs); // a callback may have asked for something meanwhile
         }
         return status.hasEnded() ? Long.MAX_VALUE : dueNs;
@@ -173,7 +189,7 @@ public final class ListenerMachine implements Machine {
         line.onAudio(nowNs);
         status.tellOfSpeaker();
         playback.play(nowNs);
-        dueNs = steering.isUsual(line, nowNs) ? Math.min(dueNs, line.heard.dueNs(nowNs)) : 0;
+        dueNs = navigator.isUsual(line, nowNs) ? Math.min(dueNs, line.heard.dueNs(nowNs)) : 0;
     }
 
     private void onSleep() {
@@ -197,13 +213,13 @@ public final class ListenerMachine implements Machine {
         } else if (reply instanceof Reply.Welcome welcome && line.keys() == null) {
             onWelcome(line, welcome, nowNs);
         } else if (reply instanceof Reply.Advice advice && line == lines.server()) {
-            steering.onAdvice(advice, nowNs);
+            navigator.onAdvice(advice, nowNs);
         } else if (reply instanceof Reply.Move move && line == lines.server()) {
-            steering.startMove(move.leaveCell(), nowNs);
+            navigator.startMove(move.leaveCell(), nowNs);
         } else if (reply instanceof Reply.Renewed renewed && line == lines.server()) {
             search.credentials.onRenewed(renewed);
         } else if (reply instanceof Reply.Challenge challenge) {
-            steering.onChallenge(line, challenge, nowNs);
+            navigator.onChallenge(line, challenge, nowNs);
         } else if (reply instanceof Reply.End end) {
             onEnd(line, end, nowNs);
         }
@@ -211,7 +227,8 @@ public final class ListenerMachine implements Machine {
 
     private void onWelcome(Line line, Reply.Welcome welcome, long nowNs) {
         line.onWelcome(welcome, nowNs);
-        steering.onWelcome(line, welcome, nowNs);
+        resumer.onWelcome(welcome);
+        navigator.onWelcome(line, welcome, nowNs);
         byte[] early = earlyAudio;
         earlyAudio = null;
         if (early != null) {
@@ -224,7 +241,7 @@ public final class ListenerMachine implements Machine {
         if (line == lines.server()) {
             lines.setOnPanel(pong.onPanel());
             lines.reports.onPong(pong.askedNs());
-            steering.onAdvice(pong.advice(), nowNs);
+            navigator.onAdvice(pong.advice(), nowNs);
         } else if (line == lines.standby()) {
             lines.backups.onSpareNamed(pong.advice().spare());
         }
@@ -233,7 +250,7 @@ public final class ListenerMachine implements Machine {
     private void onEnd(Line line, Reply.End end, long nowNs) {
         Reason reason = end.reason();
         if (line == search.line()) {
-            search.onRefused(reason, end.retryMs() * Timing.MS, nowNs);
+            search.onRefused(line, reason, end.retryMs() * Timing.MS, nowNs);
             return;
         }
         boolean wasServer = line == lines.server();
@@ -250,7 +267,7 @@ public final class ListenerMachine implements Machine {
     }
 
     private void onSetback(Cause why, boolean isFinal) {
-        if (isFinal && (status.state() != ListenerState.LISTENING || steering.isSilent())) {
+        if (isFinal && (status.state() != ListenerState.LISTENING || navigator.isSilent())) {
             end(why);
         } else {
             status.onSetback(why);
@@ -258,6 +275,7 @@ public final class ListenerMachine implements Machine {
     }
 
     private void end(Cause why) {
+        resumer.noteServers();
         lines.hangUpAll();
         search.stop();
         gate.gaps.onEnded(env.nowNs());

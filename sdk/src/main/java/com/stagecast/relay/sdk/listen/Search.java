@@ -4,11 +4,11 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
-import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Ticket;
 import com.stagecast.relay.protocol.time.Jitter;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a server that will have a listener: by its ticket within its cell, and otherwise by its token and receipt. It
- * dials one server at a time, and scatters its retries so that a crowd that was refused together comes back apart.
+ * gets a list of servers from a door or a {@link Resumption}, and has a {@link Race} dial them. Its retries are scattered,
+ * and slow down as it goes on, so that a crowd that was refused together comes back apart.
  */
-final class Search implements Locator.Events {
+final class Search implements Locator.Events, Race.Owner {
     private static final long OFFER_WAIT_NS = 350 * Timing.MS;
 
     /** Outlasts four hellos. If our address has changed since the offer, the server drops them all without a word. */
@@ -47,25 +48,27 @@ final class Search implements Locator.Events {
     private final Relay relay;
     private final String token;
     private final Locator locator;
+    private final Race race = new Race(this);
     private final BiConsumer<Cause, Boolean> onSetback;
     private String cell = "";
     private String preferredCell;
     private Goal goal = Goal.NONE;
     private @Nullable Address skipped;
-    private List<Address> candidates = List.of();
+    private List<Address> known = List.of(); // to be tried before any door is asked
     private List<Address> failing = List.of();
     private String candidateCell = "";
-    private @Nullable Line line;
+    private Locator.@Nullable Offer offer;
+    private long answerNs;
     private long askAtNs = Long.MAX_VALUE;
     private long askedNs;
     private long begunNs;
     private long offerWaitNs;
     private long unknownRoomSinceNs;
     private int failures;
-    private int busyAnswersShown;
+    private boolean askedEarly;
+    private boolean offerTaken; // it serves only the first server that is dialled after it
     private boolean tokenDoubted;
     private boolean ticketDoubted;
-    private boolean showsTicket; // to the server that is being dialled
     private boolean toldOfEnd;
 
     enum Goal {
@@ -88,10 +91,37 @@ final class Search implements Locator.Events {
         JoinRequest.checkFits(token, options.receipt());
     }
 
-    /** The server that is being dialled. */
+    /** Starts from where an earlier listener of this room sat, unless another cell is preferred. */
+    void resume(Resumption saved) {
+        String savedCell = saved.receipt().cell();
+        boolean stays = preferredCell.isEmpty() || preferredCell.equals(savedCell);
+        credentials.restore(saved.receipt().toBytes(), stays ? saved.ticket() : null);
+        locator.recall(saved.doors(), null);
+        if (stays) {
+            cell = savedCell;
+            preferredCell = savedCell;
+            known = saved.servers();
+            answerNs = saved.rttNs();
+        }
+    }
+
+    /** Starts at the server that an earlier listener had in another room, which is a door too, and known to be near. */
+    void startBeside(Resumption saved) {
+        locator.recall(saved.doors(), saved.servers().isEmpty() ? null : saved.servers().get(0));
+    }
+
+    List<Address> learnedDoors() {
+        return locator.learnedDoors();
+    }
+
+    boolean isDialling() {
+        return !race.isOver();
+    }
+
+    /** The server that has been sent a hello. */
     @Nullable
     Line line() {
-        return line;
+        return race.greeted();
     }
 
     void prefer(String newCell) {
@@ -109,7 +139,7 @@ final class Search implements Locator.Events {
         if (!hasTicket()) {
             return null;
         }
-        Line dialled = new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true, server))
+        Line dialled = new Line(env, jam, relay.trust(), standby.address(), standby.name(), greet(true, server), null)
                 .expecting(rttNs)
                 .standingByFor(server);
         if (standby.voucher().length > 0) {
@@ -126,8 +156,8 @@ final class Search implements Locator.Events {
     /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
     void pursue(Goal newGoal, @Nullable Address notThis, long nowNs) {
         skipped = notThis;
-        boolean seeThrough =
-                line != null && line.hasSaidHello() && (newGoal != Goal.NONE || candidateCell.equals(cell));
+        Line line = race.greeted();
+        boolean seeThrough = line != null && (newGoal != Goal.NONE || line.cell().equals(cell));
         if (newGoal == goal || seeThrough) {
             return;
         }
@@ -136,22 +166,38 @@ final class Search implements Locator.Events {
         }
         askAtNs = newGoal == Goal.NONE ? Long.MAX_VALUE : failures == 0 ? nowNs : nowNs + pauseNs(0);
         goal = newGoal;
-        hangUp();
+        askedEarly = false;
+        race.stop();
         locator.stop();
     }
 
     void stop() {
-        hangUp();
+        race.stop();
         pursue(Goal.NONE, null, 0);
     }
 
-    void onRoute(Address from, int type, long nonce, Reader in) {
-        locator.onDatagram(from, type, nonce, in);
+    /** Takes a door's or a server's answer that is not sealed, with its type and number read. */
+    void onAnswer(Address from, int type, long id, Reader in) {
+        Line line = type == Datagram.ROUTE ? null : race.find(id);
+        if (line == null) {
+            locator.onDatagram(from, type, id, in);
+        } else if (offer == null || id != offer.probed().session() || from.equals(line.address)) {
+            onHandshake(line, type, in); // other doors that were asked may make offers under the same number
+        }
+    }
+
+    private void onHandshake(Line line, int type, Reader in) {
+        race.onHandshake(line, type, in, env.nowNs());
+        if (line.hasSaidHello()) {
+            askAtNs = Long.MAX_VALUE;
+            locator.stop();
+        }
     }
 
     /** The dialled server has welcomed us, and its line is now the caller's. */
     void onWelcome(Line welcomed, Reply.@Nullable Joined joined) {
-        line = null;
+        race.remove(welcomed);
+        race.stop();
         goal = Goal.NONE;
         ticketDoubted = false;
         failures++; // until the listener hears, which ends the search for good
@@ -168,9 +214,13 @@ final class Search implements Locator.Events {
         failures = goal == Goal.NONE ? 0 : failures;
     }
 
-    void onRefused(Reason reason, long retryNs, long nowNs) {
-        line = null;
-        if (showsTicket && (reason == Reason.REPLACED || reason == Reason.TOKEN_EXPIRED)) {
+    void onRefused(Line line, Reason reason, long retryNs, long nowNs) {
+        race.remove(line);
+        if (isRestoredTicket(line) && isAboutTheListener(reason)) {
+            joinByToken();
+            return;
+        }
+        if (line.showsTicket && (reason == Reason.REPLACED || reason == Reason.TOKEN_EXPIRED)) {
             credentials.dropTicket();
             retry(Cause.of(reason), 0, reason == Reason.REPLACED);
             return;
@@ -180,19 +230,20 @@ final class Search implements Locator.Events {
             case REPLACED -> retry(Cause.REPLACED, 0, false);
             case BAD_TOKEN, TOKEN_EXPIRED -> {
                 // One server's keys or clock may be wrong, so another is asked before the application is given up on.
-                locator.avoid(candidateCell);
+                locator.avoid(line.cell());
                 boolean confirmed = tokenDoubted;
                 tokenDoubted = true;
                 retry(Cause.of(reason), 0, confirmed);
             }
             case NO_SUCH_ROOM -> retry(unknownRoomCause(), retryNs, isUnknownForGood(nowNs));
             case UNAVAILABLE, WRONG_SERVER, WRONG_VERSION -> {
-                locator.avoid(candidateCell);
+                locator.avoid(line.cell());
                 retry(Cause.of(reason), retryNs, false);
             }
             case OVERLOADED, DRAINING -> {
+                race.bar(line.address, nowNs + retryNs);
                 onSetback.accept(Cause.of(reason), false);
-                dialNext(retryNs);
+                pauseIfOver(0);
             }
         }
     }
@@ -201,52 +252,73 @@ final class Search implements Locator.Events {
         if (nowNs >= askAtNs) {
             ask(nowNs);
         }
-        if (line != null && line.busyAnswers() > Math.max(1, busyAnswersShown)) {
-            busyAnswersShown = line.busyAnswers();
-            onSetback.accept(Cause.OVERLOADED, false);
-        }
-        if (line != null && line.isSentAway()) {
-            hangUp();
-            if (candidates.isEmpty()) {
-                onSetback.accept(Cause.OVERLOADED, false);
-            }
-            dialNext(0);
-        } else if (line != null && line.hasWaitedInVain(nowNs)) {
-            hangUp();
-            candidates = List.of(); // by now the door knows better
-            dialNext(0);
-        } else if (line != null && nowNs >= giveUpNs(line)) {
-            // A server cannot answer a ticket that it cannot open, as after a change of the cluster's key.
-            ticketDoubted |= showsTicket && line.hasSaidHello() && !line.isHelloAnswered();
-            hangUp();
-            onSetback.accept(Cause.UNREACHABLE, false);
-            dialNext(0);
-        }
         locator.slowDown(jam.waitNs(nowNs));
-        long dueNs = Math.min(askAtNs, locator.onTick());
-        if (line == null) {
-            return dueNs;
+        long dueNs = locator.onTick();
+        if (!race.isOver()) {
+            dueNs = Math.min(dueNs, race.onTick(nowNs));
+            pauseIfOver(0);
         }
-        return Math.min(dueNs, Math.min(line.onTick(), giveUpNs(line)));
+        if (race.isStalled(nowNs) && failures == 0 && !askedEarly) {
+            askedEarly = true; // only once, since silence may mean overload too
+            askAtNs = nowNs;
+        }
+        return Math.min(dueNs, askAtNs);
     }
 
     @Override
     public void onServers(String serversCell, List<Address> servers) {
         unknownRoomSinceNs = 0;
-        candidateCell = serversCell;
         long nowNs = env.nowNs();
+        answerNs = locator.answerNs();
         // A door that is no quicker than our own server is behind the same queue, and so are its servers.
-        boolean sameJam = skipped != null && jam.isOn(nowNs) && locator.answerNs() >= Jam.SLOW_NS;
+        boolean sameJam = skipped != null && jam.isOn(nowNs) && answerNs >= Jam.SLOW_NS;
         boolean useless = sameJam || (goal == Goal.ANOTHER_CELL && serversCell.equals(cell));
-        jam.onAnswer(locator.answerNs(), nowNs);
-        candidates = useless
-                ? List.of()
-                : servers.stream()
-                        .filter(server -> !server.equals(skipped))
-                        .sorted(Comparator.comparing(failing::contains))
-                        .collect(Collectors.toList());
-        offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, nowNs - askedNs);
-        dialNext(0);
+        jam.onAnswer(answerNs, nowNs);
+        offer = locator.offer();
+        offerTaken = false;
+        enter(serversCell, useless ? List.of() : servers, nowNs);
+        Line offered = offer == null ? null : race.find(offer.probed().session());
+        Reader datagram = offer == null ? null : offer.datagram();
+        if (offered != null && datagram != null) {
+            onHandshake(offered, Datagram.OFFER, datagram);
+        }
+    }
+
+    private void enter(String serversCell, List<Address> servers, long nowNs) {
+        candidateCell = serversCell;
+        offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, Math.max(answerNs, nowNs - askedNs));
+        List<Address> ranked = servers.stream()
+                .filter(server -> !server.equals(skipped))
+                .sorted(Comparator.comparing(failing::contains))
+                .collect(Collectors.toList());
+        race.enter(ranked, Math.max(Locator.shortWaitNs(answerNs), jam.waitNs(nowNs)), nowNs);
+        pauseIfOver(race.restNs(ranked, nowNs));
+    }
+
+    @Override
+    public Line dial(Address server) {
+        // A ticket that is in doubt keeps its turns, since it alone works while the cell's directory is down.
+        boolean showsTicket = hasTicket() && candidateCell.equals(cell) && (!ticketDoubted || isTicketsTurn());
+        Dialer.Probed probed = offer != null && offer.server().equals(server) && !offerTaken ? offer.probed() : null;
+        offerTaken = true;
+        return new Line(env, jam, relay.trust(), server, "", greet(showsTicket, ""), probed).expecting(answerNs);
+    }
+
+    @Override
+    public void onSilent(Line line) {
+        // A server cannot answer a ticket that it cannot open, as after a change of the cluster's key.
+        boolean ticketIgnored = line.showsTicket && line.hasSaidHello() && !line.isHelloAnswered();
+        ticketDoubted |= ticketIgnored;
+        if (ticketIgnored && isRestoredTicket(line)) {
+            joinByToken();
+        } else {
+            onSetback.accept(Cause.UNREACHABLE, false);
+        }
+    }
+
+    @Override
+    public void onOverloaded() {
+        onSetback.accept(Cause.OVERLOADED, false);
     }
 
     @Override
@@ -255,20 +327,29 @@ final class Search implements Locator.Events {
             onSetback.accept(unknownRoomCause(), isUnknownForGood(env.nowNs()));
         } else {
             // A door proves nothing, so its word does not end a listener who has been in.
-            boolean isFinal = reason == Reason.WRONG_VERSION && cell.isEmpty();
+            boolean isFinal = reason == Reason.WRONG_VERSION && !credentials.hasJoined();
             onSetback.accept(reason == null ? Cause.UNREACHABLE : Cause.of(reason), isFinal);
         }
         if (reason != null && hasTicket() && goal == Goal.ANY_SERVER && !isTicketsTurn()) {
             locator.stop(); // no cell takes joins, but ours may take the ticket
-            dialNext(0);
+            pauseIfOver(0);
         }
     }
 
     private void ask(long nowNs) {
         askAtNs = Long.MAX_VALUE;
-        askedNs = nowNs;
+        askedNs = race.isOver() ? nowNs : askedNs;
         begunNs = failures == 0 ? nowNs : begunNs;
-        candidates = List.of();
+        if (!known.isEmpty()) {
+            List<Address> servers = known;
+            known = List.of();
+            enter(cell, servers, nowNs);
+            return;
+        }
+        if (failures == 0 && !jam.isOn(nowNs)) {
+            locator.raceCellsOnce();
+        }
+        locator.setProbing(failures == 0 && !credentials.hasJoined());
         if (isTicketsTurn()) {
             locator.avoid("");
             locator.findServersForTicket(cell);
@@ -289,37 +370,46 @@ final class Search implements Locator.Events {
         return credentials.ticket() != null;
     }
 
-    private void dialNext(long retryNs) {
-        if (goal == Goal.NONE) {
-            return;
-        }
-        if (candidates.isEmpty()) {
+    private boolean isRestoredTicket(Line line) {
+        return line.showsTicket && !credentials.hasJoined();
+    }
+
+    private static boolean isAboutTheListener(Reason reason) {
+        return reason != Reason.OVERLOADED && reason != Reason.DRAINING && reason != Reason.UNAVAILABLE;
+    }
+
+    /** What is held against a saved ticket need not hold against the token, which may be newer. */
+    private void joinByToken() {
+        credentials.dropTicket();
+        race.stop();
+        askAtNs = env.nowNs();
+    }
+
+    /** Once no server and no door is being waited for, plans the next try. */
+    private void pauseIfOver(long retryNs) {
+        if (goal != Goal.NONE && race.isOver() && !locator.isSearching() && askAtNs == Long.MAX_VALUE) {
             askAtNs = env.nowNs() + pauseNs(retryNs);
             failures++;
-            return;
         }
-        // A ticket that is in doubt keeps its turns, since it alone works while the cell's directory is down.
-        showsTicket = hasTicket() && candidateCell.equals(cell) && (!ticketDoubted || isTicketsTurn());
-        line = new Line(env, jam, relay.trust(), candidates.get(0), "", greet(showsTicket, ""))
-                .expecting(locator.answerNs());
-        busyAnswersShown = 0;
-        candidates = candidates.subList(1, candidates.size());
     }
 
     private void retry(Cause cause, long retryNs, boolean isFinal) {
         onSetback.accept(cause, isFinal);
-        candidates = List.of();
-        dialNext(retryNs);
+        race.stop();
+        pauseIfOver(retryNs);
     }
 
     private Dialer.Greeting greet(boolean withTicket, String server) {
         Ticket ticket = credentials.ticket();
-        return withTicket && ticket != null
-                ? Dialer.Greeting.withTicket(ticket, new Writer().text(server).toBytes())
-                : Dialer.Greeting.withToken(new JoinRequest(token, credentials.receiptToShow()).toBytes());
+        if (withTicket && ticket != null) {
+            return Dialer.Greeting.withTicket(ticket, new Writer().text(server).bool(!credentials.hasJoined()).toBytes());
+        }
+        Dialer.Greeting greeting = Dialer.Greeting.withToken(new JoinRequest(token, credentials.receiptToShow()).toBytes());
+        return credentials.hasJoined() ? greeting.displaced() : greeting;
     }
 
-    private long giveUpNs(Line dialled) {
+    @Override
+    public long giveUpNs(Line dialled) {
         long helloWaitNs = dialled.isHelloAnswered() ? ANSWER_WAIT_NS : FIRST_ANSWER_WAIT_NS + dialled.rttNs();
         long waitNs = dialled.hasSaidHello() ? helloWaitNs : offerWaitNs;
         // After failures the network is more likely lossy than the server dead, and an abandoned join costs a seat.
@@ -332,13 +422,6 @@ final class Search implements Locator.Events {
         long jamNs = skipped == null ? 0 : 3 * jam.waitNs(env.nowNs());
         long scatterNs = Locator.longestPauseNs(FIRST_PAUSE_NS, failures == 0 ? 0 : env.nowNs() - begunNs);
         return Math.max(atLeastNs, jamNs) + Jitter.below(env, Math.max(scatterNs, jamNs));
-    }
-
-    private void hangUp() {
-        if (line != null) {
-            line.send(new Request.Leave());
-            line = null;
-        }
     }
 
     private Cause unknownRoomCause() {

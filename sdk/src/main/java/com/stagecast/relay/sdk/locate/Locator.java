@@ -4,10 +4,12 @@ import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.door.Route;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
@@ -43,6 +45,7 @@ public final class Locator {
     private static final long LONGEST_ROUND_NS = 400 * Timing.MS;
     private static final double GOLDEN_SECTION = 0.382;
     private static final int ROUNDS_AT_CELLS = 4;
+    private static final int LEARNED_PER_CELL = 2;
     private static final long FIRST_PAUSE_NS = 200 * Timing.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
     private static final long AVOID_FOR_NS = 15 * Timing.SECOND;
@@ -64,7 +67,11 @@ public final class Locator {
     private boolean hasFailed;
     private long leastRoundNs;
     private long answerNs;
+    private boolean probes;
+    private boolean racesCells;
+    private @Nullable Address firstDoor;
     private @Nullable Attempt attempt;
+    private @Nullable Offer offer;
     private long dueNs = Long.MAX_VALUE;
 
     /** What a search finds. It has ended by the time that it reports servers or brokers. */
@@ -79,10 +86,19 @@ public final class Locator {
         default void onDelayed(@Nullable Reason reason) {}
     }
 
+    /**
+     * A door has named itself as the best server, so it has answered the question as a probe too.
+     *
+     * @param datagram its offer, read up to the version, or null if that is still on its way
+     */
+    public record Offer(Address server, Dialer.Probed probed, @Nullable Reader datagram) {}
+
     private static final class Attempt {
         final long nonce;
         final long startedNs;
         final Map<Address, Long> askedNs = new HashMap<>();
+        final Map<Address, Reader> offers = new HashMap<>();
+        boolean isProbe;
         long verdictNs;
         long roundNs;
         int rounds;
@@ -156,6 +172,40 @@ public final class Locator {
         start(Locate.Purpose.SPEAK, "");
     }
 
+    /** Sets whether a search's questions are probes too, and twice as long, until one goes unanswered. */
+    public void setProbing(boolean isProbing) {
+        probes = isProbing;
+    }
+
+    /**
+     * If the next door that is asked is silent, one door of every known cell is asked at once. So a lost region costs one
+     * round, and the nearest of the others answers first.
+     */
+    public void raceCellsOnce() {
+        racesCells = true;
+    }
+
+    /** Takes the doors that an earlier client knew, and one to ask before any other. */
+    public void recall(List<Address> knownDoors, @Nullable Address first) {
+        learnedDoors = knownDoors;
+        firstDoor = first;
+    }
+
+    /** The doors that the last answer named. */
+    public List<Address> learnedDoors() {
+        return learnedDoors;
+    }
+
+    /** Goes with the servers that were found last. */
+    public @Nullable Offer offer() {
+        return offer;
+    }
+
+    /** How long to wait for one node before turning to others as well, if the last answer took this long. */
+    public static long shortWaitNs(long answerNs) {
+        return Math.min(LONGEST_ROUND_NS, SHORTEST_ROUND_NS + answerNs * 3 / 2);
+    }
+
     /** For a while, tries this cell last, whatever it says of itself. */
     public void avoid(String cell) {
         avoidedCell = cell;
@@ -179,8 +229,13 @@ public final class Locator {
                 .collect(Collectors.toList());
     }
 
+    public boolean isSearching() {
+        return purpose != null;
+    }
+
     public void stop() {
         purpose = null;
+        racesCells = false;
         attempt = null;
         dueNs = Long.MAX_VALUE;
     }
@@ -188,10 +243,16 @@ public final class Locator {
     /** Takes a datagram whose type and nonce have been read, and ignores any that is not for the current attempt. */
     public void onDatagram(Address from, int type, long nonce, Reader in) {
         Attempt current = attempt;
-        if (type != Datagram.ROUTE || current == null || nonce != current.nonce) {
+        if (current == null || nonce != current.nonce) {
             return;
+        } else if (type == Datagram.ROUTE) {
+            onRoute(current, from, Route.read(in));
+        } else if (type == Datagram.OFFER && current.askedNs.containsKey(from)) {
+            current.offers.put(from, new Reader(in.raw(in.remaining())));
         }
-        Route route = Route.read(in);
+    }
+
+    private void onRoute(Attempt current, Address from, Route route) {
         if (route instanceof Route.Unknown unknown) {
             current.refusal = current.refusal == Reason.NO_SUCH_ROOM ? current.refusal : unknown.reason();
         } else if (route instanceof Route.Seats seats && purpose != Locate.Purpose.SPEAK) {
@@ -209,8 +270,9 @@ public final class Locator {
         followDoors();
         if (dueNs != Long.MAX_VALUE && env.nowNs() >= dueNs) {
             if (attempt == null) {
-                attempt = new Attempt(env.random().nextLong(), env.nowNs());
+                attempt = new Attempt(Steering.clientId(env.random()), env.nowNs());
                 attempt.verdictNs = verdictNs(env.nowNs());
+                attempt.isProbe = probes && !hasFailed;
             }
             nextRound(attempt);
         }
@@ -250,11 +312,10 @@ public final class Locator {
             fail(current.refusal);
             return;
         }
-        // Doors that earlier answers named take turns with the URL's, in case those are gone.
-        boolean learned = current.rounds++ % 2 == 1 && !learnedDoors.isEmpty();
-        nextDoor = learned ? nextDoor : (nextDoor + doorStride) % doors.size();
-        Address door = learned ? learnedDoors.get(env.random().nextInt(learnedDoors.size())) : doors.get(nextDoor);
-        ask(current, door, hasFailed ? Locate.Step.AGAIN : Locate.Step.FIRST);
+        current.isProbe &= current.rounds == 0; // after a silence, the link or the doors may be short of room
+        for (Address door : nextDoors(current)) {
+            ask(current, door, hasFailed ? Locate.Step.AGAIN : Locate.Step.FIRST);
+        }
         long roundNs = Math.max(DOOR_ROUND_NS, SAME_DOOR_AFTER_NS / Math.max(doors.size(), learnedDoors.size()));
         roundNs = Math.min(LONGEST_DOOR_ROUND_NS, roundNs + (nowNs - current.startedNs) / SLOWING);
         dueNs = nowNs + Math.max(roundNs + Math.floorMod(current.nonce, roundNs / 4), leastRoundNs);
@@ -263,6 +324,27 @@ public final class Locator {
             hasFailed = true;
             events.onDelayed(null);
         }
+    }
+
+    /** Doors that earlier answers named take turns with the URL's, in case those are gone. */
+    private List<Address> nextDoors(Attempt current) {
+        Address first = firstDoor;
+        firstDoor = null;
+        boolean learned = current.rounds++ % 2 == 1 && !learnedDoors.isEmpty();
+        if (first != null) {
+            return List.of(first);
+        } else if (!learned) {
+            nextDoor = (nextDoor + doorStride) % doors.size();
+            return List.of(doors.get(nextDoor));
+        } else if (!racesCells) {
+            return List.of(learnedDoors.get(env.random().nextInt(learnedDoors.size())));
+        }
+        racesCells = false;
+        List<Address> oneOfEach = new ArrayList<>();
+        for (int i = 0; i < learnedDoors.size(); i += LEARNED_PER_CELL) {
+            oneOfEach.add(learnedDoors.get(i));
+        }
+        return oneOfEach;
     }
 
     private long verdictNs(long nowNs) {
@@ -274,10 +356,10 @@ public final class Locator {
             long now = env.nowNs();
             current.shortlist = new Shortlist(avoidedLast(seats.referrals()));
             current.rounds = 1;
-            current.roundNs = Math.min(LONGEST_ROUND_NS, SHORTEST_ROUND_NS + answerNs * 3 / 2);
+            current.roundNs = shortWaitNs(answerNs);
             dueNs = now + Math.max(current.roundNs, leastRoundNs);
             learnedDoors = seats.referrals().stream()
-                    .flatMap(referral -> referral.doors().stream().limit(2))
+                    .flatMap(referral -> referral.doors().stream().limit(LEARNED_PER_CELL))
                     .collect(Collectors.toList());
         }
         current.shortlist.onAnswer(door, seats);
@@ -291,12 +373,21 @@ public final class Locator {
             pause(waitNs + Jitter.below(env, waitNs / 4), Reason.OVERLOADED);
         } else if (choice != null) {
             stop();
+            offer = offerFor(current, shortlist, choice);
             events.onServers(choice.cell(), choice.servers());
         } else if (shortlist.allRefused()) {
             fail(shortlist.refusal());
         } else {
             shortlist.ask(door -> ask(current, door, Locate.Step.REFERRED));
         }
+    }
+
+    private static @Nullable Offer offerFor(Attempt current, Shortlist shortlist, Route.Seats choice) {
+        Address best = choice.servers().get(0);
+        Long askedNs = current.askedNs.get(best);
+        return current.isProbe && askedNs != null && best.equals(shortlist.doorOf(choice))
+                ? new Offer(best, new Dialer.Probed(current.nonce, askedNs), current.offers.get(best))
+                : null;
     }
 
     private List<Route.Referral> avoidedLast(List<Route.Referral> referrals) {
@@ -322,7 +413,7 @@ public final class Locator {
 
     private void ask(Attempt current, Address door, Locate.Step step) {
         if (purpose != null) {
-            Writer out = new Locate(purpose, step, room, preferredCell).write(new Writer(), current.nonce);
+            Writer out = new Locate(purpose, step, room, preferredCell, current.isProbe).write(new Writer(), current.nonce);
             current.askedNs.put(door, env.nowNs());
             env.send(door, out.array(), out.length());
         }

@@ -23,6 +23,9 @@ final class Shortlist {
         int doorsAsked;
         Route.@Nullable Seats answer;
 
+        @Nullable
+        Address answerer;
+
         /** The one door that has found the cell unavailable. */
         @Nullable
         Address doubter;
@@ -52,6 +55,7 @@ final class Shortlist {
                         && (candidate.doubter == null || candidate.doubter.equals(door));
                 candidate.doubter = isAlone ? door : candidate.doubter;
                 candidate.answer = isAlone ? candidate.answer : answer;
+                candidate.answerer = isAlone ? candidate.answerer : door;
             }
         }
     }
@@ -81,6 +85,17 @@ final class Shortlist {
             }
             if (candidate.answer != null && !candidate.refused()) {
                 return candidate.answer;
+            }
+        }
+        return null;
+    }
+
+    /** The door that gave an answer. */
+    @Nullable
+    Address doorOf(Route.Seats answer) {
+        for (Candidate candidate : candidates) {
+            if (answer.equals(candidate.answer)) {
+                return candidate.answerer;
             }
         }
         return null;

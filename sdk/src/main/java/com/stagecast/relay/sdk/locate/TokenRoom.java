@@ -6,9 +6,10 @@ import com.stagecast.relay.protocol.name.Names;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the {@code room} claim of a JWT, so that an application need not be given a JSON library for one string. It
+ * Reads a JWT's room and participant, so that an application need not be given a JSON library for two strings. It
  * checks nothing: the server reads the token properly, and the room only decides whom the client asks.
  */
 public final class TokenRoom {
@@ -24,19 +25,33 @@ public final class TokenRoom {
 
     /** Throws {@link IllegalArgumentException}, with the cause, if the token names no room. */
     public static String of(String token) {
+        String room = claim(token, "room");
+        if (room == null) {
+            throw new IllegalArgumentException("the token has no 'room'");
+        }
+        return Names.room(room);
+    }
+
+    /** Its {@code sub} claim as it is written, or empty if it has none. */
+    public static String participantOf(String token) {
+        String participant = claim(token, "sub");
+        return participant == null ? "" : participant;
+    }
+
+    private static @Nullable String claim(String token, String name) {
         Matcher part = PART.matcher(claims(token));
         int depth = 0;
-        boolean isRoom = false;
+        boolean isWanted = false;
         while (part.find()) {
             String text = part.group(1);
             if (text == null) {
                 depth += "{[".contains(part.group()) ? 1 : "}]".contains(part.group()) ? -1 : 0;
-            } else if (isRoom) {
-                return Names.room(unescape(text));
+            } else if (isWanted) {
+                return unescape(text);
             }
-            isRoom = depth == 1 && part.group(2) != null && unescape(text).equals("room");
+            isWanted = depth == 1 && part.group(2) != null && unescape(text).equals(name);
         }
-        throw new IllegalArgumentException("the token has no 'room'");
+        return null;
     }
 
     private static String claims(String token) {

@@ -37,6 +37,7 @@ import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.server.ClusterDir;
@@ -154,6 +155,32 @@ class RunningNodeTest {
         assertThat(heard.get()).containsExactly(1, 2, 3);
         assertThat(probe("one", "/metrics"))
                 .contains("stagecast_udp_receive_buffer_bytes{", "reason=\"kernel_receive_buffer\",role=\"voice\"}");
+    }
+
+    @Test
+    void aListenerChangesRoomAndAnotherGoesOnFromItsResumption() throws Exception {
+        start("one", "two");
+        admin(new Write.CreateRoom("lobby"));
+        admin(new Write.CreateRoom("final"));
+        admin(new Write.GrantFloor("final", "SPEAKER"));
+        String token = token("final", Claims.Access.LISTENER);
+        AtomicInteger heardInLobby = new AtomicInteger();
+        AtomicInteger heard = new AtomicInteger();
+        try (Speaker speaker = Speaker.connect(dir.relayUrl(), token("final", Claims.Access.SPEAKER), new SpeakerEvents() {})) {
+            Listener first = Listener.join(dir.relayUrl(), token("lobby", Claims.Access.LISTENER), _ -> heardInLobby.incrementAndGet());
+            try (first) {
+                await(() -> !first.resumption().isEmpty());
+                assertThatIllegalArgumentException().isThrownBy(() -> first.changeRoom("no token", _ -> {}));
+                first.changeRoom(token, _ -> heard.incrementAndGet());
+                awaitAudio(speaker, heard);
+            }
+            ListenerOptions options = ListenerOptions.DEFAULT.restoring(first.resumption());
+            assertThat(options.resumption()).isNotEmpty();
+            try (Listener _ = Listener.join(dir.relayUrl(), token, options, _ -> heard.incrementAndGet())) {
+                awaitAudio(speaker, heard);
+            }
+        }
+        assertThat(heardInLobby).hasValue(0);
     }
 
     @Test

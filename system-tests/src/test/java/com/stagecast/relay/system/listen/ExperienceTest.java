@@ -18,7 +18,7 @@ class ExperienceTest {
         show.run(15_000);
 
         assertThat(within("first_audio_ms", "100", "250")).isEqualTo(10);
-        assertThat(within("first_audio_ms", "1000", "2000")).isEqualTo(5);
+        assertThat(within("first_audio_ms", "500", "1000")).isEqualTo(5);
         assertThat(within("loss_percent", "0")).isGreaterThan(45);
         assertThat(within("gap_ms", "250", "500", "1000", "3000", "10000", "Infinity"))
                 .isLessThanOrEqualTo(5);

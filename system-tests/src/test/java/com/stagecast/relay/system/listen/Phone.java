@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
@@ -58,12 +59,16 @@ final class Phone implements ListenerEvents {
     private record Spoken(long number, long atNs) {}
 
     Phone(Show show, String token, ListenerOptions options, long rttMs) {
+        this(show, show.cluster.relay(), token, options, rttMs);
+    }
+
+    Phone(Show show, Relay relay, String token, ListenerOptions options, long rttMs) {
         this.show = show;
         uplinkNs = rttMs * Timing.MS / 2;
         downlinkNs = uplinkNs;
         process = show.cluster.client();
         show.byAddress.put(process.address(), this);
-        machine = process.run(new ListenerMachine(process, show.cluster.relay(), token, options, this));
+        machine = process.run(new ListenerMachine(process, relay, token, options, this));
     }
 
     void startCounting() {
@@ -77,6 +82,13 @@ final class Phone implements ListenerEvents {
         show.byAddress.remove(process.address());
         process.moveTo(show.cluster.freshAddress());
         show.byAddress.put(process.address(), this);
+    }
+
+    /** Runs the show until it plays its first frame, and returns how long that took. */
+    long awaitFirstFrameMs() {
+        long sinceNs = show.world.nowNs();
+        assertThat(show.world.runUntil(() -> played > 0, 10 * Timing.SECOND)).as("it hears, after %s", causes).isTrue();
+        return (show.world.nowNs() - sinceNs) / Timing.MS;
     }
 
     void leave() {

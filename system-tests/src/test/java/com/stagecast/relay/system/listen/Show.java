@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -129,6 +130,14 @@ final class Show {
 
     Phone phone(String token, ListenerOptions options, long rttMs) {
         Phone phone = new Phone(this, token, options, rttMs);
+        phones.add(phone);
+        return phone;
+    }
+
+    /** A phone whose URL names only these doors. */
+    Phone phoneAt(List<SimNode> doors, String token, ListenerOptions options, long rttMs) {
+        Relay relay = new Relay(doors.stream().map(door -> door.node().addressOf(Role.VOICE)).toList(), cluster.relay().trust());
+        Phone phone = new Phone(this, relay, token, options, rttMs);
         phones.add(phone);
         return phone;
     }

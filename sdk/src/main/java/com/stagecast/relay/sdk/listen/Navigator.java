@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which servers a listener uses. {@link Failover} chooses between the server and the standby, {@link Backups} keeps
  * a standby at hand, and {@link Search} is set to work when none of those is heard.
  */
-final class Steering {
+final class Navigator {
     private static final long SEARCH_WITHOUT_STANDBY_NS = 250 * Timing.MS;
     private static final long SEARCH_DESPITE_STANDBY_NS = 200 * Timing.MS;
 
@@ -31,7 +31,7 @@ final class Steering {
     private long moveUntilNs;
     private boolean leavingCell;
 
-    Steering(Gate gate, Lines lines, Search search, Status status) {
+    Navigator(Gate gate, Lines lines, Search search, Status status) {
         this.gate = gate;
         this.lines = lines;
         this.search = search;
@@ -177,7 +177,7 @@ final class Steering {
         Line server = lines.server();
         Backups backups = lines.backups;
         // A search may be dialling the same server, which keeps one session.
-        if (server != null && search.line() == null && nowNs >= backups.spareAtNs(server)) {
+        if (server != null && !search.isDialling() && nowNs >= backups.spareAtNs(server)) {
             dial(backups.trySpare(nowNs), true, nowNs);
         }
         Line before = backups.standby();
@@ -185,7 +185,7 @@ final class Steering {
         if (server != null && backups.standby() != before && !backups.hasSpare()) {
             server.pingSoon();
         }
-        return server == null || search.line() != null ? Long.MAX_VALUE : backups.spareAtNs(server);
+        return server == null || search.isDialling() ? Long.MAX_VALUE : backups.spareAtNs(server);
     }
 
     /** Runs the failover, and returns when a promise next falls due. */

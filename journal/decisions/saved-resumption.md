@@ -1,0 +1,23 @@
+# A resumption that an app can save
+
+A restarted app had only its token and receipt, so it paid for a door, a key exchange and a signature check like any newcomer.
+
+## What is saved
+
+The ticket, the receipt, the addresses of the server, the standby and the spare, some doors of other cells, and how far the listener had played. The addresses are simply the first list that the listener's race dials, so resuming needs no path of its own.
+A resumption is only a hint. Every doubt about it ends in a join by the token, since an app that had to handle "bad resumption" would sooner or later lock its user out.
+
+## Playing nothing twice
+
+The first plan was to restore the last played mark. That is not enough: an app saves once a minute, plays on, and is killed. A server whose feed lags by 200 ms then sends frames that were played after the save.
+So the new listener also plays nothing that can have been captured before it began. That costs at most the path's latency, which runs beside the handshake's two round trips.
+
+The mark and the brokers' epochs are kept all the same, for a deposed speaker or broker that is still sending. They apply only once a receipt has shown that the room is the same one, and not a new room with its name.
+They are checked after the sequencer, and not restored into it, because the sequencer would take the time away for a hole and wait for it.
+
+What remains: a speaker who was deposed after the last save is kept out by the servers' fences alone, as for any fresh join.
+
+## Changing rooms
+
+A change of room on one session would save one key exchange and one round trip. The new token's check and the directory's commit would remain, and seats, standbys and keys would all have to change room.
+So a change of room is a goodbye and a new join, which takes only the addresses from the old resumption. `scenarios/after-show.toml` measures it.
