@@ -36,6 +36,8 @@ public enum Topic {
     FOUNDING,
     /** The id of a standard room that has grown large, from its broker to the registry. */
     LARGE_ROOM,
+    /** Which cells have no voice server, for doors: bridge to broker and back, and on to voice servers. */
+    DEAD_CELLS,
     /** A bridge's roll call of its cell's voice servers. */
     ROLL
 }

@@ -21,30 +21,34 @@ import java.util.function.Supplier;
  *
  * @param quit takes whether to say goodbye
  */
-record App(Machine machine, Consumer<Boolean> quit, BooleanSupplier hasServer) {
+record App(Machine machine, Consumer<Boolean> quit, BooleanSupplier hasServer, Supplier<String> resumption) {
     static App of(
-            Place place, Device device, Device.Watcher watcher, String token, String cell, ListenerEvents events) {
+            Place place,
+            Device device,
+            Device.Watcher watcher,
+            String token,
+            ListenerOptions options,
+            ListenerEvents events) {
         Stage stage = place.crew.stage;
         if (place.client == Client.SDK) {
-            ListenerOptions options = ListenerOptions.DEFAULT.preferring(cell);
             ListenerMachine sdk = new ListenerMachine(device.env(), stage.rig.relay(), token, options, events);
             Consumer<Boolean> quit = goodbye -> {
                 if (goodbye) {
                     sdk.leave();
                 }
             };
-            return new App(sdk, quit, () -> sdk.stats().rttNs() > 0);
+            return new App(sdk, quit, () -> sdk.stats().rttNs() > 0, sdk::resumption);
         }
         WebListener.Setting setting = new WebListener.Setting(
                 stage.rig.web(),
                 stage.rig::nodes,
-                new Balancer(place, cell),
+                new Balancer(place, options.preferredCell()),
                 place.link.rttNs() / 2,
                 () -> watcher.onAudio(false, device.drillNs()));
         WebListener web = place.client == Client.WHEP
                 ? new WhepListener(device.env(), setting, token, events)
                 : new SocketListener(device.env(), setting, token, events);
-        return new App(web, web::leave, () -> false);
+        return new App(web, web::leave, () -> false, () -> "");
     }
 
     /** One name for all voice nodes, with no health checks. A listener's first call goes to the cell that it prefers. */

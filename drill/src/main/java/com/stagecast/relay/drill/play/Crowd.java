@@ -88,7 +88,7 @@ final class Crowd {
 
     private void rejoin(int index, Event event, Event.Rejoin rejoin) {
         String cell = stage.cells.get(rejoin.cell());
-        among(event, place -> place.sitsIn(cell), place -> place.rejoin(index, cell));
+        among(event, place -> place.sitsIn(cell), place -> place.rejoin(index, cell, rejoin.resume()));
         List<Node> replaced =
                 rejoin.replaceServers() > 0 ? stage.rig.replaceServers(cell, rejoin.replaceServers()) : List.of();
         incidents.add(new Incident(

@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.scenario.Curve;
 import com.stagecast.relay.drill.scenario.Episode;
 import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,7 @@ final class Place {
     void arrive(int event) {
         if (visit == null && !gone) {
             turnovers++;
-            begin(event, preferredCell());
+            begin(event, preferredCell(), "");
         }
     }
 
@@ -88,18 +89,21 @@ final class Place {
     }
 
     /** The same participant starts afresh, with no goodbye. */
-    void rejoin(int event, String cell) {
+    void rejoin(int event, String cell, boolean resume) {
         if (visit != null) {
+            String resumption = resume ? visit.resumption() : "";
             depart(false);
-            begin(event, cell);
+            begin(event, cell, resumption);
         }
     }
 
+    /** As the SDK's {@code changeRoom} does it. */
     void move(int event, Venue to) {
         if (visit != null) {
+            String resumption = visit.resumption();
             depart(true);
             venue = to;
-            begin(event, preferredCell());
+            begin(event, preferredCell(), resumption);
         }
     }
 
@@ -148,13 +152,18 @@ final class Place {
         return crew.stage.cells.get(crew.stage.geography.cellOf(group(), choice, crew.stage.cells.size()));
     }
 
-    private void begin(int event, String cell) {
+    private void begin(int event, String cell, String resumption) {
         long nowNs = crew.stage.nowNs();
         if (crew.stage.isOver()) {
             return;
         }
         RoomPlan room = venue.roomAt(nowNs);
-        Visit begun = new Visit(this, room, participant(turnovers), cell, event);
+        Visit begun = new Visit(
+                this,
+                room,
+                participant(turnovers),
+                ListenerOptions.DEFAULT.preferring(cell).restoring(resumption),
+                event);
         visit = begun;
         begun.start();
         long stayNs = group().stayS().secondsAsNs(random);

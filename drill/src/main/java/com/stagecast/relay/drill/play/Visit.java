@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Playout;
 import com.stagecast.relay.sdk.listen.Seating;
@@ -30,7 +31,7 @@ final class Visit implements ListenerEvents {
     private final Tally tally;
     private final RoomPlan room;
     private final String participant;
-    private final String preferredCell;
+    private final ListenerOptions options;
     private final Ear ear;
     private final long startNs;
 
@@ -53,11 +54,11 @@ final class Visit implements ListenerEvents {
     /** Whether its SDK has said that audio reaches it. Until then it reports no loss of its server either. */
     private boolean hasListened;
 
-    Visit(Place place, RoomPlan room, String participant, String preferredCell, int event) {
+    Visit(Place place, RoomPlan room, String participant, ListenerOptions options, int event) {
         this.place = place;
         this.room = room;
         this.participant = participant;
-        this.preferredCell = preferredCell;
+        this.options = options;
         stage = place.crew.stage;
         tally = place.crew.tally;
         startNs = stage.nowNs();
@@ -98,6 +99,10 @@ final class Visit implements ListenerEvents {
     /** A listener in a tunnel is still part of the load, though its SDK says that it is reconnecting. */
     boolean isSeated() {
         return isListening() || (seating != null && ear.isStalled(stage.nowNs()));
+    }
+
+    String resumption() {
+        return phone == null ? "" : phone.app.resumption().get();
     }
 
     boolean hasHeard() {
@@ -303,7 +308,7 @@ final class Visit implements ListenerEvents {
                 device.stampArrivals();
             }
             String token = place.token(participant, room);
-            app = App.of(place, device, this, token, preferredCell, Visit.this);
+            app = App.of(place, device, this, token, options, Visit.this);
             device.run(app.machine());
         }
 

@@ -13,8 +13,11 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
     /** What happens. */
     public sealed interface Action {}
 
-    /** Every listener of a cell, counted from 0, joins afresh, while a share of its voice servers is replaced. */
-    public record Rejoin(int cell, double replaceServers) implements Action {}
+    /**
+     * Every listener of a cell, counted from 0, joins afresh, while a share of its voice servers is replaced. With
+     * {@code resume}, each SDK is given the resumption of the one before it.
+     */
+    public record Rejoin(int cell, double replaceServers, boolean resume) implements Action {}
 
     /** New listeners come; with {@code overload}, more than there is room for. */
     public record Arrive(Rooms room, int listeners, boolean overload) implements Action {}
@@ -55,7 +58,11 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
     static Event read(Table in, Extent extent, List<RoomGroup> groups) {
         in.require("at_s", "do");
         Action action = switch (in.choice("do", Verb.REJOIN)) {
-            case REJOIN -> new Rejoin(in.whole("cell", 1, 1, extent.scale().cells()) - 1, in.share("replace_servers"));
+            case REJOIN ->
+                new Rejoin(
+                        in.whole("cell", 1, 1, extent.scale().cells()) - 1,
+                        in.share("replace_servers"),
+                        in.flag("resume"));
             case ARRIVE -> {
                 in.require("listeners");
                 int listeners = in.whole("listeners", 0, 1, 50_000_000);

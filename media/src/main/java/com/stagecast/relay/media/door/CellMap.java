@@ -43,7 +43,8 @@ final class CellMap {
         for (Cell cell : catalog.cells()) {
             if (cell.drainByMs() == 0 && doors.containsKey(cell.name())) {
                 List<Node> its = doors.get(cell.name());
-                cells.add(new Open(cell, its, its.stream().anyMatch(door -> door.region().equals(region))));
+                cells.add(new Open(
+                        cell, its, its.stream().anyMatch(door -> door.region().equals(region))));
             }
         }
     }
@@ -56,7 +57,12 @@ final class CellMap {
      * @param scatter whether to draw the order afresh; if not, it is the room's own, which keeps the room together
      */
     List<Route.Referral> refer(
-            Room room, String preferredCell, boolean scatter, Set<String> dead, RandomGenerator random, Address client) {
+            Room room,
+            String preferredCell,
+            boolean scatter,
+            Set<String> dead,
+            RandomGenerator random,
+            Address client) {
         List<Ranked> ranked = new ArrayList<>(cells.size());
         for (Open open : cells) {
             Cell cell = open.cell();

@@ -114,7 +114,9 @@ public final class DeadCells {
             if (env.nowNs() >= reportAtNs) {
                 reportAtNs = env.nowNs() + REPORT_NS;
                 List<Link> servers = mesh.links(Role.VOICE);
-                Writer report = new Writer().choice(Topic.DEAD_CELLS).bool(servers.stream().anyMatch(Link::isUp));
+                Writer report = new Writer()
+                        .choice(Topic.DEAD_CELLS)
+                        .bool(servers.stream().anyMatch(Link::isUp));
                 mesh.links(Role.BROKER).forEach(broker -> broker.send(report));
                 Writer verdict = write(dead.names());
                 if (!dead.verdicts.isEmpty()) { // a lane with no broker knows nothing, and must not overrule the other

@@ -181,7 +181,9 @@ public final class Door {
     }
 
     private static List<Node> startingWith(Node first, List<Node> servers) {
-        return Stream.concat(Stream.of(first), servers.stream().filter(server -> !server.name().equals(first.name())))
+        return Stream.concat(
+                        Stream.of(first),
+                        servers.stream().filter(server -> !server.name().equals(first.name())))
                 .limit(Route.MAX_SERVERS)
                 .toList();
     }
@@ -202,7 +204,8 @@ public final class Door {
 
     /** The same for all of a room's speakers, and as many of each cell as of any other. */
     private List<Address> doorsForASpeaker(Room room, Address client) {
-        List<Route.Referral> cells = map().refer(room, "", false, deadCells.names(), new SplittableRandom(room.id()), client);
+        List<Route.Referral> cells =
+                map().refer(room, "", false, deadCells.names(), new SplittableRandom(room.id()), client);
         return cells.stream()
                 .flatMap(each -> each.doors().stream().limit(Route.MAX_DOORS_FOR_A_SPEAKER / cells.size()))
                 .toList();

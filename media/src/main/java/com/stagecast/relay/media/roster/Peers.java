@@ -157,7 +157,9 @@ public final class Peers {
     /** A flood fills a queue between two reports, so this server's own is taken as it is now. */
     private QueueState queueOf(Node server) {
         Report report = reports.get(server.name());
-        return server.name().equals(self.name()) ? queue : report == null ? QueueState.EMPTY : report.load().queue();
+        return server.name().equals(self.name())
+                ? queue
+                : report == null ? QueueState.EMPTY : report.load().queue();
     }
 
     /** Takes the state of this server's own admission queues, which it reports with its load. */

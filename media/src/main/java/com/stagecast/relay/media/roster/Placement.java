@@ -75,7 +75,9 @@ public final class Placement {
     }
 
     private List<Server> inOrder(long room, long listeners) {
-        return width(listeners) >= withSeats.size() ? new ArrayList<>(withSeats) : ranked(room, withSeats, Server::node);
+        return width(listeners) >= withSeats.size()
+                ? new ArrayList<>(withSeats)
+                : ranked(room, withSeats, Server::node);
     }
 
     /** The room's width, or more if those servers lack the seats for it to double. */

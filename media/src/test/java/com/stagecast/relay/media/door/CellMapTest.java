@@ -110,7 +110,16 @@ class CellMapTest {
             String name = "far" + cell;
             catalog.append(new Cell(name, Cell.DEFAULT_WEIGHT, 0, "", ""));
             catalog.append(new Node(
-                    name + "-0", List.of(Role.VOICE), name, Lane.A, false, "far", "", Address.ipv4(100 + cell, 1), 8000, 0));
+                    name + "-0",
+                    List.of(Role.VOICE),
+                    name,
+                    Lane.A,
+                    false,
+                    "far",
+                    "",
+                    Address.ipv4(100 + cell, 1),
+                    8000,
+                    0));
         }
     }
 

@@ -53,6 +53,7 @@ public record Locate(Purpose purpose, Step step, String room, String preferredCe
         if (in.u8() != Datagram.VERSION) {
             return null;
         }
-        return new Locate(in.choice(Purpose.values()), in.choice(Step.values()), in.text(), in.text(), in.limit() >= 2 * BYTES);
+        return new Locate(
+                in.choice(Purpose.values()), in.choice(Step.values()), in.text(), in.text(), in.limit() >= 2 * BYTES);
     }
 }

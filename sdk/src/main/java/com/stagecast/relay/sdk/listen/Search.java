@@ -107,7 +107,9 @@ final class Search implements Locator.Events, Race.Owner {
 
     /** Starts at the server that an earlier listener had in another room, which is a door too, and known to be near. */
     void startBeside(Resumption saved) {
-        locator.recall(saved.doors(), saved.servers().isEmpty() ? null : saved.servers().get(0));
+        locator.recall(
+                saved.doors(),
+                saved.servers().isEmpty() ? null : saved.servers().get(0));
     }
 
     List<Address> learnedDoors() {
@@ -157,7 +159,8 @@ final class Search implements Locator.Events, Race.Owner {
     void pursue(Goal newGoal, @Nullable Address notThis, long nowNs) {
         skipped = notThis;
         Line line = race.greeted();
-        boolean seeThrough = line != null && (newGoal != Goal.NONE || line.cell().equals(cell));
+        boolean seeThrough =
+                line != null && (newGoal != Goal.NONE || line.cell().equals(cell));
         if (newGoal == goal || seeThrough) {
             return;
         }
@@ -402,9 +405,12 @@ final class Search implements Locator.Events, Race.Owner {
     private Dialer.Greeting greet(boolean withTicket, String server) {
         Ticket ticket = credentials.ticket();
         if (withTicket && ticket != null) {
-            return Dialer.Greeting.withTicket(ticket, new Writer().text(server).bool(!credentials.hasJoined()).toBytes());
+            return Dialer.Greeting.withTicket(
+                    ticket,
+                    new Writer().text(server).bool(!credentials.hasJoined()).toBytes());
         }
-        Dialer.Greeting greeting = Dialer.Greeting.withToken(new JoinRequest(token, credentials.receiptToShow()).toBytes());
+        Dialer.Greeting greeting =
+                Dialer.Greeting.withToken(new JoinRequest(token, credentials.receiptToShow()).toBytes());
         return credentials.hasJoined() ? greeting.displaced() : greeting;
     }
 

@@ -91,7 +91,8 @@ public final class Locator {
      *
      * @param datagram its offer, read up to the version, or null if that is still on its way
      */
-    public record Offer(Address server, Dialer.Probed probed, @Nullable Reader datagram) {}
+    public record Offer(
+            Address server, Dialer.Probed probed, @Nullable Reader datagram) {}
 
     private static final class Attempt {
         final long nonce;
@@ -413,7 +414,8 @@ public final class Locator {
 
     private void ask(Attempt current, Address door, Locate.Step step) {
         if (purpose != null) {
-            Writer out = new Locate(purpose, step, room, preferredCell, current.isProbe).write(new Writer(), current.nonce);
+            Writer out =
+                    new Locate(purpose, step, room, preferredCell, current.isProbe).write(new Writer(), current.nonce);
             current.askedNs.put(door, env.nowNs());
             env.send(door, out.array(), out.length());
         }

@@ -28,8 +28,10 @@ class SuccessionTest {
     void playsNothingThatCanHaveBeenCapturedBeforeItBegan() {
         succession.begin(Timing.SECOND);
 
-        assertThat(succession.admit(frame(1, 1, Lane.A, 1, Timing.SECOND + Timing.WALL_SKEW_NS - 1))).isFalse();
-        assertThat(succession.admit(frame(1, 2, Lane.A, 1, Timing.SECOND + Timing.WALL_SKEW_NS))).isTrue();
+        assertThat(succession.admit(frame(1, 1, Lane.A, 1, Timing.SECOND + Timing.WALL_SKEW_NS - 1)))
+                .isFalse();
+        assertThat(succession.admit(frame(1, 2, Lane.A, 1, Timing.SECOND + Timing.WALL_SKEW_NS)))
+                .isTrue();
     }
 
     private static Frame frame(long grant, long sequence, Lane lane, long epoch, long captureNs) {

@@ -166,8 +166,10 @@ class RunningNodeTest {
         String token = token("final", Claims.Access.LISTENER);
         AtomicInteger heardInLobby = new AtomicInteger();
         AtomicInteger heard = new AtomicInteger();
-        try (Speaker speaker = Speaker.connect(dir.relayUrl(), token("final", Claims.Access.SPEAKER), new SpeakerEvents() {})) {
-            Listener first = Listener.join(dir.relayUrl(), token("lobby", Claims.Access.LISTENER), _ -> heardInLobby.incrementAndGet());
+        try (Speaker speaker =
+                Speaker.connect(dir.relayUrl(), token("final", Claims.Access.SPEAKER), new SpeakerEvents() {})) {
+            Listener first = Listener.join(
+                    dir.relayUrl(), token("lobby", Claims.Access.LISTENER), _ -> heardInLobby.incrementAndGet());
             try (first) {
                 await(() -> !first.resumption().isEmpty());
                 assertThatIllegalArgumentException().isThrownBy(() -> first.changeRoom("no token", _ -> {}));

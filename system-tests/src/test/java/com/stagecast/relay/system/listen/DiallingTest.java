@@ -28,7 +28,9 @@ class DiallingTest {
         for (int wave = 0; wave < 8; wave++) {
             show.seat(100, 20);
         }
-        SimNode emptiest = servers.stream().min(Comparator.comparing(this::listenersOf)).orElseThrow();
+        SimNode emptiest = servers.stream()
+                .min(Comparator.comparingLong(this::listenersOf))
+                .orElseThrow();
 
         Phone phone = show.phoneAt(List.of(emptiest), show.token("late"), ListenerOptions.DEFAULT, RTT_MS);
         List<Integer> sent = typesSentUntilSeated(phone);
@@ -79,7 +81,8 @@ class DiallingTest {
 
     @Test
     void onlyOneOfSeveralServersThatMakeOffersGetsAHello() {
-        Phone phone = show.phoneAt(List.of(aDoorThatIsNotTheRoomsServer()), show.token("late"), ListenerOptions.DEFAULT, 20);
+        Phone phone =
+                show.phoneAt(List.of(aDoorThatIsNotTheRoomsServer()), show.token("late"), ListenerOptions.DEFAULT, 20);
         Set<Address> offering = new HashSet<>();
         Set<Address> greeted = new HashSet<>();
         show.loses = (from, to, datagram) -> {
@@ -106,14 +109,22 @@ class DiallingTest {
     void oneServersLongRetryDelayIsHonouredThereAndDoesNotKeepAListenerFromTheOthers() {
         SimNode home = show.serverOf(show.seat(1, 20).getFirst());
         Address busy = home.node().addressOf(Role.VOICE);
-        List<SimNode> others = servers.stream().filter(server -> !server.equals(home)).toList();
+        List<SimNode> others =
+                servers.stream().filter(server -> !server.equals(home)).toList();
         Phone phone = show.phoneAt(others, show.token("late"), ListenerOptions.DEFAULT, 20);
         List<byte[]> probes = new ArrayList<>();
         show.loses = (from, to, datagram) -> {
             boolean isProbe = datagram[0] == Datagram.PROBE && from.equals(phone.process.address()) && to.equals(busy);
             if (isProbe) {
                 probes.add(datagram);
-                show.world.send(to, from, new Writer().u8(Datagram.BUSY).raw(datagram, 1, Long.BYTES).u16(5000).toBytes());
+                show.world.send(
+                        to,
+                        from,
+                        new Writer()
+                                .u8(Datagram.BUSY)
+                                .raw(datagram, 1, Long.BYTES)
+                                .u16(5000)
+                                .toBytes());
             }
             return isProbe;
         };

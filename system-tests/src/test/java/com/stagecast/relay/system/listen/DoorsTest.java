@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Six cells in three regions, and listeners who prefer no cell. */
 class DoorsTest {
-    private final Show show = new Show(new Scale(6, 2, 500, List.of("east", "west", "north"), 0, 0, 0, Servers.DEFAULT), 1);
+    private final Show show =
+            new Show(new Scale(6, 2, 500, List.of("east", "west", "north"), 0, 0, 0, Servers.DEFAULT), 1);
     private final List<SimNode> westernDoors = show.nodes(Role.VOICE, 1);
 
     @Test
@@ -26,7 +27,9 @@ class DoorsTest {
         List<Phone> crowd = arrive(300);
         show.run(1000);
 
-        assertThat(crowd).extracting(phone -> show.serverOf(phone).node().region()).containsOnly("west");
+        assertThat(crowd)
+                .extracting(phone -> show.serverOf(phone).node().region())
+                .containsOnly("west");
         assertThat(crowd).extracting(phone -> phone.machine.seating().cell()).contains(show.cell(1), show.cell(4));
     }
 
@@ -70,7 +73,9 @@ class DoorsTest {
     }
 
     private int questionsToCellWhileACrowdArrives(int cell) {
-        List<Address> doors = show.nodes(Role.VOICE, cell).stream().map(door -> door.node().addressOf(Role.VOICE)).toList();
+        List<Address> doors = show.nodes(Role.VOICE, cell).stream()
+                .map(door -> door.node().addressOf(Role.VOICE))
+                .toList();
         List<Address> asked = new ArrayList<>();
         show.loses = (_, to, datagram) -> {
             if (datagram[0] == Datagram.LOCATE && doors.contains(to)) {
@@ -86,7 +91,8 @@ class DoorsTest {
 
     private List<Phone> arrive(int count) {
         return IntStream.range(0, count)
-                .mapToObj(_ -> show.phoneAt(westernDoors, show.token("fan" + show.phones.size()), ListenerOptions.DEFAULT, 20))
+                .mapToObj(_ ->
+                        show.phoneAt(westernDoors, show.token("fan" + show.phones.size()), ListenerOptions.DEFAULT, 20))
                 .toList();
     }
 }

@@ -87,7 +87,9 @@ final class Phone implements ListenerEvents {
     /** Runs the show until it plays its first frame, and returns how long that took. */
     long awaitFirstFrameMs() {
         long sinceNs = show.world.nowNs();
-        assertThat(show.world.runUntil(() -> played > 0, 10 * Timing.SECOND)).as("it hears, after %s", causes).isTrue();
+        assertThat(show.world.runUntil(() -> played > 0, 10 * Timing.SECOND))
+                .as("it hears, after %s", causes)
+                .isTrue();
         return (show.world.nowNs() - sinceNs) / Timing.MS;
     }
 

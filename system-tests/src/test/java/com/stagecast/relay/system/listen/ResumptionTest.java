@@ -70,7 +70,9 @@ class ResumptionTest {
                 .filter(server -> !server.equals(own))
                 .map(server -> server.node().addressOf(Role.VOICE))
                 .toList();
-        List<Address> bridges = show.nodes(Role.BRIDGE, 0).stream().map(bridge -> bridge.node().addressOf(Role.BRIDGE)).toList();
+        List<Address> bridges = show.nodes(Role.BRIDGE, 0).stream()
+                .map(bridge -> bridge.node().addressOf(Role.BRIDGE))
+                .toList();
         show.delayNs = (from, to) -> bridges.contains(from) && lagging.contains(to) ? 200 * MS : MS / 10;
         show.run(8000);
         String stale = first.machine.resumption();
@@ -103,7 +105,9 @@ class ResumptionTest {
         List<Phone> both = List.of(restart(token, saved), restart(token, saved));
         show.run(5000);
 
-        assertThat(both).extracting(phone -> phone.machine.state()).containsExactlyInAnyOrder(ListenerState.LISTENING, ListenerState.ENDED);
+        assertThat(both)
+                .extracting(phone -> phone.machine.state())
+                .containsExactlyInAnyOrder(ListenerState.LISTENING, ListenerState.ENDED);
         assertThat(show.listed()).isOne();
     }
 

@@ -136,7 +136,9 @@ final class Show {
 
     /** A phone whose URL names only these doors. */
     Phone phoneAt(List<SimNode> doors, String token, ListenerOptions options, long rttMs) {
-        Relay relay = new Relay(doors.stream().map(door -> door.node().addressOf(Role.VOICE)).toList(), cluster.relay().trust());
+        Relay relay = new Relay(
+                doors.stream().map(door -> door.node().addressOf(Role.VOICE)).toList(),
+                cluster.relay().trust());
         Phone phone = new Phone(this, relay, token, options, rttMs);
         phones.add(phone);
         return phone;
