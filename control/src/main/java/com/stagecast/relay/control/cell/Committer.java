@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.directory.Command;
+import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -22,7 +23,7 @@ final class Committer {
     private static final int FULL_ENTRY_BYTES = 62 << 10;
 
     /** The whole windows of 64 voice servers, and as many reads again. */
-    private static final int MAX_QUEUED = 2048;
+    private static final int MAX_QUEUED = 128 * DirectoryMessage.WINDOW;
 
     /** An entry costs the group milliseconds of CPU however small it is, which a trickle of joins must not multiply. */
     private static final long PACE_NS = 25 * Timing.MS;

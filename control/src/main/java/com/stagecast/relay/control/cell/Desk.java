@@ -171,14 +171,17 @@ final class Desk {
     }
 
     private Taken take(Account account, Batch batch) {
-        boolean takesNewcomers = !isFull.getAsBoolean();
+        Boolean takesNewcomers = null; // costly to find out, and a crowd that rejoins has none
         List<Verdict> verdicts = new ArrayList<>(batch.seats().size());
         List<Seat.At> uncommitted = new ArrayList<>();
         for (Seat.Report report : batch.seats()) {
             Seat seat = report.seat();
             if (report.highest() != 0 && !table.isDurable(seat.at(report.highest()))) {
                 long committed = directory.committedGeneration(seat);
-                if (committed == 0 && !takesNewcomers) {
+                if (committed == 0 && takesNewcomers == null) {
+                    takesNewcomers = !isFull.getAsBoolean();
+                }
+                if (committed == 0 && Boolean.FALSE.equals(takesNewcomers)) {
                     verdicts.add(Verdict.FULL);
                     continue;
                 }

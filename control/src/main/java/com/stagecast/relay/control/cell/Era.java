@@ -11,6 +11,7 @@ import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,9 @@ import java.util.function.Function;
  * is thrown away once another member has led.
  */
 final class Era implements CellSeats.Watcher {
+    /** Notices gather for this long after the last, or each batch of a stampede would cause a datagram to every server. */
+    private static final long NOTICE_INTERVAL_NS = 10 * Timing.MS;
+
     final long id;
     final CellSeats table;
     final PresenceLog presence = new PresenceLog();
@@ -33,6 +37,7 @@ final class Era implements CellSeats.Watcher {
     private final Map<String, List<Seat.At>> replaced = new LinkedHashMap<>();
     private final Map<String, List<Seat.At>> contested = new LinkedHashMap<>();
     private long forgetAtNs;
+    private long noticesAtNs;
 
     Era(
             NodeContext context,
@@ -82,10 +87,14 @@ final class Era implements CellSeats.Watcher {
 
     /** Returns when to call again. */
     long onTick(long nowNs) {
-        replaced.keySet().forEach(server -> upkeep.onReplaced(server, nowNs));
-        send(replaced, DirectoryMessage.Replaced::new);
-        send(contested, DirectoryMessage.Contested::new);
-        return upkeep.onTick(nowNs);
+        boolean hasNotices = !replaced.isEmpty() || !contested.isEmpty();
+        if (hasNotices && nowNs >= noticesAtNs) {
+            noticesAtNs = nowNs + NOTICE_INTERVAL_NS;
+            replaced.keySet().forEach(server -> upkeep.onReplaced(server, nowNs));
+            send(replaced, DirectoryMessage.Replaced::new);
+            send(contested, DirectoryMessage.Contested::new);
+        }
+        return Math.min(upkeep.onTick(nowNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
     }
 
     @Override

@@ -3,89 +3,87 @@ package com.stagecast.relay.control.directory;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.Table;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.AbstractList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** The highest generation of each of some seats. */
 final class Assignments {
-    private final SortedMap<Long, Map<String, Long>> rooms = new TreeMap<>();
-    private int size;
+    private static final int GENERATION = 0;
+
+    private final SeatRows rows = new SeatRows(1);
     private long weight;
 
     /** 0 for a seat that it lacks. */
     long generation(Seat seat) {
-        Map<String, Long> room = rooms.get(seat.room());
-        return room == null ? 0 : room.getOrDefault(seat.participant(), 0L);
+        int row = rows.find(seat);
+        return row == SeatRows.NONE ? 0 : rows.get(row, GENERATION);
     }
 
     /** Returns the generation that the seat had. */
     long raise(Seat.At to) {
-        Seat seat = to.seat();
-        long before = generation(seat);
-        if (to.generation() > before) {
-            rooms.computeIfAbsent(seat.room(), _ -> new HashMap<>()).put(seat.participant(), to.generation());
-            if (before == 0) {
-                count(seat.participant(), 1);
-            }
+        if (to.generation() == 0) {
+            return generation(to.seat());
         }
+        int row = rows.findOrAdd(to.seat());
+        long before = rows.get(row, GENERATION);
+        rows.set(row, GENERATION, Math.max(before, to.generation()));
+        weight += before == 0 ? Weight.ofAssignment(to.seat().participant()) : 0;
         return before;
     }
 
     void remove(Seat seat) {
-        Map<String, Long> room = rooms.get(seat.room());
-        if (room != null && room.remove(seat.participant()) != null) {
-            count(seat.participant(), -1);
-            if (room.isEmpty()) {
-                rooms.remove(seat.room());
-            }
+        int row = rows.find(seat);
+        if (row != SeatRows.NONE) {
+            removeRow(row);
         }
     }
 
     void removeRoom(long id) {
-        Map<String, Long> room = rooms.remove(id);
-        if (room != null) {
-            room.keySet().forEach(participant -> count(participant, -1));
-        }
+        rows.rowsOf(id).forEach(this::removeRow);
     }
 
     void replaceAll(List<Seat.At> seats) {
-        rooms.clear();
-        size = 0;
+        rows.clear();
         weight = 0;
         seats.forEach(this::raise);
     }
 
     Set<Long> rooms() {
-        return rooms.keySet();
+        return rows.rooms();
     }
 
     int size() {
-        return size;
+        return rows.size();
     }
 
     long weight() {
         return weight;
     }
 
-    /** A copy, in no particular order. */
+    /** A copy, in no particular order. Its elements are made as they are read, which may be on another thread. */
     List<Seat.At> all() {
-        List<Seat.At> all = new ArrayList<>(size);
-        rooms.forEach((room, seats) ->
-                seats.forEach((participant, generation) -> all.add(new Seat(room, participant).at(generation))));
-        return all;
+        SeatRows frozen = rows.frozen();
+        int[] all = rows.rows();
+        return new AbstractList<>() {
+            @Override
+            public Seat.At get(int index) {
+                return frozen.seat(all[index]).at(frozen.get(all[index], GENERATION));
+            }
+
+            @Override
+            public int size() {
+                return all.length;
+            }
+        };
     }
 
     Table<Seat.At> table() {
         return new Table<>(this::all, (out, seat) -> seat.write(out), Seat.At::read, this::replaceAll);
     }
 
-    private void count(String participant, int change) {
-        size += change;
-        weight += change * Weight.ofAssignment(participant);
+    private void removeRow(int row) {
+        weight -= Weight.ofAssignment(rows.seat(row).participant());
+        rows.remove(row);
     }
 }

@@ -1,18 +1,24 @@
 package com.stagecast.relay.control.seating;
 
 import com.stagecast.relay.control.directory.Directory;
+import com.stagecast.relay.control.directory.SeatRows;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,11 +37,22 @@ public final class CellSeats {
     private final Directory directory;
     private final Watcher watcher;
     private final Map<String, ServerLease> leases = new TreeMap<>();
-    private final Map<Long, Room> rooms = new HashMap<>();
-    private final Set<Occupancy> shared = new LinkedHashSet<>(); // those with several claims
+    private final Occupancies seats = new Occupancies();
+    private final SeatRows rows = seats.rows;
+    private final Long2IntOpenHashMap listedByRoom = new Long2IntOpenHashMap();
+
+    /** The listed participants of the rooms that somebody has paged through. Order is costly, so no other room has any. */
+    private final Long2ObjectMap<NavigableSet<String>> inOrder = new Long2ObjectOpenHashMap<>();
+
+    private final IntSet seatedTwice = new IntLinkedOpenHashSet();
+
+    /** The log may be about to forget these assignments, which therefore cover no new claim. */
+    private final IntSet beingForgotten = new IntOpenHashSet();
+
     private final Departures departures = new Departures();
     private int listed;
     private int rounds;
+    private long leasesOpened;
 
     public interface Watcher {
         void onPresence(Seat.At session, boolean present);
@@ -44,13 +61,6 @@ public final class CellSeats {
 
         /** A later join has begun for a seat that this server claims. */
         void onContested(ServerLease claimant, Seat.At join);
-    }
-
-    private static final class Room {
-        final Map<String, Occupancy> seats = new HashMap<>();
-
-        /** Only for paging. It is the costly part, and a listener who rejoins while still listed does not touch it. */
-        final NavigableSet<String> listed = new TreeSet<>();
     }
 
     public CellSeats(Directory directory, Watcher watcher) {
@@ -69,7 +79,8 @@ public final class CellSeats {
     /** Gives a server a lease with no claims, in place of any that it had. */
     public ServerLease open(String server, long id) {
         end(lease -> lease.server().equals(server));
-        ServerLease lease = new ServerLease(server, id);
+        ServerLease lease = new ServerLease(server, id, ++leasesOpened);
+        seats.leases.put(lease.serial, lease);
         leases.put(server, lease);
         return lease;
     }
@@ -79,23 +90,27 @@ public final class CellSeats {
         Set<ServerLease> ended = leases.values().stream().filter(isOver).collect(Collectors.toSet());
         leases.values().removeAll(ended);
         if (ended.stream().anyMatch(lease -> lease.claims > 0)) {
-            rooms.values().forEach(room -> room.seats.values().forEach(seat -> dropClaims(seat, ended)));
+            for (int row : rows.rows()) {
+                dropClaims(row, ended);
+            }
         }
+        ended.forEach(lease -> seats.leases.remove(lease.serial));
     }
 
     /** Takes a server's claims on a seat in place of those that it had. */
     public Verdict report(ServerLease lease, Seat.Report report) {
         Seat seat = report.seat();
         lease.replaced.remove(seat);
-        Occupancy occupancy = report.highest() == 0 ? find(seat) : findOrAdd(seat);
-        if (occupancy == null) {
+        int row = report.highest() == 0 ? rows.find(seat) : findOrAdd(seat);
+        if (row == SeatRows.NONE) {
             return Verdict.UNOPPOSED;
         }
-        long latest = occupancy.latest;
-        occupancy.latest = Math.max(latest, report.highest());
-        List<SeatClaim> claims = occupancy.claimsWith(lease, report);
-        long seated = Occupancy.highestSeated(claims);
-        for (SeatClaim claim : claims) {
+        long latest = seats.latest(row);
+        seats.setLatest(row, Math.max(latest, report.highest()));
+        Occupancy before = seats.claims(row);
+        Occupancy after = before.with(lease, report);
+        long seated = after.highestSeated();
+        for (SeatClaim claim : after.claims()) {
             if (claim.lease() != lease && claim.generation() < seated) {
                 claim.lease().replaced.put(seat, seated);
                 watcher.onReplaced(claim.lease(), seat.at(seated));
@@ -103,8 +118,8 @@ public final class CellSeats {
                 watcher.onContested(claim.lease(), seat.at(report.joining()));
             }
         }
-        claims.removeIf(claim -> claim.generation() < seated);
-        setClaims(occupancy, claims);
+        after.claims().removeIf(claim -> claim.generation() < seated);
+        setClaims(seat, row, before, after);
         return new Verdict(
                 true,
                 report.hasClaimBelow(seated) ? seated : 0,
@@ -113,32 +128,28 @@ public final class CellSeats {
 
     /** Whether a claim needs no commit. */
     public boolean isDurable(Seat.At session) {
-        Occupancy occupancy = find(session.seat());
-        return directory.covers(session) && (occupancy == null || !occupancy.isBeingForgotten);
+        return directory.covers(session)
+                && (beingForgotten.isEmpty() || !beingForgotten.contains(rows.find(session.seat())));
     }
 
     /** The seat's assignment has just been committed, and so after any order to forget it. */
     public void onAssigned(Seat seat) {
-        Occupancy occupancy = find(seat);
-        if (occupancy != null) {
-            occupancy.isBeingForgotten = false;
+        if (!beingForgotten.isEmpty()) {
+            beingForgotten.remove(rows.find(seat));
         }
     }
 
     /** The claim that lists show: the newest that hears, or else the newest join. */
     public @Nullable SeatClaim listed(Seat seat) {
-        Occupancy occupancy = find(seat);
-        return occupancy == null ? null : occupancy.listed();
+        return seats.claims(rows.find(seat)).listed();
     }
 
     public @Nullable SeatClaim newest(Seat seat) {
-        Occupancy occupancy = find(seat);
-        return occupancy == null ? null : occupancy.newest();
+        return seats.claims(rows.find(seat)).newest();
     }
 
     public boolean isSeated(Seat.At session) {
-        Occupancy occupancy = find(session.seat());
-        return occupancy != null && Occupancy.highestSeated(occupancy.claims) == session.generation();
+        return seats.claims(rows.find(session.seat())).highestSeated() == session.generation();
     }
 
     public void onRound() {
@@ -147,21 +158,22 @@ public final class CellSeats {
 
     /** For how many of the leader's rounds a seat's listed session has been known to hear. */
     public int roundsSinceArrival(Seat seat) {
-        Occupancy occupancy = find(seat);
-        return occupancy == null || heardGeneration(occupancy.listed()) == 0 ? 0 : rounds - occupancy.arrivedAtRound;
+        return heardGeneration(listed(seat)) == 0 ? 0 : rounds - (int) seats.arrivedAtRound(rows.find(seat));
     }
 
     public Set<Long> rooms() {
-        return Collections.unmodifiableSet(rooms.keySet());
+        return rows.rooms();
     }
 
     /** A room's listed participants in order, starting after a name. */
     public List<String> page(long roomId, String after, int limit) {
-        Room room = rooms.get(roomId);
+        if (listedCount(roomId) == 0) {
+            return List.of();
+        }
+        Iterator<String> names = inOrder.computeIfAbsent(roomId, this::sort)
+                .tailSet(after, false)
+                .iterator();
         List<String> page = new ArrayList<>();
-        Iterator<String> names = room == null
-                ? Collections.emptyIterator()
-                : room.listed.tailSet(after, false).iterator();
         while (page.size() < limit && names.hasNext()) {
             page.add(names.next());
         }
@@ -169,8 +181,7 @@ public final class CellSeats {
     }
 
     public int listedCount(long roomId) {
-        Room room = rooms.get(roomId);
-        return room == null ? 0 : room.listed.size();
+        return listedByRoom.get(roomId);
     }
 
     public int listedCount() {
@@ -179,24 +190,25 @@ public final class CellSeats {
 
     /** For each seat that several servers have seated, all of them but the last to say so. */
     public void forEachFormerHolder(BiConsumer<ServerLease, Seat.At> action) {
-        for (Occupancy occupancy : shared) {
-            occupancy.claims.reversed().stream()
+        for (int row : seatedTwice) {
+            seats.claims(row).claims().reversed().stream()
                     .filter(claim -> claim.kind() == SeatClaim.Kind.SEATED)
                     .skip(1)
-                    .forEach(claim -> action.accept(claim.lease(), occupancy.seat.at(claim.generation())));
+                    .forEach(
+                            claim -> action.accept(claim.lease(), rows.seat(row).at(claim.generation())));
         }
     }
 
     /** Nobody can ask for an ended room's presence, so this makes no events. */
     public void endRoom(long roomId) {
-        Room room = rooms.remove(roomId);
-        if (room != null) {
-            for (Occupancy occupancy : room.seats.values()) {
-                count(occupancy, -1);
-                shared.remove(occupancy);
-                departures.remove(occupancy);
-            }
+        for (int row : rows.rowsOf(roomId)) {
+            count(seats.claims(row), -1);
+            seats.setClaims(row, new Occupancy(List.of()));
+            seatedTwice.remove(row);
+            remove(row);
         }
+        listedByRoom.remove(roomId);
+        inOrder.remove(roomId);
     }
 
     /** Whether a {@link #sweep} would bring any assignment nearer to being forgotten. */
@@ -210,7 +222,7 @@ public final class CellSeats {
         departures.sweep();
         if (wasEarly && hasOutlastedUnclaimed()) {
             directory.seats().stream()
-                    .filter(seat -> find(seat) == null)
+                    .filter(seat -> rows.find(seat) == SeatRows.NONE)
                     .forEach(seat -> departures.addOverdue(findOrAdd(seat)));
         }
     }
@@ -222,85 +234,102 @@ public final class CellSeats {
 
     /** Seats that have been unclaimed for long enough. They come up again until {@link #onForgotten} is called. */
     public List<Seat> beginForgetting(int limit) {
-        List<Occupancy> due = departures.overdue(limit);
-        due.forEach(occupancy -> occupancy.isBeingForgotten = true);
-        return due.stream().map(occupancy -> occupancy.seat).toList();
+        int[] due = departures.overdue(limit);
+        beingForgotten.addAll(IntList.of(due));
+        return Arrays.stream(due).mapToObj(rows::seat).toList();
     }
 
     public void onForgotten(Seat seat) {
-        Occupancy occupancy = find(seat);
-        if (occupancy != null && occupancy.claims.isEmpty() && departures.hasKeptLongEnough(occupancy.lapsedAtSweep)) {
-            departures.remove(occupancy);
-            Room room = roomOf(occupancy);
-            room.seats.remove(seat.participant());
-            if (room.seats.isEmpty()) {
-                rooms.remove(seat.room());
-            }
+        int row = rows.find(seat);
+        if (departures.isOverdue(row)) {
+            remove(row);
         }
     }
 
-    private @Nullable Occupancy find(Seat seat) {
-        Room room = rooms.get(seat.room());
-        return room == null ? null : room.seats.get(seat.participant());
+    private int findOrAdd(Seat seat) {
+        int row = rows.findOrAdd(seat);
+        if (seats.latest(row) == 0) {
+            seats.setLatest(row, directory.committedGeneration(seat));
+        }
+        return row;
     }
 
-    private Occupancy findOrAdd(Seat seat) {
-        return rooms.computeIfAbsent(seat.room(), _ -> new Room())
-                .seats
-                .computeIfAbsent(seat.participant(), _ -> new Occupancy(seat, directory.committedGeneration(seat)));
+    private void remove(int row) {
+        departures.remove(row);
+        beingForgotten.remove(row);
+        rows.remove(row);
     }
 
-    private Room roomOf(Occupancy occupancy) {
-        return Objects.requireNonNull(rooms.get(occupancy.seat.room()));
+    private NavigableSet<String> sort(long room) {
+        return rows.rowsOf(room)
+                .intStream()
+                .filter(row -> seats.claims(row).listed() != null)
+                .mapToObj(row -> rows.seat(row).participant())
+                .sorted()
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private void dropClaims(Occupancy occupancy, Set<ServerLease> ended) {
-        for (SeatClaim claim : occupancy.claims) {
-            if (ended.contains(claim.lease())) {
-                List<SeatClaim> rest = new ArrayList<>(occupancy.claims);
-                rest.removeIf(each -> ended.contains(each.lease()));
-                setClaims(occupancy, rest);
-                return;
-            }
+    private void dropClaims(int row, Set<ServerLease> ended) {
+        Occupancy rest = seats.claims(row);
+        if (rest.claims().removeIf(claim -> ended.contains(claim.lease()))) {
+            setClaims(rows.seat(row), row, seats.claims(row), rest);
         }
     }
 
-    private void setClaims(Occupancy occupancy, List<SeatClaim> claims) {
-        SeatClaim before = occupancy.listed();
-        if (claims.size() > 1) {
-            shared.add(occupancy);
-        } else if (occupancy.claims.size() > 1) {
-            shared.remove(occupancy);
+    private void setClaims(Seat seat, int row, Occupancy was, Occupancy is) {
+        if (is.isSeatedTwice()) {
+            seatedTwice.add(row);
+        } else if (was.isSeatedTwice()) {
+            seatedTwice.remove(row);
         }
-        count(occupancy, -1);
-        occupancy.claims = List.copyOf(claims);
-        count(occupancy, 1);
-        SeatClaim after = occupancy.listed();
+        count(was, -1);
+        seats.setClaims(row, is);
+        count(is, 1);
+        SeatClaim before = was.listed();
+        SeatClaim after = is.listed();
         if (before == null && after != null) {
-            roomOf(occupancy).listed.add(occupancy.seat.participant());
-            departures.remove(occupancy);
+            list(seat);
+            departures.remove(row);
         } else if (before != null && after == null) {
-            roomOf(occupancy).listed.remove(occupancy.seat.participant());
-            departures.add(occupancy);
+            unlist(seat);
+            departures.add(row);
         }
-        tellPresence(occupancy, before, after);
+        tellPresence(seat, row, before, after);
+    }
+
+    private void list(Seat seat) {
+        listedByRoom.addTo(seat.room(), 1);
+        NavigableSet<String> names = inOrder.get(seat.room());
+        if (names != null) {
+            names.add(seat.participant());
+        }
+    }
+
+    private void unlist(Seat seat) {
+        NavigableSet<String> names = inOrder.get(seat.room());
+        if (listedByRoom.addTo(seat.room(), -1) == 1) {
+            listedByRoom.remove(seat.room());
+            inOrder.remove(seat.room());
+        } else if (names != null) {
+            names.remove(seat.participant());
+        }
     }
 
     /** A reader's list may or may not have shown a join that was not taken up. So it arrives only once it is, and departs regardless. */
-    private void tellPresence(Occupancy occupancy, @Nullable SeatClaim before, @Nullable SeatClaim after) {
-        Seat seat = occupancy.seat;
+    private void tellPresence(Seat seat, int row, @Nullable SeatClaim before, @Nullable SeatClaim after) {
+
         if (before != null && (after == null || after.generation() < before.generation())) {
             watcher.onPresence(seat.at(before.generation()), false);
         }
         if (heardGeneration(after) != 0 && heardGeneration(after) != heardGeneration(before)) {
-            occupancy.arrivedAtRound = rounds;
+            seats.setArrivedAtRound(row, rounds);
             watcher.onPresence(seat.at(heardGeneration(after)), true);
         }
     }
 
     /** Adds a seat to the counts, or with -1 takes it off. */
     private void count(Occupancy occupancy, int change) {
-        for (SeatClaim claim : occupancy.claims) {
+        for (SeatClaim claim : occupancy.claims()) {
             claim.lease().claims += change;
         }
         SeatClaim shown = occupancy.listed();

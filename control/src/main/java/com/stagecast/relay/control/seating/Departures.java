@@ -1,45 +1,48 @@
 package com.stagecast.relay.control.seating;
 
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 
-/** The seats that nobody claims, oldest first, while their assignments are kept. Time is counted in sweeps. */
+/** The rows of the seats that nobody claims, oldest first, while their assignments are kept. Time is counted in sweeps. */
 final class Departures {
     private static final int WHOLE_SWEEPS_KEPT = 6;
 
-    private final SequencedSet<Occupancy> unclaimed = new LinkedHashSet<>();
+    private final Int2LongLinkedOpenHashMap lapsedAtSweep = new Int2LongLinkedOpenHashMap();
     private long sweeps;
 
-    void add(Occupancy occupancy) {
-        occupancy.lapsedAtSweep = sweeps;
-        unclaimed.addLast(occupancy);
+    void add(int row) {
+        lapsedAtSweep.putAndMoveToLast(row, sweeps);
     }
 
-    void addOverdue(Occupancy occupancy) {
-        unclaimed.addFirst(occupancy);
+    void addOverdue(int row) {
+        lapsedAtSweep.putAndMoveToFirst(row, 0);
     }
 
-    void remove(Occupancy occupancy) {
-        unclaimed.remove(occupancy);
+    void remove(int row) {
+        lapsedAtSweep.remove(row);
     }
 
     boolean isEmpty() {
-        return unclaimed.isEmpty();
+        return lapsedAtSweep.isEmpty();
     }
 
     void sweep() {
         sweeps++;
     }
 
-    boolean hasKeptLongEnough(long lapsedAtSweep) {
-        return sweeps - lapsedAtSweep > WHOLE_SWEEPS_KEPT;
+    boolean hasKeptLongEnough(long sinceSweep) {
+        return sweeps - sinceSweep > WHOLE_SWEEPS_KEPT;
     }
 
-    List<Occupancy> overdue(int limit) {
-        return unclaimed.stream()
+    boolean isOverdue(int row) {
+        return hasKeptLongEnough(lapsedAtSweep.getOrDefault(row, sweeps));
+    }
+
+    int[] overdue(int limit) {
+        return lapsedAtSweep
+                .keySet()
+                .intStream()
                 .limit(limit)
-                .takeWhile(each -> hasKeptLongEnough(each.lapsedAtSweep))
-                .toList();
+                .takeWhile(this::isOverdue)
+                .toArray();
     }
 }

@@ -2,86 +2,60 @@ package com.stagecast.relay.control.seating;
 
 import com.stagecast.relay.core.directory.Seat;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The claims on one seat. A stampede goes through these a million times, so they use no streams. */
-final class Occupancy {
-    private static final Comparator<SeatClaim> BY_GENERATION =
-            Comparator.comparingLong(SeatClaim::generation).thenComparing(SeatClaim::kind);
-    private static final Comparator<SeatClaim> HEARING_FIRST =
-            Comparator.comparing(SeatClaim::hears).thenComparing(BY_GENERATION);
-
-    final Seat seat;
-
-    /** Oldest first. Two servers seat one generation while its listener moves, so their reports need no order. */
-    List<SeatClaim> claims = List.of();
-
-    /** The highest generation that is known to have been given out. */
-    long latest;
-
-    /** How many rounds had passed when its listed session arrived. */
-    int arrivedAtRound;
-
-    /** How many sweeps had passed when its last claim ended. */
-    long lapsedAtSweep;
-
-    /** Whether the log may be about to forget its assignment, which then covers no new claim. */
-    boolean isBeingForgotten;
-
-    Occupancy(Seat seat, long latest) {
-        this.seat = seat;
-        this.latest = latest;
-    }
-
+/** The claims on one seat, oldest first. A stampede goes through these a million times, so they use no streams. */
+record Occupancy(List<SeatClaim> claims) {
     /** The claim that lists show. */
     @Nullable
     SeatClaim listed() {
-        return last(HEARING_FIRST);
+        return last(true);
     }
 
     @Nullable
     SeatClaim newest() {
-        return last(BY_GENERATION);
+        return last(false);
     }
 
-    /** Its claims, with a server's report in place of that server's last. A claim that stands keeps its place. */
-    List<SeatClaim> claimsWith(ServerLease lease, Seat.Report report) {
-        List<SeatClaim> reported = new ArrayList<>(2);
-        add(reported, lease, SeatClaim.Kind.SEATED, report.seated());
-        add(reported, lease, SeatClaim.Kind.COVERED, report.covered());
-        add(reported, lease, SeatClaim.Kind.JOINING, report.joining());
-        List<SeatClaim> all = new ArrayList<>(claims.size() + reported.size());
+    /** The same, with a server's report in place of that server's last. A claim that stands keeps its place. */
+    Occupancy with(ServerLease lease, Seat.Report report) {
+        List<SeatClaim> all = new ArrayList<>(claims.size() + 1);
         for (SeatClaim claim : claims) {
-            if (claim.lease() != lease || reported.remove(claim)) {
+            if (claim.lease() != lease || claim.generation() == claim.kind().in(report)) {
                 all.add(claim);
             }
         }
-        all.addAll(reported);
-        return all;
+        for (SeatClaim.Kind kind : SeatClaim.Kind.STRONGEST_FIRST) {
+            SeatClaim reported = new SeatClaim(lease, kind, kind.in(report));
+            if (reported.generation() != 0 && !all.contains(reported)) {
+                all.add(reported);
+            }
+        }
+        return new Occupancy(all);
     }
 
-    static long highestSeated(List<SeatClaim> claims) {
+    long highestSeated() {
         long highest = 0;
         for (SeatClaim claim : claims) {
-            if (claim.kind() == SeatClaim.Kind.SEATED) {
-                highest = Math.max(highest, claim.generation());
-            }
+            highest = Math.max(highest, claim.kind() == SeatClaim.Kind.SEATED ? claim.generation() : 0);
         }
         return highest;
     }
 
-    private static void add(List<SeatClaim> to, ServerLease lease, SeatClaim.Kind kind, long generation) {
-        if (generation != 0) {
-            to.add(new SeatClaim(lease, kind, generation));
+    boolean isSeatedTwice() {
+        int seated = 0;
+        for (SeatClaim claim : claims) {
+            seated += claim.kind() == SeatClaim.Kind.SEATED ? 1 : 0;
         }
+        return seated > 1;
     }
 
-    private @Nullable SeatClaim last(Comparator<SeatClaim> order) {
+    private @Nullable SeatClaim last(boolean hearingFirst) {
         SeatClaim last = null;
         for (SeatClaim claim : claims) {
-            if (last == null || order.compare(claim, last) >= 0) {
+            if (last == null
+                    || ((hearingFirst && claim.hears() != last.hears()) ? claim.hears() : !last.isNewerThan(claim))) {
                 last = claim;
             }
         }

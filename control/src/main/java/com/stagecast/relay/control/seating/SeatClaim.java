@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.seating;
 
 import com.stagecast.relay.core.directory.Seat;
+import java.util.List;
 
 /** One of the generations in a server's {@link Seat.Report}. */
 public record SeatClaim(ServerLease lease, Kind kind, long generation) {
@@ -8,7 +9,21 @@ public record SeatClaim(ServerLease lease, Kind kind, long generation) {
     public enum Kind {
         JOINING,
         COVERED,
-        SEATED
+        SEATED;
+
+        static final List<Kind> STRONGEST_FIRST = List.of(SEATED, COVERED, JOINING);
+
+        long in(Seat.Report report) {
+            return switch (this) {
+                case JOINING -> report.joining();
+                case COVERED -> report.covered();
+                case SEATED -> report.seated();
+            };
+        }
+    }
+
+    boolean isNewerThan(SeatClaim other) {
+        return generation == other.generation ? kind.compareTo(other.kind) > 0 : generation > other.generation;
     }
 
     /** Whether its client has shown that it is there. */

@@ -10,13 +10,17 @@ public final class ServerLease {
     /** Seats that it has lost and not yet given up, with the generations that took them. */
     final Map<Seat, Long> replaced = new LinkedHashMap<>();
 
+    /** Tells it from every other lease of its leader. */
+    final long serial;
+
     int claims;
     int listeners;
 
     private final String server;
     private final long id;
 
-    ServerLease(String server, long id) {
+    ServerLease(String server, long id, long serial) {
+        this.serial = serial;
         this.server = server;
         this.id = id;
     }

@@ -3,6 +3,8 @@ package com.stagecast.relay.control.uplink;
 import com.stagecast.relay.control.uplink.PresenceLog.Event;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -13,7 +15,10 @@ final class PresenceBlock {
     private final byte[] packed;
 
     PresenceBlock(List<Event> events) {
-        rooms = events.stream().mapToLong(Event::room).distinct().sorted().toArray();
+        LongSet named = new LongOpenHashSet();
+        events.forEach(event -> named.add(event.room()));
+        rooms = named.toLongArray();
+        Arrays.sort(rooms);
         packed = new Writer().list(events, this::write).toBytes();
     }
 

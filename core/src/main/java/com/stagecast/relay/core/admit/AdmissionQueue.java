@@ -46,6 +46,7 @@ public final class AdmissionQueue {
     private final Counter turnedAway;
 
     private int finishedSince;
+    private long sweepAtNs;
     private int underWay;
     private int startedInStep;
     private boolean isServing;
@@ -136,10 +137,13 @@ public final class AdmissionQueue {
         }
         rate.count(0, nowNs);
         boolean isDiverted = passage.get() == Passage.DIVERTED;
-        for (FairQueue<Place> kind : List.of(displaced, newcomers)) {
-            for (Place lost : kind.removeOldest(place -> isDiverted || nowNs - place.sinceNs >= DEADLINE_NS)) {
-                turnedAway.increment();
-                lost.join.turnAway(ELSEWHERE);
+        if (isDiverted || nowNs >= sweepAtNs) {
+            sweepAtNs = nowNs + DEADLINE_NS / 16;
+            for (FairQueue<Place> kind : List.of(displaced, newcomers)) {
+                for (Place lost : kind.removeOldest(place -> isDiverted || nowNs - place.sinceNs >= DEADLINE_NS)) {
+                    turnedAway.increment();
+                    lost.join.turnAway(ELSEWHERE);
+                }
             }
         }
         serve();

@@ -53,6 +53,10 @@ public final class Weight {
 
     /** One character outside Latin-1 doubles a whole string. */
     private static long of(String text) {
-        return STRING + (long) text.length() * (text.chars().allMatch(each -> each <= 0xff) ? 1 : 2);
+        int bits = 0;
+        for (int i = 0; i < text.length(); i++) {
+            bits |= text.charAt(i);
+        }
+        return STRING + (long) text.length() * (bits <= 0xff ? 1 : 2);
     }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.core.directory;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -17,10 +19,12 @@ import java.util.function.Function;
  */
 public sealed interface DirectoryMessage {
     /** How many batches a server may have sent, counting from the first that is unanswered. */
-    int WINDOW = 16;
+    int WINDOW = 32;
 
     /** Leaves room in a datagram for the other fields of a message that lists seats. */
     int MAX_SEAT_BYTES = 1150;
+
+    int MAX_GENERATION_BYTES = 9;
 
     /**
      * A cell is named silent while a server's record is further behind than this. So for no longer than this need a server
@@ -171,7 +175,8 @@ public sealed interface DirectoryMessage {
 
     /** An upper bound on what a seat adds to a message that lists it. */
     static int bytesOf(Seat seat) {
-        return new Writer().varint(seat.room()).text(seat.participant()).length() + Long.BYTES + 1;
+        int name = seat.participant().getBytes(UTF_8).length;
+        return Writer.varintBytes(seat.room()) + Writer.varintBytes(name) + name + MAX_GENERATION_BYTES;
     }
 
     /** Cuts a list of things that each name a seat into those that fit a message. */
@@ -192,8 +197,9 @@ public sealed interface DirectoryMessage {
 
     /** An upper bound on what a report adds to a batch, or its verdict to the answer. */
     static int bytesOf(Seat.Report report) {
-        Writer out = new Writer();
-        report.write(out);
-        return Math.max(out.length(), Verdict.MAX_BYTES);
+        int generations = Writer.varintBytes(report.seated())
+                + Writer.varintBytes(report.covered())
+                + Writer.varintBytes(report.joining());
+        return Math.max(bytesOf(report.seat()) - MAX_GENERATION_BYTES + generations, Verdict.MAX_BYTES);
     }
 }

@@ -64,11 +64,17 @@ public final class Writer {
         if (value < 0) {
             throw new IllegalArgumentException("a varint cannot be negative: " + value);
         }
+        int at = reserve(varintBytes(value));
         long rest = value;
         for (; rest >= 0x80; rest >>>= 7) {
-            u8((int) (rest & 0x7f) | 0x80);
+            bytes[at++] = (byte) (rest | 0x80);
         }
-        return u8((int) rest);
+        bytes[at] = (byte) rest;
+        return this;
+    }
+
+    public static int varintBytes(long value) {
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
     }
 
     public Writer raw(byte[] source) {
