@@ -4,6 +4,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -80,7 +81,7 @@ public final class Absences {
 
         /** A server is covered for as long again as it was away, so that a false alarm is short too. */
         boolean isOver(long nowNs) {
-            return nowNs - lastNs >= Math.min(LONGEST_OVERLAP_NS, lastNs - firstNs + RollCall.ABSENT_AFTER_NS);
+            return nowNs - lastNs >= Math.min(LONGEST_OVERLAP_NS, lastNs - firstNs + Budgets.ABSENT_AFTER_NS);
         }
     }
 
@@ -156,7 +157,7 @@ public final class Absences {
         }
         if (hasNews || (!absent.isEmpty() && nowNs >= weighAtNs)) {
             hasNews = false;
-            weighAtNs = nowNs + RollCall.INTERVAL_NS;
+            weighAtNs = nowNs + Budgets.ROLL_CALL_NS;
             weigh(nowNs);
         }
     }
@@ -199,7 +200,7 @@ public final class Absences {
     /** Those whom no believable bridge vouches for. One that came after a server had gone has never heard of it. */
     private Map<String, Long> agreed(long nowNs) {
         List<Call> believed = calls.values().stream()
-                .filter(call -> nowNs - call.heardNs < 2 * RollCall.INTERVAL_NS && !call.owedSinceNs.containsKey(self))
+                .filter(call -> nowNs - call.heardNs < 2 * Budgets.ROLL_CALL_NS && !call.owedSinceNs.containsKey(self))
                 .toList();
         Map<String, Long> agreed = new LinkedHashMap<>();
         believed.forEach(call -> call.owedSinceNs.forEach(agreed::putIfAbsent));

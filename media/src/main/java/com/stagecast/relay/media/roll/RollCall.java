@@ -3,6 +3,7 @@ package com.stagecast.relay.media.roll;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -22,11 +23,6 @@ import java.util.Map;
  * </pre>
  */
 public final class RollCall {
-    /** Two calls may go unanswered, so a death is known in 36 to 54 ms. With a frame's 20, the gap stays under 80. */
-    static final long INTERVAL_NS = 18 * Timing.MS;
-
-    static final long ABSENT_AFTER_NS = INTERVAL_NS * 5 / 2;
-
     /** By then its listeners have seats elsewhere. */
     private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
 
@@ -79,7 +75,7 @@ public final class RollCall {
         if (roll.isEmpty()) {
             return Long.MAX_VALUE;
         } else if (nowNs >= callAtNs) {
-            callAtNs = nowNs + INTERVAL_NS;
+            callAtNs = nowNs + Budgets.ROLL_CALL_NS;
             call(nowNs);
         }
         return callAtNs;
@@ -90,7 +86,7 @@ public final class RollCall {
         out.clear().choice(Topic.ROLL).varint(nowNs / 1000);
         roll.forEach((server, answer) -> {
             long silentNs = nowNs - answer.calledNs;
-            boolean absent = silentNs > ABSENT_AFTER_NS + answer.lagNs;
+            boolean absent = silentNs > Budgets.ABSENT_AFTER_NS + answer.lagNs;
             if (absent || nowNs - answer.restartedNs < TELL_RESTART_NS) {
                 int length = out.length();
                 out.text(server.node()).varint(absent ? (silentNs + answer.lagNs + answer.holdNs) / Timing.MS : 0);

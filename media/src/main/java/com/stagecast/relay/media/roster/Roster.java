@@ -13,6 +13,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * followed it. No join ends another session until it is {@linkplain #takeUp taken up}.
  */
 public final class Roster {
-    /** Outlasts the election of a new leader, and leaves a refused client time to try another cell. */
-    private static final long JOIN_TIMEOUT_NS = 3 * Timing.SECOND;
-
     /** A server's first room has no feed until its subscription has been answered, which may cross an ocean. */
     private static final long FEED_GRACE_NS = 500 * Timing.MS;
 
@@ -224,7 +222,7 @@ public final class Roster {
     public long onTick() {
         long now = env.nowNs();
         while (!committingSinceNs.isEmpty()
-                && now - committingSinceNs.firstEntry().getValue() >= JOIN_TIMEOUT_NS) {
+                && now - committingSinceNs.firstEntry().getValue() >= Budgets.COMMIT_WAIT_NS) {
             refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
         releaseLeftBefore(now - DirectoryMessage.MAX_LAG_NS);

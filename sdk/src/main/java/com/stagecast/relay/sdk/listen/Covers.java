@@ -2,15 +2,13 @@ package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /** Times a listener's requests for cover: repeated until the standby plays, renewed while it does, and ended. */
 final class Covers {
     /** How often a request is repeated through a burst of loss. */
     static final long STEADILY_NS = 40 * Timing.MS;
-
-    /** On a steady link a late answer means a busy standby, which is not asked again sooner than this. */
-    private static final long ANSWER_NS = 62_500_000;
 
     private static final long COVER_NS = Request.COVER_MS * Timing.MS;
 
@@ -44,7 +42,7 @@ final class Covers {
             send(standby, played, nowNs);
             // On a lossy link the request has to go just after a burst ends, or the wait adds to the gap.
             boolean steadily = unsteady && !serverIsBusy && nowNs - sinceNs < COVER_NS;
-            long atLeastNs = serverIsBusy ? Backoff.LONGEST_NS : unsteady ? 0 : ANSWER_NS;
+            long atLeastNs = serverIsBusy ? Backoff.LONGEST_NS : unsteady ? 0 : Budgets.COVER_AGAIN_NS;
             repeatAtNs = backoff.nextNs(atLeastNs, steadily ? STEADILY_NS : Backoff.LONGEST_NS, nowNs);
         }
         return repeatAtNs;

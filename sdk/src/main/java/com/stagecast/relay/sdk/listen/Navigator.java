@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Voucher;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,6 @@ import org.jspecify.annotations.Nullable;
  * a standby at hand, and {@link Search} is set to work when none of those is heard.
  */
 final class Navigator {
-    private static final long SEARCH_WITHOUT_STANDBY_NS = 250 * Timing.MS;
-    private static final long SEARCH_DESPITE_STANDBY_NS = 200 * Timing.MS;
-
-    /** A cell that answers but delivers nothing is left after this and up to a second more, which scatters its crowd. */
-    private static final long LEAVE_CELL_AFTER_NS = 1500 * Timing.MS;
-
     private static final long MOVE_FOR_NS = 5 * Timing.SECOND;
     private static final long LOOK_AGAIN_NS = 50 * Timing.MS;
 
@@ -253,15 +248,17 @@ final class Navigator {
             return Search.Goal.ANOTHER_CELL;
         } else if (cellAnswers) {
             long scatterNs = Math.floorMod(seating.generation(), 1000L) * Timing.MS;
-            return silentNs >= LEAVE_CELL_AFTER_NS + scatterNs ? Search.Goal.ANOTHER_CELL : Search.Goal.NONE;
+            return silentNs >= Budgets.LEAVE_CELL_AFTER_NS + scatterNs ? Search.Goal.ANOTHER_CELL : Search.Goal.NONE;
         } else if (standby != null && server != null && lines.backups.spareAtNs(server) != Long.MAX_VALUE) {
             return Search.Goal.NONE; // the spare is quicker
         } else if (standby != null) {
             Line next = lines.backups.next();
             long inVainNs = next == null ? silentNs : Math.min(silentNs, nowNs - next.dialedNs);
-            return inVainNs >= SEARCH_DESPITE_STANDBY_NS + standby.rttNs() ? Search.Goal.ANY_SERVER : Search.Goal.NONE;
+            return inVainNs >= Budgets.SEARCH_DESPITE_STANDBY_NS + standby.rttNs()
+                    ? Search.Goal.ANY_SERVER
+                    : Search.Goal.NONE;
         }
-        return moving || server == null || silentNs >= SEARCH_WITHOUT_STANDBY_NS
+        return moving || server == null || silentNs >= Budgets.SEARCH_WITHOUT_STANDBY_NS
                 ? Search.Goal.ANY_SERVER
                 : Search.Goal.NONE;
     }

@@ -1,8 +1,8 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * others are dropped: two hellos would be two joins, and the later would replace the earlier.
  */
 final class Race {
-    /**
-     * A server's retry delay speaks for that server alone. After this much of it the listener goes on to others, which may
-     * have had seats all along.
-     */
-    private static final long LONGEST_REST_NS = 1500 * Timing.MS;
-
     private final Owner owner;
     private final List<Address> waiting = new ArrayList<>();
     private final List<Line> running = new ArrayList<>(1);
@@ -64,7 +58,7 @@ final class Race {
 
     /** How long to rest before trying again, if all of these servers have asked to be left alone. */
     long restNs(List<Address> servers, long nowNs) {
-        long restNs = servers.isEmpty() ? 0 : LONGEST_REST_NS;
+        long restNs = servers.isEmpty() ? 0 : Budgets.LONGEST_REST_NS;
         for (Address server : servers) {
             restNs = Math.min(restNs, barredUntilNs.getOrDefault(server, nowNs) - nowNs);
         }
@@ -178,7 +172,7 @@ final class Race {
     }
 
     private long restEndsNs(Line line) {
-        long endsNs = restingSinceNs + LONGEST_REST_NS;
+        long endsNs = restingSinceNs + Budgets.LONGEST_REST_NS;
         return line.busyUntilNs() > endsNs && !line.isQueued() ? endsNs : Long.MAX_VALUE;
     }
 

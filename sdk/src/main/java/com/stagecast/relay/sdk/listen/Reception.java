@@ -3,6 +3,7 @@ package com.stagecast.relay.sdk.listen;
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Failover.Grade;
 
@@ -10,9 +11,6 @@ import com.stagecast.relay.sdk.listen.Failover.Grade;
 final class Reception {
     /** On a clean link of up to 20 ms: a 35 ms promise, this, and a round trip to the standby come to 80 ms. */
     private static final long LEAST_SLACK_NS = 25 * Timing.MS;
-
-    /** The wait and the round trip to the standby fit in this, which leaves 110 of the promised 500 ms for jitter and a lost request. */
-    private static final long LONGEST_DETOUR_NS = 390 * Timing.MS;
 
     /** The cell notices a death without us, so a nearly full server can be given this much, rather than all ask for help. */
     private static final long HICCUP_NS = 60 * Timing.MS;
@@ -256,12 +254,13 @@ final class Reception {
             promiseNs = head.nextMs() * Timing.MS;
             long slackNs = Math.max(LEAST_SLACK_NS, 15 * Timing.MS + rttNs / 2);
             boolean unsteady = lossy || longestQueueNs > LEAST_SLACK_NS / 2;
-            long wantedNs = unsteady || busy ? LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
+            long wantedNs =
+                    unsteady || busy ? Budgets.LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
             // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
             long leastNs = (head.lull() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
             // In speech the gap runs from the last new frame: a beacon, a copy or a late answer does not start it
             // afresh.
-            long detourNs = LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - gapSinceNs);
+            long detourNs = Budgets.LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - gapSinceNs);
             promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
             if (feedAlive) { // copies buy no time, nor does a beacon in speech where datagrams are lost
                 boolean mayOwe = !head.lull() && gapSinceNs != nowNs && (lossy || namesMissing || newFrameNs == nowNs);

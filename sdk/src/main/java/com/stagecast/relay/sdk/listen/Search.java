@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Ticket;
 import com.stagecast.relay.protocol.time.Jitter;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -28,14 +29,6 @@ import org.jspecify.annotations.Nullable;
  * and slow down as it goes on, so that a crowd that was refused together comes back apart.
  */
 final class Search implements Locator.Events, Race.Owner {
-    private static final long OFFER_WAIT_NS = 350 * Timing.MS;
-
-    /** Outlasts four hellos. If our address has changed since the offer, the server drops them all without a word. */
-    private static final long FIRST_ANSWER_WAIT_NS = 640 * Timing.MS;
-
-    /** A server that is working on a join says so whenever the hello is repeated. */
-    private static final long ANSWER_WAIT_NS = 1200 * Timing.MS;
-
     private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
 
     /** A room that has just been made may be news to a door. */
@@ -289,7 +282,7 @@ final class Search implements Locator.Events, Race.Owner {
 
     private void enter(String serversCell, List<Address> servers, long nowNs) {
         candidateCell = serversCell;
-        offerWaitNs = OFFER_WAIT_NS + Math.min(OFFER_WAIT_NS, Math.max(answerNs, nowNs - askedNs));
+        offerWaitNs = Budgets.OFFER_WAIT_NS + Math.min(Budgets.OFFER_WAIT_NS, Math.max(answerNs, nowNs - askedNs));
         List<Address> ranked = servers.stream()
                 .filter(server -> !server.equals(skipped))
                 .sorted(Comparator.comparing(failing::contains))
@@ -416,7 +409,8 @@ final class Search implements Locator.Events, Race.Owner {
 
     @Override
     public long giveUpNs(Line dialled) {
-        long helloWaitNs = dialled.isHelloAnswered() ? ANSWER_WAIT_NS : FIRST_ANSWER_WAIT_NS + dialled.rttNs();
+        long helloWaitNs =
+                dialled.isHelloAnswered() ? Budgets.ANSWER_WAIT_NS : Budgets.FIRST_ANSWER_WAIT_NS + dialled.rttNs();
         long waitNs = dialled.hasSaidHello() ? helloWaitNs : offerWaitNs;
         // After failures the network is more likely lossy than the server dead, and an abandoned join costs a seat.
         waitNs = Math.max(waitNs * (1 + Math.min(failures, 2)), 2 * jam.waitNs(env.nowNs()));

@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
@@ -12,7 +13,7 @@ final class Warnings {
     private static final long LEAST_RTT_NS = 100 * Timing.MS;
 
     /** The promised 500 ms, less a margin for timers. */
-    private static final long LONGEST_GAP_NS = 490 * Timing.MS;
+    private static final long LONGEST_GAP_NS = Budgets.GAP_NS - 10 * Timing.MS;
 
     private static final long NEVER = Long.MAX_VALUE;
 

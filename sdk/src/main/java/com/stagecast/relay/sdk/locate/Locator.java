@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.time.Jitter;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * finds something or is stopped. No single door is believed when it says no, and each attempt starts at another.
  */
 public final class Locator {
-    private static final long DOOR_ROUND_NS = 130 * Timing.MS;
     private static final long SAME_DOOR_AFTER_NS = 350 * Timing.MS;
 
     /** A round grows by one part in this many of the silence so far. */
@@ -317,7 +317,8 @@ public final class Locator {
         for (Address door : nextDoors(current)) {
             ask(current, door, hasFailed ? Locate.Step.AGAIN : Locate.Step.FIRST);
         }
-        long roundNs = Math.max(DOOR_ROUND_NS, SAME_DOOR_AFTER_NS / Math.max(doors.size(), learnedDoors.size()));
+        long roundNs =
+                Math.max(Budgets.DOOR_ROUND_NS, SAME_DOOR_AFTER_NS / Math.max(doors.size(), learnedDoors.size()));
         roundNs = Math.min(LONGEST_DOOR_ROUND_NS, roundNs + (nowNs - current.startedNs) / SLOWING);
         dueNs = nowNs + Math.max(roundNs + Math.floorMod(current.nonce, roundNs / 4), leastRoundNs);
         if (isOverdue) {

@@ -19,6 +19,7 @@ import com.stagecast.relay.media.voice.seat.Seats;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -30,10 +31,6 @@ import org.jspecify.annotations.Nullable;
  * by the directory; only then is it acknowledged. Every stage is bounded, and every way out of one frees the seat.
  */
 public final class Admission {
-
-    /** A cell that cannot get the room refuses in time for the listener to try another. */
-    private static final long FEED_WAIT_NS = Timing.SECOND;
-
     /** After an outage that all cells shared, those who were looking for a better one must find their own back first. */
     private static final long AFTER_OUTAGE_NS = 800 * Timing.MS;
 
@@ -145,7 +142,7 @@ public final class Admission {
             } else if (applicant.isWaiting()) {
                 Seat seat = applicant.seatFor(saved);
                 seats.reserve(seat);
-                commit(new Unfed(seat, null, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
+                commit(new Unfed(seat, null, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
             }
         });
     }
@@ -207,7 +204,7 @@ public final class Admission {
         Seat seat = applicant.seatFor(pass);
         seats.reserve(seat);
 
-        commit(new Unfed(seat, receipt, begunNs, env.nowNs() + FEED_WAIT_NS), env.nowNs());
+        commit(new Unfed(seat, receipt, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
         return null;
     }
 

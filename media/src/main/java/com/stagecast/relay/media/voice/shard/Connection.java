@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Connection {
     private static final long LEASE_NS = Request.LEASE_MS * Timing.MS;
-
-    /** In a rush many give up on a join before its welcome arrives, and audio to those only lengthens the rush. */
-    private static final long FIRST_LEASE_NS = 2500 * Timing.MS;
 
     /** A listener who needs its standby at once sends a ping and a request for cover with its hello. */
     private static final int MOST_EARLY_REQUESTS = 4;
@@ -225,7 +223,9 @@ public final class Connection {
 
     /** A listener who needs its standby at once pings it with the hello, and may yet lose the welcome. */
     private boolean mayPrecedeWelcome(Request.Ping ping, Greeting sent, long nowNs) {
-        return standing() == Standing.STANDING_BY && !ping.wantsSeat() && nowNs - sent.helloNs() < FIRST_LEASE_NS;
+        return standing() == Standing.STANDING_BY
+                && !ping.wantsSeat()
+                && nowNs - sent.helloNs() < Budgets.FIRST_LEASE_NS;
     }
 
     /** Nothing but a challenge goes to an address until it has answered one, however authentic the request. */
@@ -259,7 +259,7 @@ public final class Connection {
 
     /** A standby sends nothing, so it waits as long as the listener takes it to. */
     private long firstLeaseNs() {
-        return standing() == Standing.STANDING_BY ? LEASE_NS : FIRST_LEASE_NS;
+        return standing() == Standing.STANDING_BY ? LEASE_NS : Budgets.FIRST_LEASE_NS;
     }
 
     private void sit() {
