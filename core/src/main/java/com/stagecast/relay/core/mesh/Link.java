@@ -11,6 +11,9 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * stays the same while that node restarts.
  */
 public final class Link {
+    /** How many of a broker's threads can {@linkplain #sendBulk send in bulk}. */
+    public static final int BULK_THREADS = 9;
+
     static final long PING_INTERVAL_NS = 200 * Timing.MS;
     static final long DOWN_AFTER_NS = 3 * PING_INTERVAL_NS + 100 * Timing.MS;
 
@@ -45,8 +51,8 @@ public final class Link {
     private @Nullable Credential credential;
     private @Nullable Session displaced;
     private @Nullable Credential displacedCredential;
-    private @Nullable Session bulk;
-    private @Nullable Session displacedBulk;
+    private volatile List<Session> bulk = List.of();
+    private List<Session> displacedBulk = List.of();
     private int vettedSerial;
     private PeerClock clock = new PeerClock();
     private WallCredit wall = new WallCredit(clock);
@@ -185,24 +191,36 @@ public final class Link {
     }
 
     /**
-     * The same for what may come faster than the other end can take it. It goes under a second session, whose number
-     * {@linkplain Steering steers} it to another socket, so that it cannot crowd out the link's other messages.
+     * The same for what may come to a bridge faster than it can take it. That goes under other sessions, whose numbers
+     * {@linkplain Steering steer} it to another socket, so that it cannot crowd out the link's other messages. Each of the
+     * broker's threads has such a session, so this is the one method that they may all call, each with its own number.
      */
-    public void sendBulk(Writer message) {
-        if (bulk != null) {
-            bulk.send(env, message);
+    public void sendBulk(int thread, Env ofThread, Writer message) {
+        List<Session> sessions = bulk;
+        if (!sessions.isEmpty()) {
+            sessions.get(thread).send(ofThread, message);
         }
     }
 
-    @Nullable
-    Session bulk() {
-        return bulk;
+    /** Those on which the other end may send. */
+    Stream<Session> inboundSessions() {
+        return Stream.concat(Stream.ofNullable(session), dialed ? bulk.stream() : Stream.ofNullable(displaced));
     }
 
-    /** For the number of one of its sessions. */
+    /** For the number of one of those. */
     @Nullable
     Session session(long id) {
-        return bulk != null && bulk.id() == id ? bulk : isDisplaced(id) ? displaced : session;
+        if (isDisplaced(id)) {
+            return displaced;
+        }
+        return session == null || session.id() == id ? session : bulk.get((int) (~session.id() ^ id));
+    }
+
+    private List<Session> deriveBulk(Session first) {
+        boolean joinsBrokerAndBridge = role == (dialed ? Role.BROKER : Role.BRIDGE);
+        return IntStream.range(0, joinsBrokerAndBridge ? BULK_THREADS : 0)
+                .mapToObj(thread -> first.derive(~first.id() ^ thread))
+                .toList();
     }
 
     @Nullable
@@ -269,13 +287,14 @@ public final class Link {
 
     /** Forgets its sessions, so that nothing more is sent on them. */
     void cut() {
-        session = displaced = bulk = displacedBulk = null;
+        session = displaced = null;
+        bulk = displacedBulk = List.of();
         credential = displacedCredential = null;
     }
 
     void start(Session newSession, Credential newCredential) {
-        Session newBulk = newSession.equals(displaced) ? displacedBulk : newSession.derive(~newSession.id());
-        displacedBulk = dialed ? null : bulk;
+        List<Session> newBulk = newSession.equals(displaced) ? displacedBulk : deriveBulk(newSession);
+        displacedBulk = bulk;
         bulk = newBulk;
         displaced = dialed ? null : session;
         displacedCredential = dialed ? null : credential;

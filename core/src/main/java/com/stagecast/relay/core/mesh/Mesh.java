@@ -285,17 +285,12 @@ public final class Mesh implements Machine {
     private void start(Link link, Session session, Credential credential) {
         endSessions(link);
         link.start(session, credential);
-        sessionsOf(link).forEach(each -> bySession.put(each.id(), link));
+        link.inboundSessions().forEach(each -> bySession.put(each.id(), link));
         ping(link);
     }
 
     private void endSessions(Link link) {
-        sessionsOf(link).forEach(each -> bySession.remove(each.id()));
-    }
-
-    private static Stream<Session> sessionsOf(Link link) {
-        return Stream.of(link.session(), link.displaced(), link.isDialed() ? link.bulk() : null)
-                .flatMap(Stream::ofNullable);
+        link.inboundSessions().forEach(each -> bySession.remove(each.id()));
     }
 
     private void tendLinks(long now) {

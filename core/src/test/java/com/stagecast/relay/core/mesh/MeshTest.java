@@ -222,10 +222,12 @@ class MeshTest {
         List<Integer> arrived = new ArrayList<>();
         meshes.get(BRIDGE).on(Topic.STREAM, (_, message) -> arrived.add(message.u8()));
 
-        link.sendBulk(new Writer().choice(Topic.STREAM).u8(1));
+        link.sendBulk(
+                0, processes.get(BROKER), new Writer().choice(Topic.STREAM).u8(1));
         link.start(first.derive(7), link.credential());
         link.start(first, link.credential());
-        link.sendBulk(new Writer().choice(Topic.STREAM).u8(2));
+        link.sendBulk(
+                0, processes.get(BROKER), new Writer().choice(Topic.STREAM).u8(2));
         world.runFor(10 * MS);
 
         assertThat(arrived).containsExactly(1, 2);

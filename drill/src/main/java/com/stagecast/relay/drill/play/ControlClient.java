@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlClient {
     /** Calls that come in bulk wait their turn, as they would in a backend with a pool of connections. */
-    private static final int MOST_IN_FLIGHT = 128;
+    private static final int LEAST_POOL = 128;
+
+    /** A larger show has a larger backend, or its rooms could not open in time through a far registry. */
+    private static final int ROOMS_A_CONNECTION = 30;
 
     private static final long RETRY_NS = 50 * Timing.MS;
 
@@ -106,7 +109,8 @@ final class ControlClient {
     }
 
     private void drain() {
-        while (inFlight < MOST_IN_FLIGHT && !waiting.isEmpty()) {
+        int most = Math.max(LEAST_POOL, stage.scenario.scale().rooms() / ROOMS_A_CONNECTION);
+        while (inFlight < most && !waiting.isEmpty()) {
             waiting.remove().run();
         }
     }

@@ -23,6 +23,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
+import java.util.Objects;
 
 /**
  * Takes speakers' frames and sends one copy to each cell that wants them. This is where the floor is enforced: a frame
@@ -30,6 +31,8 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
  * under a {@link Lease}, which bounds how stale that catalog can be.
  */
 public final class Broker implements Machine {
+    public static final int MOST_THREADS = Link.BULK_THREADS - 1;
+
     private static final long LONGEST_QUIET_NS = 100 * Timing.MS;
 
     private final Env env;
@@ -42,14 +45,15 @@ public final class Broker implements Machine {
     private final Witness witness;
     private final Filing filing;
     private final Publisher bridges;
+    private final Flows flows;
     private final Speakers speakers;
     private final CensusTaker census;
     private final Counter admitted;
     private long rollCallAtNs;
 
-    public Broker(NodeContext context) {
+    /** @param threads how many read speakers, up to {@link #MOST_THREADS}. With more than one, the hub has another of its own */
+    public Broker(NodeContext context, int threads) {
         env = context.env();
-        env.readNodesFirst();
         self = context.self();
         mesh = new Mesh(context, Role.BROKER);
         lease = new Lease(env, mesh, self, context.syncedVersion().getAsLong());
@@ -63,9 +67,10 @@ public final class Broker implements Machine {
         RoomSizes sizes = new RoomSizes(env, mesh);
         bridges = new Publisher(
                 env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
-        Triage triage = new Triage(env, mesh.catalog(), airtime, sizes);
+        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
-        speakers = new Speakers(context, mesh, lease, airtime, microphones, triage, bridges.homecoming(), this::admit);
+        speakers = new Speakers(
+                context, mesh, lease, airtime, microphones, sizes, flows, witness, bridges.homecoming(), new Gate());
         census = new CensusTaker(mesh, airtime, microphones);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);
@@ -85,7 +90,7 @@ public final class Broker implements Machine {
 
     @Override
     public void onDatagram(Address from, Reader datagram) {
-        mesh.onDatagram(from, datagram);
+        flows.onDatagram(from, datagram);
     }
 
     @Override
@@ -94,10 +99,11 @@ public final class Broker implements Machine {
         holdover.onTick();
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
+            speakers.collect();
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
-        return Math.min(nextNs, filing.onTick(env.nowNs()));
+        return Math.min(nextNs, Math.min(flows.onTick(), filing.onTick(env.nowNs())));
     }
 
     private boolean admit(long roomId, String speaker, FrameBuffer frame) {
@@ -120,8 +126,8 @@ public final class Broker implements Machine {
         if (frame.isTooOld(now)) {
             return refuse("too_old");
         }
-        witness.onAdmitted(roomId, frame);
-        tenure.onAdmitted(frame);
+        witness.onAdmitted(roomId, frame.expiresNs());
+        tenure.onAdmitted(frame.expiresNs());
         admitted.increment();
         bridges.publish(roomId, frame.via(self.lane(), tenure.epoch), !room.isMain());
         return true;
@@ -172,6 +178,23 @@ public final class Broker implements Machine {
                 witness.onClose(from, close);
             }
             default -> throw new MalformedException("not a message for a broker");
+        }
+    }
+
+    private final class Gate implements Uplinks.Gate {
+        @Override
+        public boolean admit(long room, String speaker, FrameBuffer frame) {
+            return Broker.this.admit(room, speaker, frame);
+        }
+
+        /** Not while admission depends on the time, as under a notice. A main room's frames go on the link's first session, which is the hub's. */
+        @Override
+        public void offerFlow(Connection connection, FrameBuffer frame) {
+            Room room = Objects.requireNonNull(mesh.catalog().room(connection.microphone.room));
+            Slot slot = Objects.requireNonNull(mesh.catalog().slot(room.slot(self.lane())));
+            if (holds(slot) && !room.notice().isGiven() && !room.isMain()) {
+                flows.open(connection.flow, room, Objects.requireNonNull(tenures.admit(slot, frame, env.nowNs())));
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.Origin;
@@ -44,6 +45,7 @@ final class Connection {
     final Lateness expiry = new Lateness();
 
     final WallCredit wall = new WallCredit(clock);
+    final Flow flow;
     long heardNs;
     Supply supply;
     boolean rests;
@@ -66,7 +68,9 @@ final class Connection {
     private long audioNs = Long.MIN_VALUE;
     private boolean saysLate;
 
-    Connection(Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone, long nowNs) {
+    Connection(
+            Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone, Witness witness, Env env) {
+        long nowNs = env.nowNs();
         this.session = session;
         this.claims = claims;
         this.hello = hello;
@@ -79,6 +83,7 @@ final class Connection {
         openedNs = nowNs;
         heardNs = nowNs;
         falteredNs = nowNs;
+        flow = new Flow(env, this, allowance, witness);
     }
 
     /** Whether its source was live at the other broker when it dialled this one. */
@@ -163,6 +168,7 @@ final class Connection {
     void onClock(Address from, long askedNs, long readingUs, long nowNs) {
         if (from.equals(onTrial) && askedNs == trialAskedNs) {
             session.moveTo(from);
+            flow.peer = from;
             onTrial = null;
         }
         clock.onAnswer(askedNs, readingUs, nowNs);

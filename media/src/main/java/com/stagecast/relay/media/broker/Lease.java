@@ -35,7 +35,10 @@ final class Lease {
     private final Grantor registry = new Grantor();
     private final Map<String, Grantor> byVoter = new HashMap<>();
     private final Writer out = new Writer();
-    private long untilNs;
+
+    /** The threads of {@link Flows} read it too. */
+    private volatile long untilNs;
+
     private long askAtNs;
     private long reckonedVersion;
 

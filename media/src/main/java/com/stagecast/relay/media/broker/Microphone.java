@@ -27,11 +27,8 @@ final class Microphone {
     /** Whether its speaker must hear of the floor's next change, having perhaps been told that it is theirs. */
     boolean wasToldOfFloor;
 
-    /** Whether its speaker had or was getting the floor of a main room, when last sent a status. */
-    boolean holdsMainRoom;
-
-    /** Whether {@link Triage} made the hole before its next frame. Asking for those would only bring the work back. */
-    boolean wasShed;
+    /** For {@link Triage}, as of its last status. */
+    long patienceNs = Triage.WITHOUT_FLOOR_NS;
 
     // The CensusTaker's notes.
     int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;
@@ -74,6 +71,7 @@ final class Microphone {
 
     /** A source that has left, and comes back waiting, is not live for having been so when this broker last saw it. */
     void add(Connection connection, long nowNs) {
+        recall();
         hasSource &= !connection.defers || connections.stream().anyMatch(this::isLive);
         boolean mayBeReplaced = connection.hello.base() != 0;
         if (numbering.checkTenure() || (connections.isEmpty() && (mayBeReplaced || !numbering.isRead()))) {
@@ -125,6 +123,7 @@ final class Microphone {
      * @param isLeased whether this broker is sure that it holds the room's slot, and so may give out bases
      */
     void claim(Connection connection, boolean isLeased, long nowNs) {
+        recall();
         // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
         // one.
         boolean mayNumber = isLeased && !connection.mayBeReplaced;
@@ -198,6 +197,7 @@ final class Microphone {
      * reach only one broker would otherwise take the air from each other without end.
      */
     private boolean weighAgainst(Checkpoint told, long nowNs) {
+        recall();
         boolean renumbered = outrankIfEarlier(told.application());
         boolean collides =
                 unconfirmed && told.source() != source && told.sequence() / Checkpoint.STEP == base / Checkpoint.STEP;
@@ -362,10 +362,28 @@ final class Microphone {
     void onAdmitted(FrameBuffer frame) {
         admitted.add(frame.sequence());
         knowsCount = true;
-        wasShed = false;
+
         newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;
         numbering.onAdmitted(frame, source, base);
         bytesSinceRoll += frame.payloadBytes();
+    }
+
+    /** Closes its {@link Flow}, so that the next frame is judged afresh. */
+    private void recall() {
+        connections.forEach(each -> each.flow.close());
+    }
+
+    void copyAdmittedTo(ReplayWindow window) {
+        window.set(admitted);
+    }
+
+    /** Its {@link Flow} has admitted more frames. */
+    void onFlowed(ReplayWindow window, long mediaUs, long bytes) {
+        if (window.highest() > highest()) {
+            admitted.set(window);
+            newestMediaUs = mediaUs;
+        }
+        bytesSinceRoll += bytes;
     }
 
     /** Call it at each roll. Says whether any frame was admitted since the last. */

@@ -32,7 +32,8 @@ final class Speakers implements Guests {
     private final Env env;
     private final Microphones microphones;
     private final WallClocks wallClocks;
-    private final Triage triage;
+    private final Flows flows;
+    private final Witness witness;
     private final Homecoming homecoming;
     private final Uplinks uplinks;
     private final LongTokens longTokens;
@@ -48,18 +49,23 @@ final class Speakers implements Guests {
             Lease lease,
             Airtime airtime,
             Microphones microphones,
-            Triage triage,
+            RoomSizes sizes,
+            Flows flows,
+            Witness witness,
             Homecoming homecoming,
             Uplinks.Gate gate) {
         this.env = context.env();
         this.microphones = microphones;
         wallClocks = mesh.wallClocks();
-        this.triage = triage;
+        this.flows = flows;
+        this.witness = witness;
         this.homecoming = homecoming;
         uplinks = new Uplinks(env, gate);
         longTokens = new LongTokens(env);
-        statuses = new Statuses(context, mesh, lease, airtime, microphones, bySession.values(), this::disconnect);
+        statuses =
+                new Statuses(context, mesh, lease, airtime, microphones, sizes, bySession.values(), this::disconnect);
         authentication = new Authentication(context, mesh, lease, statuses, longTokens, this::connect);
+        flows.readWith(this::onMessage);
     }
 
     @Override
@@ -85,20 +91,25 @@ final class Speakers implements Guests {
 
     @Override
     public void onDatagram(Address from, int type, long session, Reader datagram) {
-        long now = env.nowNs();
         Connection connection = bySession.get(session);
         if (connection == null && type == Datagram.SEALED && longTokens.onDatagram(session, datagram)) {
             return;
         }
-        if (connection != null && triage.sheds(connection.microphone, now)) {
-            connection.microphone.wasShed = true;
-            // Or its backup would take over, for a silence that was this broker's doing.
-            connection.heardNs = from.equals(connection.session.peer()) ? now : connection.heardNs;
+        if (connection != null && !takeBack(connection)) {
             return;
         }
         Reader in = connection == null || type != Datagram.SEALED ? null : connection.session.open(datagram);
         if (connection == null || in == null) {
             env.counters().dropped("unknown_session").increment();
+            return;
+        }
+        onMessage(connection, from, in);
+    }
+
+    private void onMessage(Connection connection, Address from, Reader in) {
+        long now = env.nowNs();
+        // It may have ended while the message was on its way from a forwarder.
+        if (!connection.equals(bySession.get(connection.session.id())) || !takeBack(connection)) {
             return;
         }
         if (!connection.spend(now)) {
@@ -117,6 +128,15 @@ final class Speakers implements Guests {
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");
         }
+    }
+
+    /** It fails only if a later datagram has overtaken this one, and is being forwarded this very moment. This one is then lost. */
+    private boolean takeBack(Connection connection) {
+        boolean isOurs = connection.flow.close();
+        if (!isOurs) {
+            env.counters().dropped("broker_behind").increment();
+        }
+        return isOurs;
     }
 
     private void onClock(Connection connection, Address from, Reader in, long nowNs) {
@@ -147,6 +167,11 @@ final class Speakers implements Guests {
         return Math.min(sweepAtNs, statuses.onTick(now));
     }
 
+    /** Brings the records of speakers up to date with what the forwarders have heard. */
+    void collect() {
+        bySession.values().forEach(each -> each.flow.collect());
+    }
+
     int connections() {
         return bySession.size();
     }
@@ -161,12 +186,13 @@ final class Speakers implements Guests {
         if (microphone.connections.size() == MAX_CONNECTIONS_EACH) {
             disconnect(microphone.leastNeeded());
         }
-        Connection connection = new Connection(session, claims, hello, microphone, env.nowNs());
+        Connection connection = new Connection(session, claims, hello, microphone, witness, env);
         if (sureOfRoom) {
             connection.confirmRoom();
         }
         microphone.add(connection, env.nowNs());
         bySession.put(session.id(), connection);
+        flows.add(connection);
         if (turnedAway) { // not at the refusal itself, or strangers could keep a broker from being ready
             turnedAway = false;
             homecoming.onMoreToCome(env.nowNs());
@@ -175,6 +201,7 @@ final class Speakers implements Guests {
     }
 
     private void disconnect(Connection connection) {
+        flows.remove(connection);
         bySession.remove(connection.session.id());
         statuses.forget(connection);
         connection.microphone.connections.remove(connection);

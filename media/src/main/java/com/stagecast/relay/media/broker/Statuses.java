@@ -35,6 +35,7 @@ final class Statuses {
     private final Lease lease;
     private final Airtime airtime;
     private final Microphones microphones;
+    private final RoomSizes sizes;
     private final Collection<Connection> connections;
     private final Consumer<Connection> disconnect;
     private final Writer out = new Writer();
@@ -49,6 +50,7 @@ final class Statuses {
             Lease lease,
             Airtime airtime,
             Microphones microphones,
+            RoomSizes sizes,
             Collection<Connection> connections,
             Consumer<Connection> disconnect) {
         this.context = context;
@@ -57,6 +59,7 @@ final class Statuses {
         this.lease = lease;
         this.airtime = airtime;
         this.microphones = microphones;
+        this.sizes = sizes;
         this.connections = connections;
         this.disconnect = disconnect;
         mesh.feed().watch(this::onChange);
@@ -107,9 +110,18 @@ final class Statuses {
             inform(room.id());
         } else if (entry instanceof RemovedParticipant removed) {
             inform(microphones.find(removed.room(), removed.participant()));
-        } else if (entry == null || entry instanceof Slot) {
+        } else if (entry instanceof Slot slot) {
+            news.start(connections.stream()
+                    .filter(each -> uses(each.microphone, slot))
+                    .toList());
+        } else if (entry == null) {
             news.start(connections);
         }
+    }
+
+    private boolean uses(Microphone microphone, Slot slot) {
+        Room room = catalog.room(microphone.room);
+        return room != null && room.slot(slot.lane()) == slot.id();
     }
 
     /** A room may have thousands of speakers, and its floor is news only to those who gain or lose it. */
@@ -155,7 +167,8 @@ final class Statuses {
         }
         boolean hasOrGetsTheFloor = airtime.concerns(room, microphone.speaker);
         microphone.wasToldOfFloor |= hasOrGetsTheFloor;
-        microphone.holdsMainRoom = hasOrGetsTheFloor && room.isMain();
+        microphone.patienceNs = hasOrGetsTheFloor ? Triage.patienceNs(room, sizes) : Triage.WITHOUT_FLOOR_NS;
+        connection.flow.patienceNs = microphone.patienceNs;
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
                 env.nowNs(),

@@ -24,8 +24,8 @@ final class Tenures {
             this.epoch = epoch;
         }
 
-        void onAdmitted(FrameBuffer frame) {
-            playableUntilNs = Math.max(playableUntilNs, frame.expiresNs());
+        void onAdmitted(long expiresNs) {
+            playableUntilNs = Math.max(playableUntilNs, expiresNs);
         }
     }
 

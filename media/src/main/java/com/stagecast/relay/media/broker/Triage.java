@@ -1,11 +1,11 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Chooses whose datagrams a broker that cannot keep up leaves unopened. Otherwise its socket would choose, and drop the
@@ -14,7 +14,7 @@ import com.stagecast.relay.protocol.wire.Timing;
  */
 final class Triage {
     /** These waits are short, since a socket holds only 150 ms of what a busy broker reads. */
-    private static final long WITHOUT_FLOOR_NS = 50 * Timing.MS;
+    static final long WITHOUT_FLOOR_NS = 50 * Timing.MS;
 
     private static final long WITH_FLOOR_NS = 80 * Timing.MS;
     private static final long FOR_EACH_DOUBLING_NS = 4 * Timing.MS;
@@ -27,61 +27,70 @@ final class Triage {
     /** A socket with the default buffer holds about 6,000, which a fast broker reads in less than the waits above. */
     private static final int DEEP_BACKLOG = 512;
 
+    private static final long OF_MAIN_ROOM = Long.MAX_VALUE;
+    private static final long OF_LARGEST_ROOM = Long.MAX_VALUE - 1;
+
     private final Env env;
-    private final Catalog catalog;
-    private final Airtime airtime;
-    private final RoomSizes rooms;
     private final Counter shed;
+    private final AtomicLong mainRoomUntilNs;
     private final long[] readNs = new long[DEEP_BACKLOG];
     private int nextRead;
-    private long mainRoomUntilNs;
     private int dropsWithoutFloor;
 
-    Triage(Env env, Catalog catalog, Airtime airtime, RoomSizes rooms) {
+    Triage(Env env) {
+        this(env, new AtomicLong());
+    }
+
+    private Triage(Env env, AtomicLong mainRoomUntilNs) {
         this.env = env;
-        this.catalog = catalog;
-        this.airtime = airtime;
-        this.rooms = rooms;
+        this.mainRoomUntilNs = mainRoomUntilNs;
         shed = env.counters().dropped("broker_behind");
     }
 
-    /** Whether to drop a datagram from this speaker. */
-    boolean sheds(Microphone from, long nowNs) {
+    /** The same for the socket of another thread. */
+    Triage on(Env thread) {
+        return new Triage(thread, mainRoomUntilNs);
+    }
+
+    /** How long the datagrams of a speaker who has or is getting this room's floor may have waited. */
+    static long patienceNs(Room room, RoomSizes sizes) {
+        if (room.isMain()) {
+            return OF_MAIN_ROOM;
+        }
+        int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(sizes.sessions(room.id()));
+        return sizes.isLargest(room.id()) ? OF_LARGEST_ROOM : WITH_FLOOR_NS + doublings * FOR_EACH_DOUBLING_NS;
+    }
+
+    static boolean isNeverShed(long patienceNs) {
+        return patienceNs == OF_MAIN_ROOM;
+    }
+
+    /** Whether to drop the datagram at hand. */
+    boolean sheds(long patienceNs, long nowNs) {
         long waitedNs = env.behindNs();
         // It had come already when the datagram that many before it was read.
         boolean isDeep = nowNs - waitedNs < readNs[nextRead];
         readNs[nextRead] = nowNs;
         nextRead = (nextRead + 1) % DEEP_BACKLOG;
-        if (from.holdsMainRoom) {
-            mainRoomUntilNs = nowNs + 2 * SpeakMessage.Ping.REST_NS;
+        if (isNeverShed(patienceNs)) {
+            mainRoomUntilNs.set(nowNs + 2 * SpeakMessage.Ping.REST_NS);
             return false;
         }
-        if (isDeep && nowNs < mainRoomUntilNs) {
+        boolean sheds =
+                (isDeep && nowNs < mainRoomUntilNs.get()) || (waitedNs > patienceNs && isWorthDropping(patienceNs));
+        if (sheds) {
             shed.increment();
-            return true;
         }
-        if (waitedNs <= WITHOUT_FLOOR_NS) {
-            return false;
-        }
-        if (!hasOrGetsTheFloor(from)) {
+        return sheds;
+    }
+
+    private boolean isWorthDropping(long patienceNs) {
+        if (patienceNs == WITHOUT_FLOOR_NS) {
             dropsWithoutFloor = Math.min(dropsWithoutFloor + 1, MOST_DROPS_KEPT);
-        } else if (isSpared(from.room, waitedNs)) {
-            return false;
         } else if (dropsWithoutFloor >= DROPS_FOR_A_FRAME) {
             dropsWithoutFloor -= DROPS_FOR_A_FRAME;
             return false;
         }
-        shed.increment();
         return true;
-    }
-
-    private boolean hasOrGetsTheFloor(Microphone microphone) {
-        Room room = catalog.room(microphone.room);
-        return room != null && airtime.concerns(room, microphone.speaker);
-    }
-
-    private boolean isSpared(long room, long waitedNs) {
-        int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rooms.sessions(room));
-        return rooms.isLargest(room) || waitedNs <= WITH_FLOOR_NS + doublings * FOR_EACH_DOUBLING_NS;
     }
 }

@@ -16,9 +16,12 @@ final class Uplinks {
     private final Writer out = new Writer();
     private final FrameBuffer frame = new FrameBuffer();
 
-    /** Forwards a frame if its speaker may be heard, and says whether it did. */
     interface Gate {
+        /** Forwards a frame if its speaker may be heard, and says whether it did. */
         boolean admit(long room, String speaker, FrameBuffer frame);
+
+        /** A frame of this connection has just been admitted, so its {@link Flow} may be opened. */
+        void offerFlow(Connection connection, FrameBuffer frame);
     }
 
     Uplinks(Env env, Gate gate) {
@@ -32,7 +35,9 @@ final class Uplinks {
             env.counters().dropped("replaced_source").increment();
             return;
         }
+        boolean endsAdmitted = false;
         while (in.remaining() > 0) {
+            endsAdmitted = false;
             frame.read(in, connection.clock, now).shiftCapture(connection.wall.creditNs(), now);
             if (!microphone.isNew(frame) || !connection.spend(now)) {
                 continue;
@@ -40,14 +45,20 @@ final class Uplinks {
             connection.expiry.onFrame(!frame.isTooOld(now), now);
             if (gate.admit(microphone.room, microphone.speaker, frame)) {
                 long hole = frame.sequence() - microphone.nextDue();
-                if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake() && !microphone.wasShed) {
+                if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake() && !connection.flow.wasShed) {
                     SpeakMessage.MISSING.start(out).varint(microphone.nextDue());
                     connection.session.send(env, out.varint(frame.sequence() - 1));
                 }
                 microphone.onAdmitted(frame);
+                connection.flow.wasShed = false;
+                endsAdmitted = true;
             } else {
                 microphone.onRefused(frame);
             }
+        }
+        // Sources that may share the air are weighed against each other frame by frame.
+        if (endsAdmitted && !connection.hello.yields() && microphone.connections.size() == 1) {
+            gate.offerFlow(connection, frame);
         }
     }
 }

@@ -5,7 +5,6 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -26,6 +25,7 @@ final class Witness {
     private final Long2LongMap lastCaptureByRoom = new Long2LongOpenHashMap();
     private final List<Waiting> waiting = new ArrayList<>();
     private final Writer out = new Writer();
+    private long lastOfAllNs;
     private long forgetAtNs;
 
     private record Waiting(long version, Runnable answer) {}
@@ -39,8 +39,9 @@ final class Witness {
     }
 
     /** A frame that was cut short counts as one that was captured that much earlier. */
-    void onAdmitted(long room, FrameHead frame) {
-        long captureNs = frame.expiresNs() - Timing.MAX_AGE_NS;
+    void onAdmitted(long room, long expiresNs) {
+        long captureNs = expiresNs - Timing.MAX_AGE_NS;
+        lastOfAllNs = Math.max(lastOfAllNs, captureNs);
         lastCaptureByRoom.put(room, Math.max(captureNs, lastCaptureByRoom.get(room)));
     }
 
@@ -87,9 +88,8 @@ final class Witness {
     }
 
     private void confirm(Link asker, FenceMessage.Query query) {
-        long lastNs = query.room() == 0
-                ? lastCaptureByRoom.values().longStream().reduce(holds.lastBeganNs(), Math::max)
-                : lastCaptureByRoom.get(query.room());
+        long lastNs =
+                query.room() == 0 ? Math.max(holds.lastBeganNs(), lastOfAllNs) : lastCaptureByRoom.get(query.room());
         long quietNs = Math.min(env.nowNs() - orStart(lastNs), REMEMBER_NS);
         asker.send(new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo()).write(out));
     }

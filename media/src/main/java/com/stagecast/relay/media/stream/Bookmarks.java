@@ -19,7 +19,7 @@ public final class Bookmarks {
     private final BiPredicate<Long, Bookmark> isGenuine;
     private final Long2ObjectMap<Bookmark> byRoom = new Long2ObjectOpenHashMap<>();
     private final List<LongConsumer> watchers = new ArrayList<>();
-    private boolean mayHaveEnded;
+    private long removals;
 
     /** For a cell, which cannot check a seal. */
     public Bookmarks(Mesh mesh) {
@@ -29,7 +29,9 @@ public final class Bookmarks {
     public Bookmarks(Mesh mesh, BiPredicate<Long, Bookmark> isGenuine) {
         catalog = mesh.catalog();
         this.isGenuine = isGenuine;
-        mesh.feed().watch(change -> mayHaveEnded |= change.entry() == null || change.entry() instanceof Entry.Removal);
+        mesh.feed()
+                .watch(change -> removals +=
+                        change.entry() == null ? byRoom.size() : change.entry() instanceof Entry.Removal ? 1 : 0);
     }
 
     /** Calls back with each room whose bookmark has moved on. */
@@ -51,8 +53,8 @@ public final class Bookmarks {
     }
 
     void forgetEndedRooms() {
-        if (mayHaveEnded) {
-            mayHaveEnded = false;
+        if (removals > byRoom.size() / 8) { // so that each removal pays for a few look-ups
+            removals = 0;
             byRoom.keySet().removeIf((long room) -> catalog.room(room) == null);
         }
     }

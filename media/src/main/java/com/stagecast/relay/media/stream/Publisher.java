@@ -3,9 +3,7 @@ package com.stagecast.relay.media.stream;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
-import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -14,10 +12,13 @@ import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -51,18 +52,21 @@ public final class Publisher {
     private final Bookmarks bookmarks;
     private final long longestQuietNs;
     private final Supplier<IntCollection> liveSlots;
-    private final LongSupplier leaseAskedNs;
+
     private final Demand demand;
     private final Homecoming homecoming;
     private final Long2ObjectMap<List<Lease>> leasesByRoom = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The links of each room's leases, which is all that a frame has to fetch from memory. */
+    private final Long2ObjectMap<Link[]> linksByRoom = new Long2ObjectOpenHashMap<>();
+
     private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
-    private final List<Batch> unsent = new ArrayList<>();
+    private final FrameBatches urgent;
+    private final FrameBatches bulk;
     private final RoomLists rollCalls = new RoomLists(StreamMessage.ROLL_CALL);
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
-    private final Counter framesSent;
-    private final Counter datagramsSent;
-    private long flushAtNs = Long.MAX_VALUE;
+    private LongConsumer onSubscribers = _ -> {};
     private long pulseAtNs;
     private long sweepAtNs;
 
@@ -76,8 +80,7 @@ public final class Publisher {
 
     private static final class Outlet {
         final Link link;
-        final Batch urgent = new Batch(this, false);
-        final Batch bulk = new Batch(this, true);
+
         long renewedNs;
         long sentNs;
         long pulsedNs;
@@ -85,19 +88,6 @@ public final class Publisher {
 
         Outlet(Link link) {
             this.link = link;
-        }
-    }
-
-    /** The frames that wait for one datagram. */
-    private static final class Batch {
-        final Outlet outlet;
-        final boolean isBulk;
-        final Writer frames = StreamMessage.FRAMES.start(new Writer());
-        boolean waiting;
-
-        Batch(Outlet outlet, boolean isBulk) {
-            this.outlet = outlet;
-            this.isBulk = isBulk;
         }
     }
 
@@ -131,11 +121,29 @@ public final class Publisher {
                 leasesByRoom.getOrDefault(room, List.of()).forEach(lease -> sendBookmark(lease.outlet.link, room)));
         this.longestQuietNs = longestQuietNs;
         this.liveSlots = liveSlots;
-        this.leaseAskedNs = leaseAskedNs;
+
         this.demand = demand;
         homecoming = new Homecoming(env, catalog);
-        framesSent = env.counters().get("frames_sent_total");
-        datagramsSent = env.counters().get(FRAME_DATAGRAMS);
+        urgent = new FrameBatches(
+                env, leaseAskedNs, (link, frames) -> onSending(link).send(frames));
+        bulk = new FrameBatches(
+                env, leaseAskedNs, (link, frames) -> onSending(link).sendBulk(0, env, frames));
+        linksByRoom.defaultReturnValue(new Link[0]);
+    }
+
+    /** Calls back with each room that has gained or lost a subscriber. */
+    public void watch(LongConsumer watcher) {
+        onSubscribers = watcher;
+    }
+
+    /** The array does not change once returned. */
+    public Link[] subscribers(long room) {
+        return linksByRoom.get(room);
+    }
+
+    /** How long a frame should wait for others to share its datagram. */
+    public long lingerNs() {
+        return leasesByRoom.size() > MANY_ROOMS ? LINGER_NS : 0;
     }
 
     public void onMessage(Link from, Reader in) {
@@ -194,21 +202,17 @@ public final class Publisher {
 
     /** Queues a frame for the room's subscribers. It leaves with the next tick. See {@link Link#sendBulk}. */
     public void publish(long room, FrameBuffer frame, boolean isBulk) {
-        List<Lease> leases = leasesByRoom.get(room);
-        if (leases == null) {
+        Link[] links = linksByRoom.get(room);
+        if (links.length == 0) {
             return;
         }
         long now = env.nowNs();
-        int owed = now - frame.captureNs() < OWED_UP_TO_NS ? 1 : 0;
-        frame.write(out.clear().varint(room));
-        for (int i = 0; i < leases.size(); i++) {
-            Outlet outlet = leases.get(i).outlet;
-            outlet.framesSincePulse += owed;
-            add(isBulk ? outlet.bulk : outlet.urgent, out, now);
+        if (now - frame.captureNs() < OWED_UP_TO_NS) {
+            for (Link link : links) {
+                Objects.requireNonNull(outlets.get(link)).framesSincePulse++;
+            }
         }
-        framesSent.add(leases.size());
-        flushAtNs = Math.min(flushAtNs, leasesByRoom.size() > MANY_ROOMS ? now + LINGER_NS : now);
-        env.gatherUntil(flushAtNs); // the company may as well wait in the socket
+        (isBulk ? bulk : urgent).add(room, frame, links, now + lingerNs());
     }
 
     /** Tells the room's subscribers, with the next tick, that its floor holder is connected. */
@@ -225,15 +229,7 @@ public final class Publisher {
         if (now >= sweepAtNs) {
             sweep(now);
         }
-        if (now >= flushAtNs) {
-            for (int i = 0; i < unsent.size(); i++) {
-                Batch batch = unsent.get(i);
-                flush(batch, now);
-                batch.waiting = false;
-            }
-            unsent.clear();
-            flushAtNs = Long.MAX_VALUE;
-        }
+        long flushAtNs = Math.min(urgent.onTick(now), bulk.onTick(now));
         if (now >= pulseAtNs) {
             pulse(now);
         }
@@ -253,32 +249,27 @@ public final class Publisher {
             }
         }
         leases.add(new Lease(outlet));
+        onLeasesChanged(room, leases);
         return leases.getLast();
     }
 
-    private void add(Batch batch, Writer frame, long now) {
-        if (batch.frames.length() + frame.length() > Datagram.MAX_MESSAGE_BYTES) {
-            flush(batch, now);
+    private void onLeasesChanged(long room, List<Lease> leases) {
+        if (leases.isEmpty()) {
+            linksByRoom.remove(room);
+            demand.onDemand(room, false);
+        } else {
+            linksByRoom.put(
+                    room, leases.stream().map(lease -> lease.outlet.link).toArray(Link[]::new));
         }
-        if (batch.frames.length() == StreamMessage.HEADER_BYTES) {
-            batch.frames.varint(leaseAskedNs.getAsLong() / 1000);
-        }
-        batch.frames.raw(frame.array(), 0, frame.length());
-        if (!batch.waiting) {
-            batch.waiting = true;
-            unsent.add(batch);
-        }
+        onSubscribers.accept(room);
     }
 
-    private void flush(Batch batch, long now) {
-        datagramsSent.increment(); // first, since that is how a drill tells this sealed datagram from others
-        if (batch.isBulk) {
-            batch.outlet.link.sendBulk(batch.frames);
-        } else {
-            batch.outlet.link.send(batch.frames);
+    private Link onSending(Link link) {
+        Outlet outlet = outlets.get(link);
+        if (outlet != null) {
+            outlet.sentNs = env.nowNs();
         }
-        batch.frames.truncate(StreamMessage.HEADER_BYTES);
-        batch.outlet.sentNs = now;
+        return link;
     }
 
     private void pulse(long now) {
@@ -306,9 +297,8 @@ public final class Publisher {
         homecoming.onTick(now);
         bookmarks.forgetEndedRooms();
         leasesByRoom.long2ObjectEntrySet().removeIf(room -> {
-            room.getValue().removeIf(lease -> now >= lease.untilNs);
-            if (room.getValue().isEmpty()) {
-                demand.onDemand(room.getLongKey(), false);
+            if (room.getValue().removeIf(lease -> now >= lease.untilNs)) {
+                onLeasesChanged(room.getLongKey(), room.getValue());
             }
             return room.getValue().isEmpty();
         });

@@ -19,6 +19,11 @@ public final class ReplayWindow {
         highest = Math.max(highest, number);
     }
 
+    public void set(ReplayWindow other) {
+        highest = other.highest;
+        seen = other.seen;
+    }
+
     // The same for a Session, which keeps the two words in its own object.
 
     static boolean isNew(long highest, long seen, long number) {

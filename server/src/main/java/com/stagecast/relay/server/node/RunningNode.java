@@ -165,7 +165,7 @@ public final class RunningNode implements AutoCloseable {
             switch (role) {
                 case BROKER -> {
                     warmUp(role, loop.counters().get("speakers"));
-                    Mesh mesh = run(role, loop, Broker::new).machine().mesh();
+                    Mesh mesh = run(role, loop, this::broker).machine().mesh();
                     checkLane(loop, mesh);
                     watchDrain(role, loop, mesh);
                 }
@@ -244,6 +244,12 @@ public final class RunningNode implements AutoCloseable {
     private void warmUp(Role role, Counter realJoins) {
         Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(realJoins));
         health.readyWhen(label(role) + " is warming up", () -> !warmUp.isAlive());
+    }
+
+    /** One that shares its node with other roles leaves the other cores to them. */
+    private Broker broker(NodeContext context) {
+        int cores = config.node().roles().size() == 1 ? Runtime.getRuntime().availableProcessors() : 1;
+        return new Broker(context, Math.min(cores, Broker.MOST_THREADS));
     }
 
     private VoiceServer voiceServer(NodeContext context) {

@@ -41,7 +41,7 @@ class FramePathTest {
         List<Meter> meters = new ArrayList<>();
         for (Role role : List.of(Role.BROKER, Role.BRIDGE, Role.VOICE)) {
             Function<NodeContext, Machine> constructor = switch (role) {
-                case BROKER -> Broker::new;
+                case BROKER -> context -> new Broker(context, 1);
                 case BRIDGE -> Bridge::new;
                 default -> context -> new VoiceServer(context, new VoiceOptions(framesPerDatagram));
             };

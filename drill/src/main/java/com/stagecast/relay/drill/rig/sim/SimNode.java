@@ -172,7 +172,7 @@ public final class SimNode {
         return switch (role()) {
             case VOICE -> new VoiceServer(context, new VoiceOptions(servers.framesPerDatagram(), servers.shards()));
             case BRIDGE -> new Bridge(context);
-            case BROKER -> new Broker(context);
+            case BROKER -> new Broker(context, Math.min(servers.shards(), Broker.MOST_THREADS));
             case REGISTRY -> new Registry(context, opener);
             case DIRECTORY -> new RoomServer(context, opener);
         };

@@ -1,0 +1,192 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.source.Checkpoint;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.secure.ReplayWindow;
+import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
+import com.stagecast.relay.protocol.time.PeerClock;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A standing permission to forward one connection's audio. The broker's hub opens it after admitting a frame, and closes it before
+ * anything changes that the admission rested on. While it is open, a {@link Forwarder} passes on each frame that follows the last in
+ * sequence, and leaves all else to the hub.
+ *
+ * <p>It is the one object that the two threads share, and neither waits for the other. Its {@link State} says which of them may touch
+ * its other fields, and the connection's session, clock and allowance.
+ */
+final class Flow {
+    final Connection connection;
+    volatile long patienceNs = Triage.WITHOUT_FLOOR_NS;
+    volatile Address peer;
+
+    /** Whether {@link Triage} made the hole before the next frame. Asking for those would only bring the work back. */
+    volatile boolean wasShed;
+
+    private final AtomicReference<State> state = new AtomicReference<>(State.CLOSED);
+    private final Env env;
+
+    private final Session session;
+    private final PeerClock clock;
+    private final Allowance allowance;
+    private final Witness witness;
+    private final long room;
+    private final ReplayWindow admitted = new ReplayWindow();
+
+    private volatile long shedNs;
+    private Tenures.@Nullable Tenure tenure;
+
+    private Link[] bridges = {};
+    private long grant;
+    private long creditNs;
+    private long heardNs;
+    private long newestMediaUs;
+    private long expiresNs;
+    private long bytes;
+    private boolean hasForwarded;
+
+    private enum State {
+        /** The hub has it. Only the hub leaves this state. */
+        CLOSED,
+        /** Nobody has it, and either thread may take it. */
+        OPEN,
+        /** The forwarder has it, for one datagram. */
+        BUSY,
+        /** The same, and it is closed after that datagram. */
+        CLOSING
+    }
+
+    Flow(Env env, Connection connection, Allowance allowance, Witness witness) {
+        this.env = env;
+        this.connection = connection;
+        this.allowance = allowance;
+        this.witness = witness;
+        session = connection.session;
+        peer = session.peer();
+        clock = connection.clock;
+        room = connection.microphone.room;
+    }
+
+    /** For the hub, once {@link #close} has said yes. */
+    void open(long underGrant, Tenures.Tenure inTenure, Link[] subscribers) {
+        grant = underGrant;
+        tenure = inTenure;
+        bridges = subscribers;
+        creditNs = connection.wall.creditNs();
+        connection.microphone.copyAdmittedTo(admitted);
+        state.set(State.OPEN);
+    }
+
+    /**
+     * Once it returns, no frame that is captured later is admitted, and the barrier will wait for all that were. It says whether the
+     * hub has the flow, which it does not while the forwarder is in the middle of a datagram.
+     */
+    boolean close() {
+        if (state.updateAndGet(old -> old == State.OPEN || old == State.CLOSED ? State.CLOSED : State.CLOSING)
+                == State.CLOSING) {
+            mayPlayUntil(env.nowNs() + Timing.MAX_AGE_NS);
+            return false;
+        }
+        report();
+        return true;
+    }
+
+    /** Brings the hub's records up to date, unless the forwarder has the flow just now. */
+    void collect() {
+        boolean wasOpen = state.compareAndSet(State.OPEN, State.CLOSED);
+        if (state.get() == State.CLOSED) {
+            report();
+        }
+        if (wasOpen) {
+            state.set(State.OPEN);
+        }
+    }
+
+    private void report() {
+        connection.heardNs = Math.max(connection.heardNs, Math.max(heardNs, shedNs));
+        if (hasForwarded) {
+            connection.microphone.onFlowed(admitted, newestMediaUs, bytes);
+            mayPlayUntil(expiresNs);
+            hasForwarded = false;
+            bytes = 0;
+        }
+    }
+
+    private void mayPlayUntil(long untilNs) {
+        witness.onAdmitted(room, untilNs);
+        Objects.requireNonNull(tenure).onAdmitted(untilNs);
+    }
+
+    /** A datagram was dropped unopened. The speaker counts as heard, or its backup would take over for a silence of this broker's making. */
+    void onShed(Address from, long nowNs) {
+        wasShed = true;
+        if (from.equals(peer)) {
+            shedNs = nowNs;
+        }
+    }
+
+    /** For the forwarder, which has read the time and the lease beforehand. If it says yes, {@link #leave} must follow. */
+    boolean enter() {
+        return state.compareAndSet(State.OPEN, State.BUSY);
+    }
+
+    void leave(boolean staysOpen) {
+        if (!staysOpen || !state.compareAndSet(State.BUSY, State.OPEN)) {
+            state.set(State.CLOSED);
+        }
+    }
+
+    @Nullable
+    Reader unseal(Reader datagram) {
+        return session.open(datagram);
+    }
+
+    /** Says whether that was all that the message called for. */
+    boolean forward(Reader message, Forwarder thread, long nowNs) {
+        if (message.u8() != SpeakMessage.FRAMES.ordinal() || !allowance.trySpend(nowNs)) {
+            return false;
+        }
+        heardNs = nowNs;
+        FrameBuffer frame = thread.frame;
+        while (message.remaining() > 0) {
+            frame.read(message, clock, nowNs).shiftCapture(creditNs, nowNs);
+            if (admitted.isNew(frame.sequence())) {
+                if (!isRoutine(frame, nowNs) || !allowance.trySpend(nowNs)) {
+                    return false;
+                }
+                onAdmitted(frame);
+                thread.send(room, frame, Objects.requireNonNull(tenure).epoch, bridges, nowNs);
+            }
+        }
+        return true;
+    }
+
+    /** The hub asks for what a hole lacks, and files a checkpoint at each step of the sequence. */
+    private boolean isRoutine(FrameBuffer frame, long nowNs) {
+        long ahead = frame.sequence() - admitted.highest();
+        return frame.grant() == grant
+                && (ahead == 1 || (ahead > 1 && wasShed))
+                && frame.sequence() / Checkpoint.STEP == admitted.highest() / Checkpoint.STEP
+                && !frame.isTooOld(nowNs);
+    }
+
+    private void onAdmitted(FrameBuffer frame) {
+        if (wasShed) {
+            wasShed = false;
+        }
+        admitted.add(frame.sequence());
+        newestMediaUs = frame.mediaUs();
+        expiresNs = Math.max(expiresNs, frame.expiresNs());
+        bytes += frame.payloadBytes();
+        hasForwarded = true;
+    }
+}

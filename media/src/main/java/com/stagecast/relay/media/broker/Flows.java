@@ -1,0 +1,201 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Mailbox;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Steering;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The hub's side of its {@link Forwarder}s. It closes each {@link Flow} when its room, its slot or its subscribers change. */
+final class Flows {
+    /** Datagrams from one forwarder that wait for the hub: some tens of milliseconds of its work. */
+    private static final int MOST_WAITING = 4096;
+
+    private final Catalog catalog;
+    private final Lane lane;
+    private final Publisher bridges;
+    private final List<Shard> shards = new ArrayList<>();
+    private final Map<String, Flow> byRoomName = new LinkedHashMap<>();
+    private final Counter shed;
+    private final Counter malformed;
+    private final Mesh mesh;
+
+    /** Null if the forwarders have threads of their own. */
+    private final @Nullable Forwarder onHubThread;
+
+    private MessageReader speakers = (_, _, _) -> {};
+    private volatile long lingerNs;
+
+    /** Acts on a message that a forwarder has opened. */
+    interface MessageReader {
+        void onMessage(Connection connection, Address from, Reader message);
+    }
+
+    private record Shard(Forwarder forwarder, Mailbox mailbox) {}
+
+    /** With one thread, the only forwarder shares the hub's. */
+    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges) {
+        this.mesh = mesh;
+        this.catalog = mesh.catalog();
+        this.lane = lane;
+        this.bridges = bridges;
+        shed = env.counters().dropped("broker_behind");
+        malformed = env.counters().dropped("malformed");
+        Triage triage = new Triage(env);
+        if (threads == 1) {
+            env.readNodesFirst();
+            onHubThread = new Forwarder(env, 0, lane, lease, triage, new ToHub(Mailbox.DIRECT));
+            shards.add(new Shard(onHubThread, Mailbox.DIRECT));
+        } else {
+            onHubThread = null;
+            for (Env.Branch branch : env.branch(threads)) {
+                Forwarder forwarder = new Forwarder(
+                        branch.env(),
+                        shards.size() + 1,
+                        lane,
+                        lease,
+                        triage.on(branch.env()),
+                        new ToHub(Mailbox.to(env)));
+                shards.add(new Shard(forwarder, Mailbox.to(branch.env())));
+                branch.start().accept(forwarder);
+            }
+        }
+        mesh.feed().watch(change -> onChange(change.entry()));
+        bridges.watch(id -> {
+            Room room = catalog.room(id);
+            if (room != null) {
+                close(room.name());
+            }
+        });
+    }
+
+    void readWith(MessageReader reader) {
+        speakers = reader;
+    }
+
+    void add(Connection connection) {
+        long session = connection.session.id();
+        Shard shard = shardOf(session);
+        shard.mailbox().send(() -> shard.forwarder().add(session, connection.flow));
+    }
+
+    void remove(Connection connection) {
+        connection.flow.close();
+        long session = connection.session.id();
+        Shard shard = shardOf(session);
+        shard.mailbox().send(() -> shard.forwarder().remove(session));
+    }
+
+    void open(Flow flow, Room room, Tenures.Tenure tenure) {
+        Flow former = byRoomName.put(room.name(), flow);
+        if (former != null) {
+            former.close();
+        }
+        flow.open(room.floor().grant(), tenure, bridges.subscribers(room.id()));
+    }
+
+    /** For the hub's own sockets. */
+    void onDatagram(Address from, Reader datagram) {
+        (onHubThread == null ? mesh : onHubThread).onDatagram(from, datagram);
+    }
+
+    long onTick() {
+        if (lingerNs != bridges.lingerNs()) {
+            lingerNs = bridges.lingerNs();
+        }
+        return onHubThread == null ? Long.MAX_VALUE : onHubThread.onTick();
+    }
+
+    private void onChange(@Nullable Entry entry) {
+        switch (entry) {
+            case null -> closeAll(_ -> true);
+            case Room room -> close(room.name());
+            case Slot slot -> closeAll(room -> room.slot(lane) == slot.id());
+            case Entry.Removal(Entry.Removal.Kind kind, String name)
+            when kind == Entry.Removal.Kind.ROOM -> close(name);
+            default -> {}
+        }
+    }
+
+    private void close(String room) {
+        Flow flow = byRoomName.remove(room);
+        if (flow != null) {
+            flow.close();
+        }
+    }
+
+    private void closeAll(Predicate<Room> which) {
+        for (String name : List.copyOf(byRoomName.keySet())) {
+            Room room = catalog.room(name);
+            if (room == null || which.test(room)) {
+                close(name);
+            }
+        }
+    }
+
+    /** A speaker may steer itself to the hub's socket. Its flow then sees no datagram, and the hub does all the work. */
+    private Shard shardOf(long session) {
+        Reader head = new Reader(new Writer().u8(Datagram.SEALED).u64(session).toBytes());
+        return shards.get(Math.max(0, Steering.socketOf(head, shards.size()) - 1));
+    }
+
+    private final class ToHub implements Forwarder.Hub {
+        private final Mailbox mailbox;
+
+        ToHub(Mailbox mailbox) {
+            this.mailbox = mailbox;
+        }
+
+        @Override
+        public void onDatagram(Address from, Reader whole, boolean isUrgent) {
+            if (mailbox.isDirect()) {
+                mesh.onDatagram(from, whole);
+            } else {
+                mail(whole, isUrgent, copy -> mesh.onDatagram(from, copy));
+            }
+        }
+
+        @Override
+        public void onMessage(Connection connection, Address from, Reader whole) {
+            mail(whole, false, copy -> speakers.onMessage(connection, from, copy));
+        }
+
+        @Override
+        public long lingerNs() {
+            return lingerNs;
+        }
+
+        private void mail(Reader whole, boolean isUrgent, Consumer<Reader> read) {
+            if (mailbox.size() >= (isUrgent ? 2 * MOST_WAITING : MOST_WAITING)) {
+                shed.increment();
+                return;
+            }
+            Reader copy = new Reader(whole.raw(whole.remaining()));
+            mailbox.send(() -> {
+                try {
+                    read.accept(copy);
+                } catch (MalformedException e) {
+                    malformed.increment();
+                }
+            });
+        }
+    }
+}
