@@ -160,7 +160,9 @@ class RollsTest {
         mesh.on(
                 Topic.CENSUS,
                 (from, in) -> Census.read(in, line -> {
-                    Census.Query query = (Census.Query) line;
+                    if (!(line instanceof Census.Query query)) {
+                        return;
+                    }
                     Census.Line answer = there.getOrDefault(mesh, List.of()).stream()
                             .filter(each -> each.participant().equals(query.participant()))
                             .map(Census.Line.class::cast)

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * Who is there, with each roll call. Bridges name their cell's servers to brokers, and brokers name those and their
  * speakers to the registry. A name holds for {@link #CHANCES} times as long as its next is promised in.
  *
+ * <p>A speaker is named when something about them changes, and otherwise in turn with the broker's others. So a name also lapses when
+ * its broker's calls stop.
+ *
  * <p>Every line stands alone, so a lost datagram says nothing of anybody. A speaker has left only when a broker says so,
  * which it does unasked when they leave, and whenever the registry asks.
  */
@@ -56,6 +59,9 @@ public final class Census {
     /** From the registry, about a speaker whose name is overdue. */
     public record Query(long room, String participant) implements Line {}
 
+    /** From a member of the registry that may have missed some calls. The next is to name every speaker. */
+    public record Recount() implements Line {}
+
     public Census(List<Link> to) {
         this.to = to;
     }
@@ -94,6 +100,7 @@ public final class Census {
                                     in.list(Reader::text));
                         case 3 -> new Absent(in.varint(), in.text());
                         case 4 -> new Query(in.varint(), in.text());
+                        case 5 -> new Recount();
                         default -> throw new MalformedException("unknown line in a census");
                     });
         }
@@ -112,6 +119,7 @@ public final class Census {
                         .list(each.ingestNodes(), Writer::text);
             case Absent(long room, String participant) -> out.u8(3).varint(room).text(participant);
             case Query(long room, String participant) -> out.u8(4).varint(room).text(participant);
+            case Recount _ -> out.u8(5);
         }
     }
 }

@@ -12,14 +12,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the cells which floor holders are here, and the registry of every speaker and of the servers that bridges hear. */
 final class CensusTaker {
     /** A departure is announced in six calls running. If all are lost, the registry asks. */
     static final int FORGOTTEN_AFTER_CALLS = Census.CHANCES + 6;
 
-    /** Holders are named in every call. The other speakers take turns, about this many at a time. */
-    private static final int WAITING_PER_CALL = 1000;
+    /** Speakers of whom there is no news take turns, about this many at a time. */
+    private static final int UNCHANGED_PER_CALL = 250;
 
     private final Mesh mesh;
     private final Airtime airtime;
@@ -27,6 +28,28 @@ final class CensusTaker {
     private final Set<String> nodes = new LinkedHashSet<>();
     private int longestWait = 1;
     private long calledNs;
+    private boolean recounts;
+
+    /** When one speaker is next named. */
+    static final class Naming {
+        private Census.@Nullable Present last;
+        private int repeatsLeft;
+        private int callsToTurn;
+
+        /** A change of bit rate is no news, since each pause makes one. */
+        boolean isDue(Census.Present line, int wait) {
+            if (last == null
+                    || last.sound() != line.sound()
+                    || !last.ingestNodes().equals(line.ingestNodes())) {
+                last = line;
+                repeatsLeft = Census.CHANCES;
+            }
+            boolean isDue = --callsToTurn <= 0 || repeatsLeft > 0;
+            callsToTurn = callsToTurn <= 0 ? wait : Math.min(callsToTurn, wait);
+            repeatsLeft = Math.max(0, repeatsLeft - 1);
+            return isDue;
+        }
+    }
 
     CensusTaker(Mesh mesh, Airtime airtime, Microphones microphones) {
         this.mesh = mesh;
@@ -52,13 +75,14 @@ final class CensusTaker {
                             : new Census.Absent(room, speaker);
                     new Census(List.of(from)).add(answer).finish();
                 }
+                case Census.Recount _ when from.role() == Role.REGISTRY -> recounts = true;
                 default -> throw new MalformedException("not a line of a census for a broker");
             }
         });
     }
 
     void call(long nowNs, int connections, LongConsumer holderIsHere) {
-        longestWait = 1 + connections / WAITING_PER_CALL;
+        longestWait = 1 + connections / UNCHANGED_PER_CALL;
         long lastNs = calledNs;
         calledNs = nowNs;
         Census roll = new Census(mesh.links(Role.REGISTRY));
@@ -78,16 +102,17 @@ final class CensusTaker {
             if (holds && attended) {
                 holderIsHere.accept(microphone.room);
             }
-            if (--microphone.rollsToWait <= 0 || holds) {
-                microphone.rollsToWait = holds ? 1 : longestWait;
-                roll.add(present(microphone, holds));
+            Census.Present line = present(microphone, holds);
+            if (microphone.naming.isDue(line, longestWait) || recounts) {
+                roll.add(line);
             }
         });
+        recounts = false;
         roll.finish();
     }
 
     private static void onMissed(Microphone microphone, Census roll) {
-        microphone.rollsToWait = 0;
+        microphone.naming.last = null;
         microphone.callsMissed = Math.min(microphone.callsMissed + 1, FORGOTTEN_AFTER_CALLS);
         if (microphone.callsMissed >= Census.CHANCES && microphone.callsMissed < FORGOTTEN_AFTER_CALLS) {
             roll.add(new Census.Absent(microphone.room, microphone.speaker));
@@ -111,7 +136,7 @@ final class CensusTaker {
                 microphone.speaker,
                 holds ? soundOf(microphone) : Census.Sound.IN_TIME,
                 microphone.kbitPerS(),
-                holds ? 1 : longestWait,
+                longestWait,
                 ingestNodes);
     }
 

@@ -33,7 +33,7 @@ final class Microphone {
     // The CensusTaker's notes.
     int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;
     long spokeNs = Long.MIN_VALUE;
-    int rollsToWait;
+    final CensusTaker.Naming naming = new CensusTaker.Naming();
 
     private final ReplayWindow admitted = new ReplayWindow();
 

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 public final class ConnectedSpeakers {
     /** As many as one broker takes. */
     public static final int MAX = 100_000;
+
+    public static final Speaker BEFORE_ALL = new Speaker(0, "");
 
     private final Catalog catalog;
     private final EventLog events;
@@ -41,6 +44,15 @@ public final class ConnectedSpeakers {
 
     public Stream<Speaker> all() {
         return sinceMs.keySet().stream();
+    }
+
+    public List<Speaker> after(Speaker speaker, int limit) {
+        List<Speaker> next = new ArrayList<>();
+        for (Iterator<Speaker> rest = sinceMs.tailMap(speaker, false).keySet().iterator();
+                rest.hasNext() && next.size() < limit; ) {
+            next.add(rest.next());
+        }
+        return next;
     }
 
     public boolean has(Speaker speaker) {

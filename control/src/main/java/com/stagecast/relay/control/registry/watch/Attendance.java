@@ -7,17 +7,21 @@ import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the brokers say of their speakers. A speaker is lost only when each broker of their room has said that they are
@@ -29,13 +33,29 @@ public final class Attendance {
 
     private static final int MAX_QUERIES = 512;
 
+    /** Speakers of whom there is no news are looked at in turn, about as fast as ten brokers name them. */
+    private static final int SWEPT_PER_CALL = 2500;
+
     private final Env env;
     private final Catalog catalog;
     private final ConnectedSpeakers recorded;
     private final Function<Room, List<Link>> witnesses;
-    private final Map<Speaker, Sighting> sightings = new LinkedHashMap<>();
+    private final SequencedMap<Speaker, Sighting> sightings = new LinkedHashMap<>();
 
-    private record Report(String broker, Census.Present line, long untilNs) {}
+    /** Those that each call looks at: all but the speakers who are on record, and connected straight to two brokers. */
+    private final Map<Speaker, Sighting> watched = new LinkedHashMap<>();
+
+    private Speaker sweptTo = ConnectedSpeakers.BEFORE_ALL;
+
+    private record Report(CallRun run, Census.Present line, long sinceNs, long untilNs) {
+        String broker() {
+            return run.link.node();
+        }
+
+        boolean holdsAt(long nowNs) {
+            return nowNs < untilNs && run.isCurrent(nowNs);
+        }
+    }
 
     /** Each broker's last report of one speaker, and the brokers that have called them absent since any did. */
     private static final class Sighting {
@@ -43,7 +63,17 @@ public final class Attendance {
         final List<String> absentAt = new ArrayList<>();
 
         Stream<Census.Present> current(long nowNs) {
-            return reports.stream().filter(report -> nowNs < report.untilNs()).map(Report::line);
+            return reports.stream().filter(report -> report.holdsAt(nowNs)).map(Report::line);
+        }
+
+        @Nullable
+        Report reportOf(String broker, long nowNs) {
+            for (Report report : reports) {
+                if (report.broker().equals(broker) && report.holdsAt(nowNs)) {
+                    return report;
+                }
+            }
+            return null;
         }
     }
 
@@ -55,21 +85,48 @@ public final class Attendance {
         this.witnesses = witnesses;
     }
 
-    void onPresent(String broker, Census.Present line, long untilNs) {
+    void onPresent(CallRun run, Census.Present line, long nowNs) {
         Speaker speaker = new Speaker(line.room(), line.participant());
-        if (sightings.size() < ConnectedSpeakers.MAX || sightings.containsKey(speaker)) {
-            Sighting sighting = sightings.computeIfAbsent(speaker, _ -> new Sighting());
-            sighting.reports.removeIf(report -> report.broker().equals(broker));
-            sighting.reports.add(new Report(broker, line, untilNs));
+        if (sightings.containsKey(speaker)
+                || (sightings.size() < ConnectedSpeakers.MAX && catalog.room(line.room()) != null)) {
+            Sighting sighting = watch(speaker);
+            Report last = sighting.reportOf(run.link.node(), nowNs);
+            sighting.reports.removeIf(report -> report.broker().equals(run.link.node()));
+            sighting.reports.add(new Report(
+                    run, line, last == null ? nowNs : last.sinceNs(), CallRun.lapseNs(nowNs, line.callsToNext())));
             sighting.absentAt.clear();
         }
     }
 
+    /** Some broker's reports have lapsed, or its rooms have gone to another. */
+    void doubtAll() {
+        watched.putAll(sightings);
+    }
+
+    boolean hasHolderToItself(Slot slot) {
+        long nowNs = env.nowNs();
+        return watched.entrySet().stream().anyMatch(each -> {
+            Report here = each.getValue().reportOf(slot.broker(), nowNs);
+            Room room = here != null && nowNs > CallRun.lapseNs(here.sinceNs(), 1)
+                    ? catalog.room(each.getKey().room())
+                    : null;
+            if (room == null
+                    || room.slot(slot.lane()) != slot.id()
+                    || !room.floor().isHeldBy(each.getKey().participant())) {
+                return false;
+            }
+            Node other = catalog.broker(room, slot.lane().other());
+            return other == null || each.getValue().reportOf(other.name(), nowNs) == null;
+        });
+    }
+
     void onAbsent(String broker, Census.Absent line) {
-        Sighting sighting = sightings.get(new Speaker(line.room(), line.participant()));
+        Speaker speaker = new Speaker(line.room(), line.participant());
+        Sighting sighting = sightings.get(speaker);
         if (sighting != null && !sighting.absentAt.contains(broker)) {
             sighting.reports.removeIf(report -> report.broker().equals(broker));
             sighting.absentAt.add(broker);
+            watched.put(speaker, sighting);
         }
     }
 
@@ -116,7 +173,7 @@ public final class Attendance {
 
     /** Whether some holder's live source comes in through this node. */
     boolean isOnAirThrough(String node) {
-        return sightings.values().stream()
+        return watched.values().stream()
                 .flatMap(each -> each.current(env.nowNs()))
                 .anyMatch(line -> line.ingestNodes().indexOf(node) == 0);
     }
@@ -134,17 +191,18 @@ public final class Attendance {
 
     /** Once for each roll call. */
     void tend(long nowNs) {
-        recorded.all().forEach(speaker -> sightings.computeIfAbsent(speaker, _ -> new Sighting()));
+        sweep();
         int queriesLeft = MAX_QUERIES;
         int unprotected = 0;
-        for (var all = sightings.entrySet().iterator(); all.hasNext(); ) {
+        for (var all = watched.entrySet().iterator(); all.hasNext(); ) {
             Map.Entry<Speaker, Sighting> each = all.next();
             Speaker speaker = each.getKey();
             Sighting sighting = each.getValue();
             Room room = catalog.room(speaker.room());
-            sighting.reports.removeIf(report -> report.untilNs() <= nowNs);
+            sighting.reports.removeIf(report -> !report.holdsAt(nowNs));
             if (room == null || (sighting.reports.isEmpty() && !recorded.has(speaker))) {
                 all.remove();
+                sightings.remove(speaker);
             } else if (sighting.reports.isEmpty() || !sighting.absentAt.isEmpty()) {
                 for (Link broker : witnesses.apply(room)) {
                     if (!sighting.absentAt.contains(broker.node()) && queriesLeft-- > 0) {
@@ -153,8 +211,12 @@ public final class Attendance {
                                 .finish();
                     }
                 }
-            } else if (!sighting.reports.getLast().line().ingestNodes().isEmpty() && isUnprotected(room)) {
-                unprotected++;
+            } else if (sighting.current(nowNs)
+                    .anyMatch(line -> !line.ingestNodes().isEmpty())) {
+                unprotected +=
+                        !sighting.reports.getLast().line().ingestNodes().isEmpty() && isUnprotected(room) ? 1 : 0;
+            } else if (isAtBothBrokers(sighting, room, nowNs) && recorded.has(speaker)) {
+                all.remove();
             }
         }
         env.counters().get("unprotected_rooms").set(unprotected);
@@ -162,12 +224,35 @@ public final class Attendance {
 
     /** What the records have yet to show, just after {@link #tend}. */
     Stream<Command> changes(long wallMs) {
-        return sightings.entrySet().stream()
+        return watched.entrySet().stream()
                 .filter(each ->
                         each.getValue().reports.isEmpty() ? hasLeft(each.getKey()) : !recorded.has(each.getKey()))
                 .limit(MAX_PROPOSALS)
                 .map(each -> new Command.Attend(
                         each.getKey(), !each.getValue().reports.isEmpty(), wallMs));
+    }
+
+    private boolean isAtBothBrokers(Sighting sighting, Room room, long nowNs) {
+        return Stream.of(Lane.values())
+                .map(lane -> catalog.broker(room, lane))
+                .allMatch(broker -> broker != null && sighting.reportOf(broker.name(), nowNs) != null);
+    }
+
+    /** Finds what no line announces: a name that has lapsed, a room's end, and a speaker who is only on record. */
+    private void sweep() {
+        for (int left = Math.min(SWEPT_PER_CALL, sightings.size()); left > 0; left--) {
+            Speaker first = sightings.firstEntry().getKey();
+            sightings.putLast(first, watch(first));
+        }
+        List<Speaker> onRecord = recorded.after(sweptTo, SWEPT_PER_CALL);
+        sweptTo = onRecord.size() < SWEPT_PER_CALL ? ConnectedSpeakers.BEFORE_ALL : onRecord.getLast();
+        onRecord.stream().filter(speaker -> !sightings.containsKey(speaker)).forEach(this::watch);
+    }
+
+    private Sighting watch(Speaker speaker) {
+        Sighting sighting = sightings.computeIfAbsent(speaker, _ -> new Sighting());
+        watched.put(speaker, sighting);
+        return sighting;
     }
 
     private boolean hasLeft(Speaker speaker) {

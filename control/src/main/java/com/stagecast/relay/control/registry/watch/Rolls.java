@@ -3,7 +3,6 @@ package com.stagecast.relay.control.registry.watch;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
@@ -23,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** What the brokers' {@link Census} says. Every member hears them, so a new leader has it at hand. */
 public final class Rolls {
@@ -33,16 +30,11 @@ public final class Rolls {
     private final Env env;
     private final ClusterClock clock;
     private final Catalog catalog;
-    private final Map<String, Run> runs = new HashMap<>();
+    private final Map<String, CallRun> runs = new HashMap<>();
+    private final List<CallRun> unlapsed = new ArrayList<>();
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
-    private final Map<String, Map<Long, Stay>> holdersByBroker = new HashMap<>();
+    private List<Slot> slots = List.of();
     private long tendAtNs;
-
-    /** A broker's unbroken run of calls. Its speakers have had the time to find it by {@code settledAtNs}. */
-    private record Run(Link link, long settledAtNs, long lastNs) {}
-
-    /** A room's holder at one broker. */
-    private record Stay(long sinceNs, long untilNs) {}
 
     public Rolls(Env env, ClusterClock clock, Catalog catalog, ConnectedSpeakers recorded) {
         this.env = env;
@@ -56,38 +48,35 @@ public final class Rolls {
             throw new MalformedException("only brokers call the roll");
         }
         long nowNs = env.nowNs();
-        Run before = runs.get(from.node());
-        runs.put(
-                from.node(),
-                new Run(from, before != null && isCurrent(before) ? before.settledAtNs() : after(nowNs, 1), nowNs));
+        CallRun run = runOf(from, nowNs);
         Census.read(in, line -> {
             switch (line) {
                 case Census.Server(String name) -> {
                     if (catalog.node(name) != null) {
-                        nodesUntilNs.put(name, after(nowNs, 1));
+                        nodesUntilNs.put(name, CallRun.lapseNs(nowNs, 1));
                     }
                 }
-                case Census.Present present -> onPresent(from.node(), present, nowNs);
+                case Census.Present present -> speakers.onPresent(run, present, nowNs);
                 case Census.Absent absent -> speakers.onAbsent(from.node(), absent);
-                case Census.Query _ -> throw new MalformedException("only the registry asks about speakers");
+                case Census.Query _, Census.Recount _ ->
+                    throw new MalformedException("only the registry asks about speakers");
             }
         });
     }
 
-    private void onPresent(String broker, Census.Present line, long nowNs) {
-        Room room = catalog.room(line.room());
-        if (room == null) {
-            return;
+    private CallRun runOf(Link broker, long nowNs) {
+        CallRun run = runs.get(broker.node());
+        if (run == null || !run.continuesWith(broker, nowNs)) {
+            run = new CallRun(broker, nowNs);
+            runs.put(broker.node(), run);
+            unlapsed.add(run);
+            askForRecount(run);
         }
-        speakers.onPresent(broker, line, after(nowNs, line.callsToNext()));
-        if (room.floor().isHeldBy(line.participant())) {
-            holdersByBroker
-                    .computeIfAbsent(broker, _ -> new HashMap<>())
-                    .merge(
-                            room.id(),
-                            new Stay(nowNs, after(nowNs, 1)),
-                            (old, stay) -> new Stay(old.sinceNs(), stay.untilNs()));
-        }
+        return run;
+    }
+
+    private static void askForRecount(CallRun run) {
+        new Census(List.of(run.link)).add(new Census.Recount()).finish();
     }
 
     /** Whether a bridge of its cell hears a node. */
@@ -118,20 +107,13 @@ public final class Rolls {
     }
 
     public boolean isCalledBy(String broker) {
-        Run run = runs.get(broker);
+        CallRun run = runs.get(broker);
         return run != null && isCurrent(run);
     }
 
     /** Whether the holder of one of a slot's rooms has had the time to reach both brokers, and has reached only this one. */
     public boolean hasHolderToItself(Slot slot, Predicate<Room> counts) {
-        return holdersByBroker.getOrDefault(slot.broker(), Map.of()).entrySet().stream()
-                .filter(each ->
-                        each.getValue().untilNs() > after(each.getValue().sinceNs(), 2))
-                .map(each -> catalog.room(each.getKey()))
-                .anyMatch(room -> room != null
-                        && room.slot(slot.lane()) == slot.id()
-                        && counts.test(room)
-                        && !Stream.of(Lane.values()).allMatch(lane -> hasHolder(catalog.broker(room, lane), room)));
+        return speakers.hasHolderToItself(slot);
     }
 
     /** Forgets who has gone. The leader also proposes what the records have yet to show. */
@@ -141,8 +123,12 @@ public final class Rolls {
         }
         tendAtNs = nowNs + SpeakerState.ROLL_CALL_NS;
         runs.values().removeIf(run -> !isCurrent(run));
-        holdersByBroker.values().forEach(stays -> stays.values().removeIf(stay -> stay.untilNs() < nowNs));
-        holdersByBroker.values().removeIf(Map::isEmpty);
+        List<Slot> before = slots;
+        slots = List.copyOf(catalog.slots());
+        if (unlapsed.removeIf(run -> !isCurrent(run)) || !slots.equals(before)) {
+            speakers.doubtAll();
+        }
+        runs.values().stream().filter(run -> !run.isSettled()).forEach(Rolls::askForRecount);
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         speakers.tend(nowNs);
         if (leading) {
@@ -151,32 +137,23 @@ public final class Rolls {
         return tendAtNs;
     }
 
-    private boolean hasHolder(@Nullable Node broker, Room room) {
-        return broker != null
-                && holdersByBroker.getOrDefault(broker.name(), Map.of()).containsKey(room.id());
-    }
-
     /** The links to all brokers that may be carrying the room, or none if one of them is not heard. */
     private List<Link> witnessesOf(Room room) {
         List<Link> links = new ArrayList<>(2);
         for (Lane lane : Lane.values()) {
             Slot slot = catalog.slot(room.slot(lane));
             if (slot != null && !slot.lastHolder().isEmpty()) {
-                Run run = runs.get(slot.lastHolder());
-                if (run == null || run.lastNs() < run.settledAtNs() || !isCurrent(run)) {
+                CallRun run = runs.get(slot.lastHolder());
+                if (run == null || !run.isSettled() || !isCurrent(run)) {
                     return List.of();
                 }
-                links.add(run.link());
+                links.add(run.link);
             }
         }
         return links;
     }
 
-    private boolean isCurrent(Run run) {
-        return env.nowNs() < after(run.lastNs(), 1);
-    }
-
-    private static long after(long ns, int wait) {
-        return ns + (long) wait * Census.CHANCES * SpeakerState.ROLL_CALL_NS;
+    private boolean isCurrent(CallRun run) {
+        return run.isCurrent(env.nowNs());
     }
 }
