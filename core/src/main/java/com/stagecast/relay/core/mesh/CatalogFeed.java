@@ -126,6 +126,9 @@ public final class CatalogFeed {
      */
     public void whenCurrent(Consumer<Boolean> done) {
         currency.whenCurrent(env.nowNs(), done);
+        if (role == Role.VOICE && catalog.isBehind()) {
+            sources.hurry(); // a bridge is nearer than its next batch
+        }
     }
 
     /** For the registry: hears of removals that a node still knows, and that its catalog lacked. */

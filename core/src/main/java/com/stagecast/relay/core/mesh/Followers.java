@@ -24,7 +24,7 @@ final class Followers {
     private static final long REST_NS_PER_FOLLOWER = 50_000;
 
     /** Voice servers are many and have audio to send, so they are sent entries in larger batches. */
-    static final long BRIDGE_PUSH_INTERVAL_NS = 10 * Timing.MS;
+    private static final long BRIDGE_PUSH_INTERVAL_NS = 20 * Timing.MS;
 
     /** While only floors change. Any other entry may bar a join, so its version is told at once. */
     private static final long TELL_INTERVAL_NS = 50 * Timing.MS;
@@ -105,7 +105,7 @@ final class Followers {
                 return tellAtNs;
             }
             toldVersion = catalog.version();
-            tellAtNs = now + TELL_INTERVAL_NS;
+            tellAtNs = now + (role == Role.BRIDGE ? Link.PING_INTERVAL_NS : TELL_INTERVAL_NS);
             for (Link link : links) {
                 if (!link.isDialed() && Topology.follows(link.role(), role) && !isPushedTo(link)) {
                     tellVersion(link);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sources {
     /** How long an entry that is known to exist may take to come by itself. */
-    private static final long GRACE_NS = 2 * Followers.BRIDGE_PUSH_INTERVAL_NS;
+    private static final long GRACE_NS = 20 * Timing.MS;
 
     /** Beyond a round trip. */
     private static final long ASK_AGAIN_NS = 50 * Timing.MS;
@@ -46,6 +46,7 @@ final class Sources {
     private long awaitedVersion;
     private long askAtNs;
     private int asks;
+    private boolean isAwaited;
 
     /** The entries that lead from one version to another, as {@link Followers} wrote them. */
     record Batch(Link from, long after, long last, byte[] entries) {
@@ -82,6 +83,11 @@ final class Sources {
         }
     }
 
+    /** Somebody is waiting for what the catalog lacks, so it is asked for now. */
+    void hurry() {
+        isAwaited = true;
+    }
+
     /** Returns the sender's version. */
     long onEntries(Link link, Reader in) {
         long newest = in.varint();
@@ -116,9 +122,11 @@ final class Sources {
             awaitedVersion = claimedVersion;
             askAtNs = now + GRACE_NS;
             asks = 0;
-        } else if (now >= askAtNs) {
+        }
+        if (catalog.version() < awaitedVersion && (now >= askAtNs || (isAwaited && asks == 0))) {
             askInTurn(now, mayAsk);
         }
+        isAwaited = false;
         return catalog.version() >= awaitedVersion ? Long.MAX_VALUE : askAtNs;
     }
 
