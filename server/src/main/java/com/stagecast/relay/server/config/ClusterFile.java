@@ -27,7 +27,7 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
     public static final int DEFAULT_SEATS = 8000;
 
     /** About 1,000,000 rooms, which a registry holds on a host of 6 GiB. */
-    private static final int DEFAULT_CATALOG_MIB = 256;
+    public static final int DEFAULT_CATALOG_MIB = 256;
 
     /** For a file from before the setting, whose nodes may have no heap for more. */
     private static final int UNSET_CATALOG_MIB = 32;

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * never queues or repeats a call, so the registry gets exactly the load that is offered. It is for one thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a connection that fails is closed, which answers its call
-final class Connections {
+public final class Connections {
     private static final int MAX_ANSWER_BYTES = 16 << 10;
 
     private final EventLoop thread;
@@ -53,7 +53,7 @@ final class Connections {
     private final Queue<Line> idle = new ArrayDeque<>();
     private int opened;
 
-    Connections(EventLoop thread, ClusterDir dir, String token) throws IOException {
+    public Connections(EventLoop thread, ClusterDir dir, String token) throws IOException {
         this.thread = thread;
         this.token = token;
         members = dir.apiUrls();
@@ -62,9 +62,9 @@ final class Connections {
                 .build();
     }
 
-    void call(String key, Write.GrantFloor grant, Consumer<Answer<RoomInfo>> done) {
+    public void call(String key, Write<RoomInfo> write, Consumer<Answer<RoomInfo>> done) {
         Line line = idle.isEmpty() ? new Line(members.get(opened++ % members.size())) : idle.remove();
-        line.send(key, grant, done);
+        line.send(key, write, done);
     }
 
     private final class Line extends SimpleChannelInboundHandler<FullHttpResponse> {
@@ -95,10 +95,10 @@ final class Connections {
             });
         }
 
-        void send(String key, Write.GrantFloor grant, Consumer<Answer<RoomInfo>> done) {
+        void send(String key, Write<RoomInfo> write, Consumer<Answer<RoomInfo>> done) {
             waiting = done;
-            Endpoint endpoint = Endpoints.of(grant);
-            Endpoint.Encoded encoded = endpoint.encode(grant);
+            Endpoint endpoint = Endpoints.of(write);
+            Endpoint.Encoded encoded = endpoint.encode(write);
             FullHttpRequest request = new DefaultFullHttpRequest(
                     HttpVersion.HTTP_1_1,
                     HttpMethod.valueOf(endpoint.method()),

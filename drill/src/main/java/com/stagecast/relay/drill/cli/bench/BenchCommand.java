@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli.bench;
 
+import com.stagecast.relay.drill.bench.CatalogBench;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -9,6 +10,7 @@ import picocli.CommandLine.Command;
             FanOutCommand.class,
             RoomsCommand.class,
             IdleBench.class,
+            CatalogBench.class,
             JoinsCommand.class,
             StartCommand.class,
             SdkCommand.class,
