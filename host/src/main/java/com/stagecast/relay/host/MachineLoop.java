@@ -42,7 +42,7 @@ public final class MachineLoop extends Loop implements Env {
     private static final Logger LOG = LoggerFactory.getLogger(MachineLoop.class);
 
     /** Bounds the time between ticks under a flood. */
-    private static final int MAX_BATCHES_PER_TURN = 4;
+    private static final int MAX_READS_PER_TURN = 4 * Messages.CAPACITY;
 
     private final Random random = new SecureRandom();
     private final Messages inbox = new Messages();
@@ -69,7 +69,8 @@ public final class MachineLoop extends Loop implements Env {
     private boolean isFirst;
     private long gatherUntilNs;
     private boolean behind;
-    private int atHand;
+    private int atHand = -1;
+    private long wasEmptyNs; // the socket of the datagram at hand
 
     private MachineLoop(
             String name, @Nullable Counters shared, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
@@ -291,15 +292,20 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public long waitedNs() {
-        long arrivedNs = inbox.arrivedWallNs(atHand);
-        return arrivedNs == 0 ? 0 : Math.max(0, wallMs() * Timing.MS - arrivedNs);
+        long arrivedNs = atHand < 0 ? 0 : inbox.arrivedWallNs(atHand);
+        // The stamp is by the wall clock, which may have stepped.
+        return arrivedNs == 0 ? 0 : Math.clamp(wallMs() * Timing.MS - arrivedNs, 0, nowNs() - wasEmptyNs);
     }
 
     @Override
     protected long turn() {
         boolean emptied = receive(main);
         if (clients != null) {
-            emptied &= receive(clients.socket(), main);
+            int count = receive(clients, main);
+            emptied &= count < MAX_READS_PER_TURN;
+            if (count >= Messages.CAPACITY) {
+                receive(main); // Or the time that so many took would pass for a silence of the other nodes.
+            }
         }
         behind = !emptied;
         for (Port port : fanningOut) {
@@ -337,15 +343,18 @@ public final class MachineLoop extends Loop implements Env {
 
     /** Returns whether it emptied the socket. */
     private boolean receive(Port port) {
-        return receive(port.socket(), port);
+        return receive(port, port) < MAX_READS_PER_TURN;
     }
 
-    private boolean receive(Socket socket, Port port) {
+    /** Hands what has come to one port to the machine of another, or the same, and returns how many that was. */
+    private int receive(Port from, Port port) {
+        int total = 0;
         int count = Messages.CAPACITY;
-        for (int batch = 0;
-                batch < MAX_BATCHES_PER_TURN && count == Messages.CAPACITY && port.machine() != null;
-                batch++) {
-            count = inbox.receive(socket.fd());
+        for (; total < MAX_READS_PER_TURN && count == Messages.CAPACITY && port.machine() != null; total += count) {
+            long askedNs = nowNs();
+            count = inbox.receive(from.socket().fd());
+            wasEmptyNs = from.wasEmptyNs;
+            from.wasEmptyNs = count < Messages.CAPACITY ? askedNs : wasEmptyNs;
             received.add(count);
             for (int i = 0; i < count; i++) {
                 Machine machine = port.machine();
@@ -358,7 +367,8 @@ public final class MachineLoop extends Loop implements Env {
                 }
             }
         }
-        return count < Messages.CAPACITY;
+        atHand = -1;
+        return total;
     }
 
     @Override

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One socket of a {@link MachineLoop} and the machine behind it, which is ticked in every turn of that loop. */
 public final class Port implements Env, AutoCloseable {
+    /** When its loop last found nothing more to read. */
+    long wasEmptyNs;
+
     private final MachineLoop loop;
     private final Socket socket;
     private final Address address;

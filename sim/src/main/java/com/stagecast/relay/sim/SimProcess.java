@@ -33,6 +33,11 @@ public final class SimProcess implements Env {
     /** What a real loop reads from its socket between two ticks, at most. */
     private static final int INPUTS_PER_TURN = 256;
 
+    /** After this many datagrams of clients, a real loop reads what nodes have sent once more before it ticks. */
+    private static final int INPUTS_PER_BATCH = 64;
+
+    private static final long NONE_AT_HAND = -1;
+
     private final World world;
     private final Core core;
     private final Random random;
@@ -43,6 +48,7 @@ public final class SimProcess implements Env {
     private final long driftPpm;
     private List<SimProcess> branches = List.of();
     private boolean readsNodesFirst;
+    private boolean readsNodesAgain;
     private Address address;
     private @Nullable Machine machine;
     private long clockOffsetNs;
@@ -51,9 +57,10 @@ public final class SimProcess implements Env {
     private long workNs;
     private long workDoneNs;
     private long datagramCostNs;
+    private long receiveCostNs;
     private Counter dearWork = new Counters().get("none");
     private long dearWorkNs;
-    private long arrivedNs;
+    private long arrivedNs = NONE_AT_HAND;
     private boolean behind;
     private double load;
     private boolean awaitsCore;
@@ -142,7 +149,10 @@ public final class SimProcess implements Env {
         if (root.datagramCostNs > 0) {
             awaitCore();
         } else {
-            enter(() -> runBacklog(Integer.MAX_VALUE));
+            enter(() -> {
+                run(backlog, Integer.MAX_VALUE);
+                run(fromClients, Integer.MAX_VALUE);
+            });
         }
     }
 
@@ -166,7 +176,13 @@ public final class SimProcess implements Env {
 
     /** Makes each datagram that it sends or receives take time, in which its other input waits. Other work takes none. */
     public void setDatagramCostNs(long costNs) {
-        datagramCostNs = costNs;
+        setDatagramCostsNs(costNs, costNs);
+    }
+
+    /** The same, with a cost for each way. */
+    public void setDatagramCostsNs(long toSendNs, long toReceiveNs) {
+        datagramCostNs = toSendNs;
+        receiveCostNs = toReceiveNs;
     }
 
     /** Takes its thread for a while, within the work at hand. It needs a cost for datagrams too. */
@@ -247,7 +263,7 @@ public final class SimProcess implements Env {
 
     @Override
     public long waitedNs() {
-        return world.nowNs() + core.aheadNs() - arrivedNs;
+        return arrivedNs == NONE_AT_HAND ? 0 : world.nowNs() + core.aheadNs() - arrivedNs;
     }
 
     @Override
@@ -273,9 +289,10 @@ public final class SimProcess implements Env {
             long cameNs = world.nowNs();
             enter(socket, () -> {
                 arrivedNs = cameNs;
-                core.spend(root.datagramCostNs);
+                core.spend(root.receiveCostNs);
                 long before = root.dearWork.value();
                 receiver.onDatagram(from, new Reader(datagram.clone()));
+                arrivedNs = NONE_AT_HAND;
                 core.spend((root.dearWork.value() - before) * root.dearWorkNs);
             });
         }
@@ -310,21 +327,23 @@ public final class SimProcess implements Env {
     private void takeTurn() {
         awaitsCore = false;
         if (!paused && !dead) {
-            runBacklog(INPUTS_PER_TURN);
-            behind = !backlog.isEmpty() || !fromClients.isEmpty();
-            tick();
-            if (!backlog.isEmpty() || !fromClients.isEmpty()) {
+            run(backlog, INPUTS_PER_TURN);
+            behind = !backlog.isEmpty();
+            int clients = readsNodesAgain ? 0 : Math.min(fromClients.size(), INPUTS_PER_TURN);
+            run(fromClients, clients);
+            readsNodesAgain = clients >= INPUTS_PER_BATCH;
+            if (!readsNodesAgain) {
+                tick();
+            }
+            if (readsNodesAgain || !backlog.isEmpty() || !fromClients.isEmpty()) {
                 awaitCore();
             }
         }
     }
 
-    private void runBacklog(int most) {
-        for (int i = 0; i < most && !backlog.isEmpty(); i++) {
-            backlog.remove().run();
-        }
-        for (int i = 0; i < most && !fromClients.isEmpty(); i++) {
-            fromClients.remove().run();
+    private static void run(Queue<Runnable> inputs, int most) {
+        for (int i = 0; i < most && !inputs.isEmpty(); i++) {
+            inputs.remove().run();
         }
     }
 

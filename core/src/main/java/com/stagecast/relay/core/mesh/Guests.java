@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a role that serves clients on the port that it shares with the {@link Mesh}. */
 public interface Guests {
+    /** Whether to read the probe or hello at hand. If not, it is dropped with no answer. */
+    default boolean hasTimeForDatagram() {
+        return true;
+    }
 
     /**
      * Decides, before any costly work, whether to take another handshake.

@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -85,6 +86,9 @@ final class Handshakes {
     }
 
     void onProbe(Address from, long id, Reader in, @Nullable Guests guests) {
+        if (lacksTime(id, guests)) {
+            return;
+        }
         Acceptor.Probe probe = Acceptor.readProbe(in);
         if (admits(from, id, probe, guests)) {
             acceptor.offer(from, id, probe);
@@ -92,6 +96,9 @@ final class Handshakes {
     }
 
     void onHello(Address from, long id, Reader in, @Nullable Guests guests) {
+        if (lacksTime(id, guests)) {
+            return;
+        }
         Acceptor.Knock knock = acceptor.readHello(from, id, in);
         Queued waiting = queued.get(id);
         if (knock == null) {
@@ -109,6 +116,10 @@ final class Handshakes {
         } else if (admits(from, id, knock.probe(), guests)) {
             take(from, id, knock, guests);
         }
+    }
+
+    private static boolean lacksTime(long id, @Nullable Guests guests) {
+        return guests != null && !Steering.isMarked(id) && !guests.hasTimeForDatagram();
     }
 
     private void take(Address from, long id, Acceptor.Knock knock, @Nullable Guests guests) {

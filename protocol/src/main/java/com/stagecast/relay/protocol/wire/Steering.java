@@ -40,7 +40,8 @@ public final class Steering {
         return isMarked(id) ? ((int) (id >>> 32) & 0xff) % (others + 1) : 1 + (int) ((id & 0xffffffffL) % others);
     }
 
-    private static boolean isMarked(long id) {
+    /** Whether the number is one that names its socket, as those of links do. */
+    public static boolean isMarked(long id) {
         return id >>> 40 == MARK;
     }
 }

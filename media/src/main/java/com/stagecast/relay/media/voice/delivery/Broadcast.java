@@ -180,7 +180,7 @@ public final class Broadcast implements DatagramWave.Author {
     private void writeHead(boolean unasked, long promiseNs, long from, boolean chained, long nowNs) {
         fanOut.startBody(
                 AudioHead.flags(isFeedAlive(), speaker, pace.isBusy(), pace.isTight(), schedule.isLull(nowNs), unasked),
-                promiseNs == 0 ? 0 : ms(promiseNs + pace.lagNs()),
+                promiseNs == 0 ? 0 : ms(promiseNs + pace.patienceNs()),
                 ms(schedule.holdNs(schedule.datagrams)),
                 chained ? backlog.grantBefore(from) : Mark.NONE.grant(),
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());

@@ -3,6 +3,7 @@ package com.stagecast.relay.media.voice.delivery;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.protocol.listen.FramePacker;
+import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -169,7 +170,11 @@ public final class Schedule implements Wave.Conductor {
         long promiseNs = promiseNs(wave, nowNs);
         wave.dueNs = nowNs + promiseNs;
         // One that is late starts afresh from its newest bundle, so waves that have bunched together come apart.
-        int most = Pace.isLate(nowNs - wave.queuedNs) ? bundle(tempo) : kept(tempo);
+        // Unless bytes are short too, that bundle is as large as can be, since it costs no more.
+        long newest = leftOut(tempo) > 0
+                ? bundle(tempo)
+                : Math.clamp(tempo.mostFrames(frameNs, frameBytes), 1, Sequencer.MAX_WAITING);
+        long most = Pace.isLate(nowNs - wave.queuedNs) ? newest : kept(tempo);
         long from = tempo.sheds() ? Math.max(owed, end - most) : owed;
         long next = wave.send(from, end, from <= owed && !wave.skips, promiseNs, nowNs);
         if (next > from) {

@@ -55,6 +55,7 @@ public final class WaveQueue {
             long nowNs = env.nowNs();
             pace.onWait(nowNs - wave.queuedNs);
             wave.onTurn(nowNs);
+            pace.onWaveSent(wave.size());
             sent += wave.size();
         }
         return !due.isEmpty();

@@ -56,6 +56,7 @@ public final class Pace {
     private final Counter overruns;
     private int step;
     private int overrunStep;
+    private long datagramsSent;
     private boolean rush;
     private long waitNs;
     private long lastWaitNs;
@@ -68,6 +69,7 @@ public final class Pace {
     private long overrunNs = Long.MIN_VALUE / 2;
     private long allOverrunNs = Long.MIN_VALUE / 2;
     private long behindNs = Long.MIN_VALUE / 2;
+    private long saturatedNs = Long.MIN_VALUE / 2;
     private boolean confined;
     private long nowNs;
 
@@ -148,6 +150,29 @@ public final class Pace {
         return isLate(Math.max(waitNs, lastWaitNs));
     }
 
+    /** Whether the thread has no time to spare, and its audio is late although it bundles all that it can. */
+    public boolean isSaturated() {
+        return step >= MOST_FRAMES && estimate.cpu() > FULL_LOAD && isBehind();
+    }
+
+    /**
+     * How much longer than a wave's usual time its listeners are to wait for it. A thread that sheds for lack of CPU asks
+     * for more than a frame's life, which tells them that no request would help.
+     */
+    public long patienceNs() {
+        boolean isOverloaded = sheds() && wasSaturated();
+        return isOverloaded ? Timing.MAX_AGE_NS + Math.min(2 * Math.max(waitNs, lastWaitNs), Timing.SECOND) : lagNs();
+    }
+
+    /** Of audio and beacons, so far. */
+    public long datagramsSent() {
+        return datagramsSent;
+    }
+
+    public void onWaveSent(int listeners) {
+        datagramsSent += listeners;
+    }
+
     /** Audio has waited this long, to be read or to be sent. */
     public void onWait(long waitedNs) {
         waitNs = Math.max(waitNs, waitedNs);
@@ -166,9 +191,9 @@ public final class Pace {
      * Call it every {@link #STEP_NS}.
      *
      * @param newCpu the share of the last moments for which the busiest thread had work
-     * @param queueNs how long audio waits in the network, for most listeners
+     * @param reportedNs how long audio waits in the network, as most listeners see it
      */
-    public void adapt(double newCpu, long queueNs, long timeNs) {
+    public void adapt(double newCpu, long reportedNs, long timeNs) {
         long elapsedNs = Math.min(timeNs - nowNs, Steps.ROUND_NS);
         if (isLate(elapsedNs) && !roundWasHeldUp) {
             // The process stood still. Its round starts again, or the one backlog would count as two late rounds.
@@ -177,6 +202,9 @@ public final class Pace {
         }
         nowNs = timeNs;
         estimate.measure(newCpu, elapsedNs);
+        saturatedNs = isSaturated() ? nowNs : saturatedNs;
+        // Listeners take the time that a slow wave needs for a queue. Saving bytes for that would only lose frames.
+        long queueNs = wasSaturated() && !isCongested() ? 0 : reportedNs;
         if (queueNs > USUAL_QUEUE_NS) {
             overruns.add(isCongested() ? 0 : 1);
             // Late reports of one queue say nothing against the steps that were taken to drain it.
@@ -213,7 +241,9 @@ public final class Pace {
         if (step >= MOST_FRAMES) {
             // Loss alone sheds nothing: it may be this server's own fault, or that of every phone.
             boolean queued = queueExcessNs > 0 && queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS;
-            boolean behind = waitExcessNs > 0 && estimate.load() > FULL_LOAD && estimate.audioLoad() > EASY_LOAD;
+            // A rush of joins passes, and is no reason to shed, until frames wait so long that they are lost anyway.
+            boolean lasts = estimate.audioLoad() > EASY_LOAD || Math.min(waitNs, lastWaitNs) > Timing.MAX_AGE_NS / 2;
+            boolean behind = waitExcessNs > 0 && estimate.load() > FULL_LOAD && lasts;
             behindNs = behind ? nowNs : behindNs;
             return Math.min(Steps.LAST, step + (queued ? 1 + steps(queueExcessNs) : behind ? 1 : 0));
         } else if (queueExcessNs > 0) {
@@ -243,6 +273,10 @@ public final class Pace {
     private long calmNeededNs() {
         boolean probes = step - 1 <= overrunStep && wasCongested();
         return step <= usualStep || probes ? MEMORY_NS : (sheds() ? 2 : 4) * Steps.ROUND_NS;
+    }
+
+    private boolean wasSaturated() {
+        return nowNs - saturatedNs < Timing.SECOND;
     }
 
     boolean wasCongested() {

@@ -160,6 +160,13 @@ public final class Connection {
         }
     }
 
+    /** It may have been a ping. A listener who lost its seat for that would cost a busy server a whole join. */
+    void onUnopened(Address from, long arrivedNs) {
+        if (greeting == null && from.equals(session.peer())) {
+            leaseEndNs = Math.max(leaseEndNs, arrivedNs + LEASE_NS);
+        }
+    }
+
     /** Called about twice a second. */
     void tend(long nowNs) {
         if (nowNs >= leaseEndNs) {
@@ -174,8 +181,6 @@ public final class Connection {
     private void serve(Address from, Request request, long nowNs) {
         if (request instanceof Request.Leave) {
             tell(SeatAtHub::onGone);
-        } else if (server.stalls().isReadingBacklog(nowNs)) {
-            server.env().counters().dropped("waited_out_a_stall").increment();
         } else if (!from.equals(session.peer())) {
             onNewAddress(from, request, nowNs);
         } else {

@@ -10,7 +10,9 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
+import com.stagecast.relay.protocol.secure.Aead;
 import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -25,7 +27,11 @@ import java.util.function.Consumer;
 /** One thread's sessions with listeners who speak the native protocol. It hands each datagram to its connection. */
 public final class Connections implements Guests {
 
+    /** What follows the session's number in a {@link Request.Leave} or a {@link Request.Rest}. */
+    private static final int SHORTEST_SEALED_BYTES = Long.BYTES + 1 + Aead.TAG_BYTES;
+
     private final Env env;
+    private final Triage triage;
     private final Gate gate;
     private final Hub hub;
     private final Mailbox toHub;
@@ -40,6 +46,7 @@ public final class Connections implements Guests {
         this.gate = gate;
         this.hub = hub;
         this.toHub = toHub;
+        triage = new Triage(env, pace, toHub);
         replies = new Replies(env);
         stalls = new Stalls(pace, env.nowNs());
         shared = new Shared(
@@ -73,10 +80,12 @@ public final class Connections implements Guests {
     }
 
     @Override
+    public boolean hasTimeForDatagram() {
+        return triage.takesCaller();
+    }
+
+    @Override
     public long busyForNs(Caller caller, int opening) {
-        if (stalls.isReadingBacklog(env.nowNs())) {
-            return Stalls.BACKLOG_NS;
-        }
         return caller == Caller.TICKET ? gate.busyForTicketNs() : 0;
     }
 
@@ -123,13 +132,20 @@ public final class Connections implements Guests {
 
     @Override
     public void onDatagram(Address from, int type, long session, Reader datagram) {
+        Connection connection = type == Datagram.SEALED ? bySession.get(session) : null;
+        boolean maySaveWork = connection != null && datagram.remaining() == SHORTEST_SEALED_BYTES;
+        if (!maySaveWork && !(type == Datagram.SEALED ? triage.takesRequest() : triage.takesCaller())) {
+            if (connection != null) {
+                connection.onUnopened(from, env.nowNs() - env.waitedNs());
+            }
+            return;
+        }
         if (type == Datagram.LOCATE || type == Datagram.TIME_QUERY) {
             Reader question = new Reader(Arrays.copyOf(datagram.array(), datagram.limit()));
             question.skip(datagram.position());
             toHub.send(() -> hub.ask(from, type, session, question));
             return;
         }
-        Connection connection = type == Datagram.SEALED ? bySession.get(session) : null;
         if (connection == null) {
             env.counters().dropped("unknown_session").increment();
             replies.repeatFarewell(session);
