@@ -23,7 +23,7 @@ final class Followers {
     /** Ten times what a datagram costs, so that small pushes take at most a tenth of the thread. */
     private static final long REST_NS_PER_FOLLOWER = 50_000;
 
-    /** Voice servers are many and have audio to send, so they are sent entries in larger batches. */
+    /** Voice servers are many and have audio to send, so they are told of floors in larger batches. */
     private static final long BRIDGE_PUSH_INTERVAL_NS = 20 * Timing.MS;
 
     /** While only floors change. Any other entry may bar a join, so its version is told at once. */
@@ -51,7 +51,10 @@ final class Followers {
 
     void onAppended(EntryLog.Item item) {
         log.add(item);
-        tellAtNs = item.floorOf() == 0 ? 0 : tellAtNs;
+        if (item.floorOf() == 0) {
+            tellAtNs = 0;
+            pushAtNs = role == Role.BRIDGE ? 0 : pushAtNs;
+        }
     }
 
     /** The whole catalog has been replaced, by one that these entries led to. */

@@ -144,11 +144,14 @@ public final class Mesh implements Machine {
 
     /** The links to and from a role, whether up or not. The list does not change once returned. */
     public List<Link> links(Role peerRole) {
-        return linksByRole.computeIfAbsent(
-                peerRole,
-                _ -> links.values().stream()
-                        .filter(link -> link.role() == peerRole)
-                        .toList());
+        List<Link> known = linksByRole.get(peerRole);
+        if (known == null) { // not computeIfAbsent, whose lambda would be allocated on the frame path
+            known = links.values().stream()
+                    .filter(link -> link.role() == peerRole)
+                    .toList();
+            linksByRole.put(peerRole, known);
+        }
+        return known;
     }
 
     /** The highest catalog version that any peer of this role says it has had, or 0. */

@@ -26,7 +26,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -138,7 +138,7 @@ public final class Connections {
 
     private static Answer<RoomInfo> decode(FullHttpResponse response) throws IOException {
         byte[] body = ByteBufUtil.getBytes(response.content());
-        if (response.status().equals(HttpResponseStatus.OK)) {
+        if (response.status().codeClass() == HttpStatusClass.SUCCESS) {
             return new Answer.Ok<>(Json.MAPPER.readValue(body, RoomInfo.class));
         }
         ErrorBody error = Json.MAPPER.readValue(body, ErrorBody.class);

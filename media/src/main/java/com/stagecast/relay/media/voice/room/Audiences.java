@@ -82,7 +82,11 @@ public final class Audiences implements FrameSink {
 
     /** After a cut, word of a feed comes sooner than the catalog's news, by which a name may mean another room. */
     public boolean isFitToJoin(long room) {
-        return isFeedAlive(room) && mesh.links(Role.BRIDGE).stream().anyMatch(Link::isInStep);
+        List<Link> bridges = mesh.links(Role.BRIDGE);
+        long version = mesh.catalog().version();
+        return isFeedAlive(room)
+                && bridges.stream().anyMatch(Link::isInStep)
+                && bridges.stream().noneMatch(bridge -> bridge.isUp() && bridge.catalogVersion() > version);
     }
 
     /** False if this server carries open rooms, and gets none of them. */
