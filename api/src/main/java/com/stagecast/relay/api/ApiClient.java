@@ -49,6 +49,10 @@ public final class ApiClient implements Operations, AutoCloseable {
     private static final Duration TRY_NEXT_AFTER = Duration.ofMillis(700);
 
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
+
+    /** As the API's {@code Retry-After} asks. The members share one leader, so the next would refuse it too. */
+    private static final Duration PAUSE_AFTER_OVERLOAD = Duration.ofSeconds(1);
+
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(8);
 
     private final List<URI> members;
@@ -129,14 +133,18 @@ public final class ApiClient implements Operations, AutoCloseable {
             }
             // Doubling, since if every member is slow, more copies and their new connections would only slow them more.
             long patienceMs = TRY_NEXT_AFTER.toMillis() << unanswered.getAndIncrement();
-            CompletableFuture<Boolean> moveOn =
+            CompletableFuture<Boolean> moveOn = new CompletableFuture<>();
+            CompletableFuture<Boolean> isSlow =
                     new CompletableFuture<Boolean>().completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
+            isSlow.thenAccept(moveOn::complete);
             Consumer<Answer<A>> onResult = result -> {
                 unanswered.decrementAndGet();
+                isSlow.cancel(false);
                 if (result instanceof Answer.Failed<A> failed
                         && failed.problem().isRetryable()) {
                     lastFailure = result;
-                    moveOn.completeOnTimeout(true, PAUSE_AFTER_FAILURE.toMillis(), TimeUnit.MILLISECONDS);
+                    Duration pause = failed.problem() == Problem.OVERLOADED ? PAUSE_AFTER_OVERLOAD : PAUSE_AFTER_FAILURE;
+                    moveOn.completeOnTimeout(true, pause.toMillis(), TimeUnit.MILLISECONDS);
                 } else if (answer.complete(result)) {
                     preferred = member;
                     moveOn.cancel(false);

@@ -105,6 +105,21 @@ class ArchitectureTest {
     }
 
     @Test
+    void theRegistrysPackagesHaveNoCycle() {
+        slices().matching("..relay.control.registry.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideInAPackage("..relay.control.registry.*..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..relay.control.registry")
+                .check(PRODUCT);
+    }
+
+    @Test
     void theVoiceServersPackagesHaveNoCycle() {
         slices().matching("..relay.media.(**)").should().beFreeOfCycles().check(PRODUCT);
     }

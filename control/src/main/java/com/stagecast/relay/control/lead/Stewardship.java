@@ -34,6 +34,12 @@ public final class Stewardship {
     /** A hand-over that fails holds writes up for a second. */
     private static final long HAND_OVER_AGAIN_NS = 2 * Timing.SECOND;
 
+    /** A thread that is this busy may be dropping its peers' answers itself, and its heir would inherit the load. */
+    private static final double SATURATED = 0.9;
+
+    /** By then it has refused its overload, so what still keeps it busy or deaf is a fault. */
+    private static final long SATURATION_EXCUSES_NS = 3 * Timing.SECOND;
+
     private final NodeContext context;
     private final Mesh mesh;
     private final ReplicatedLog log;
@@ -48,6 +54,7 @@ public final class Stewardship {
     private long lookAtNs;
     private long pollAtNs;
     private long handOverAtNs;
+    private long bestPlacedNs;
 
     /** A fellow's reach, and our own as we asked for it, each by duty; and its recent {@link Favours}. */
     private record Report(long askedNs, List<Reach> ours, List<Reach> theirs, List<String> favoured) {}
@@ -100,6 +107,7 @@ public final class Stewardship {
             handOverIfOutdone(now);
         } else {
             reports.clear();
+            bestPlacedNs = now;
         }
         boolean cutOff = !reports.isEmpty()
                 && duties.stream().anyMatch(duty -> missed(duty).stream().anyMatch(peer -> isCutOff(duty, peer)));
@@ -132,7 +140,10 @@ public final class Stewardship {
                 .sorted((one, other) -> Arrays.compare(other.getValue(), one.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
-        if (!heirs.isEmpty() && now >= handOverAtNs) {
+        boolean isExcused = context.env().load() >= SATURATED && now - bestPlacedNs < SATURATION_EXCUSES_NS;
+        if (heirs.isEmpty()) {
+            bestPlacedNs = now;
+        } else if (now >= handOverAtNs && !isExcused) {
             handOverAtNs = now + HAND_OVER_AGAIN_NS;
             Report heir = Objects.requireNonNull(reports.get(heirs.getFirst()));
             sake = IntStream.range(0, duties.size())

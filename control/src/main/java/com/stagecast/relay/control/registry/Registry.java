@@ -10,15 +10,14 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.calls.Admissions;
 import com.stagecast.relay.control.registry.calls.Calls;
+import com.stagecast.relay.control.registry.calls.Decisions;
 import com.stagecast.relay.control.registry.calls.EndedNames;
 import com.stagecast.relay.control.registry.calls.KeyBudget;
-import com.stagecast.relay.control.registry.calls.LargeRooms;
-import com.stagecast.relay.control.registry.calls.Rations;
 import com.stagecast.relay.control.registry.calls.RoomShares;
 import com.stagecast.relay.control.registry.calls.Spread;
 import com.stagecast.relay.control.registry.drain.Judge;
-import com.stagecast.relay.control.registry.drain.Turnstile;
 import com.stagecast.relay.control.registry.fencing.Barrier;
 import com.stagecast.relay.control.registry.fencing.CheckpointKeeper;
 import com.stagecast.relay.control.registry.fencing.Franchise;
@@ -38,8 +37,6 @@ import com.stagecast.relay.control.registry.reports.ClusterView;
 import com.stagecast.relay.control.registry.reports.Diagnoses;
 import com.stagecast.relay.control.registry.reports.Outbox;
 import com.stagecast.relay.control.registry.reports.Reads;
-import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
@@ -49,7 +46,6 @@ import com.stagecast.relay.control.registry.watch.Voters;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
@@ -61,7 +57,6 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -91,7 +86,8 @@ public final class Registry implements Machine, Operations {
     private final Coverage coverage;
     private final Barrier barrier;
     private final BrokerWatch brokers;
-    private final Turnstile turnstile;
+    private final Admissions admissions;
+    private final ToLeader toLeader;
     private final LostRemovals lostRemovals;
     private final Warden warden;
     private final CellSurvey survey;
@@ -99,7 +95,6 @@ public final class Registry implements Machine, Operations {
     private final Diagnoses diagnoses;
     private final Reads reads;
     private final Stewardship stewardship;
-    private final Writer out = new Writer();
     private String leader = "";
     private boolean leading;
     private long tendAtNs;
@@ -117,11 +112,7 @@ public final class Registry implements Machine, Operations {
         lineage = new Lineage(context, mesh);
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         proposer = new Proposer(
-                context,
-                mesh.catalog(),
-                log,
-                new Rations(mesh.catalog(), context.catalogLimitBytes()),
-                new Placer(mesh.catalog(), state.placement()));
+                env, log, new Decisions(context, mesh.catalog(), log, new Placer(mesh.catalog(), state.placement())));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
         voters = new Voters(env, state, brokers);
@@ -131,13 +122,14 @@ public final class Registry implements Machine, Operations {
         warden = new Warden(env, mesh.clock(), state, brokers, voters, coverage, rolls, proposer);
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
-        turnstile = new Turnstile(env, state, proposer);
+        Spread spread = new Spread(mesh.catalog(), voters, brokers);
+        admissions = new Admissions(env, mesh.catalog(), spread);
+        toLeader = new ToLeader(context, mesh, state, log, lineage, proposer, admissions, this::onOverload);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
         keys = new KeyBudget(
                 env,
                 state,
-                new LargeRooms(env, mesh.catalog(), survey),
                 () -> Capacity.spare(
                         context.self(), context.heapBytes(), mesh.catalog(), context.catalogBudgetBytes()));
         calls = new Calls(
@@ -145,12 +137,12 @@ public final class Registry implements Machine, Operations {
                 mesh.clock(),
                 state,
                 voters,
-                new Spread(mesh.catalog(), voters, brokers),
+                spread,
                 judge,
                 barrier,
                 new EndedNames(env, mesh.feed(), state),
                 keys,
-                new ToLeader());
+                toLeader);
         shares = new RoomShares(env, mesh.catalog(), context.catalogLimitBytes());
         enrolment = new Enrolment(context, mesh, calls, this);
         denials = new Denials(state, context.keys().denyList());
@@ -177,7 +169,7 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
         mesh.on(Topic.LARGE_ROOM, new Promotions(state, proposer)::onMessage);
-        mesh.on(Topic.PROPOSAL, this::onProposal);
+        mesh.on(Topic.PROPOSAL, toLeader::onMessage);
         mesh.on(Topic.FOUNDING, (from, _) -> {
             if (leading) {
                 foundings.onQuestion(from);
@@ -248,7 +240,7 @@ public final class Registry implements Machine, Operations {
         String trouble = lineage.trouble();
         log.report(trouble.isEmpty() ? state.restoreBarrier().trouble() : trouble);
         if (state.isBlank()) {
-            return Math.min(mesh.onTick(), calls.onTick(now));
+            return Math.min(Math.min(mesh.onTick(), calls.onTick(now)), toLeader.onTick(now, calls.size()));
         }
         noticeLeader();
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
@@ -258,12 +250,13 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
         if (leading) {
-            next = Math.min(next, leases.onTick(now));
+            next = Math.min(next, Math.min(leases.onTick(now), admissions.onTick(now)));
         }
         next = Math.min(next, tend(now));
         if (!state.restoreBarrier().isUp()) {
             next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
         }
+        next = Math.min(next, toLeader.onTick(now, calls.size()));
         return leading && lineage.isBehind() ? next : Math.min(next, proposer.onTick(now));
     }
 
@@ -297,7 +290,7 @@ public final class Registry implements Machine, Operations {
             mesh.feed().setLeads(leading);
             leader = named;
             barrier.reset(leading);
-            turnstile.reset();
+            toLeader.onNewLeader(leader, leading);
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);
         }
@@ -321,60 +314,8 @@ public final class Registry implements Machine, Operations {
         }
     }
 
-    /** It needs no follower, since nobody dials a member that the catalog lacks. */
-    private static boolean addsMember(Command command) {
-        return command instanceof Command.Call call
-                && call.write() instanceof Write.PutNode(Node node)
-                && node.has(Role.REGISTRY);
-    }
-
-    private boolean lacksWitness(Command command) {
-        return !(command instanceof Command.Mark) && !addsMember(command) && !lineage.isFollowedByAnybody();
-    }
-
-    /** Whether it is an operator's call to begin the catalog, and there is none yet. */
-    private boolean founds(Command command) {
-        return state.isBlank() && command instanceof Command.Call call && call.write() instanceof Write.FoundCluster;
-    }
-
-    /** The call itself is offered again, and is answered like any other once the catalog exists. */
-    private void found() {
-        if (lineage.isBehind() || !lineage.isFollowed()) {
-            return;
-        }
-        if (log.lacksFounder()) {
-            log.letFound(0);
-        } else if (log.isLeader()) {
-            log.submit(Command.toLogEntry(FirstCatalog.commands(context.seeds(), env.wallMs())), _ -> {});
-        }
-    }
-
-    private void onProposal(Link from, Reader in) {
-        if (from.role() != Role.REGISTRY || !(Command.read(in) instanceof Command.Awaited command)) {
-            throw new MalformedException("only members propose, and only for their callers");
-        }
-        if (founds(command)) {
-            found();
-        } else if (leading) {
-            proposer.announceCommits();
-            admit(command, in.varint());
-        }
-    }
-
-    private void admit(Command command, long judgedAtVersion) {
-        if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
-            // The log gives the first answer in place of this one, for as long as it has that.
-            String why =
-                    "a write under this key was answered before, and may have been applied, but that answer is no longer kept."
-                            + " Nothing was done again. Read the present state before you send it under a new key";
-            proposer.propose(new Command.Refuse(call, Problem.ANSWER_FORGOTTEN, why));
-        } else if (lacksWitness(command)) {
-            env.counters().dropped("unwitnessed_write").increment();
-        } else if (command instanceof Command.Call call && Turnstile.guards(call.write())) {
-            turnstile.admit(call, judgedAtVersion);
-        } else {
-            proposer.propose(Command.forLog(command));
-        }
+    private void onOverload(long nonce) {
+        calls.onOverload(nonce);
     }
 
     private void onFence(Link from, Reader in) {
@@ -406,45 +347,7 @@ public final class Registry implements Machine, Operations {
         if (voters.onProgress(roomServer, progress)) {
             barrier.wake();
             calls.onProgress();
-        }
-    }
-
-    private final class ToLeader implements Calls.Leader {
-        @Override
-        public void offer(Command command, long version) {
-            Link link = mesh.link(leader, Role.REGISTRY);
-            if (founds(command)) {
-                // An empty group may have no leader until each member has been told.
-                mesh.links(Role.REGISTRY).forEach(member -> forward(command, version, member));
-                found();
-            } else if (leading) {
-                admit(command, version);
-            } else if (link != null) {
-                forward(command, version, link);
-            }
-        }
-
-        private void forward(Command command, long version, Link member) {
-            Command.write(out.clear().choice(Topic.PROPOSAL), command);
-            member.send(out.varint(version));
-        }
-
-        @Override
-        public boolean mayAcknowledge(Command command) {
-            // These two are the way on when most cells are gone for good.
-            boolean needsNoCells = command instanceof Command.Call call
-                    && (call.write() instanceof Write.RemoveCell || call.write() instanceof Write.FenceBroker);
-            return command instanceof Command.Mark
-                    || addsMember(command)
-                    || (needsNoCells ? lineage.isFollowedByABroker() : lineage.isFollowed());
-        }
-
-        @Override
-        public String whyNot(Command command) {
-            if (state.isBlank() && !founds(command)) {
-                return "this member of the registry " + lineage.trouble();
-            }
-            return !mayAcknowledge(command) ? lineage.whyNotFollowed() : "no majority of the registry answered in time";
+            admissions.onProgress();
         }
     }
 
@@ -453,13 +356,14 @@ public final class Registry implements Machine, Operations {
         public void onMark(long nonce) {
             leases.onMark(nonce);
             barrier.onMark(nonce);
-            turnstile.onMark(nonce);
+            toLeader.onMark(nonce);
             calls.onMark(nonce);
         }
 
         @Override
         public void onResult(long nonce, Result result) {
             keys.onApplied();
+            admissions.onApplied(nonce);
             calls.onResult(nonce, result);
         }
 
@@ -471,6 +375,7 @@ public final class Registry implements Machine, Operations {
         @Override
         public void onApplied() {
             calls.onProgress();
+            admissions.onProgress();
             barrier.wake();
             env.counters().get("rooms").set(catalog().rooms().size());
             env.counters().get("barriers_pending").set(state.fences().all().size());

@@ -17,6 +17,7 @@ import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -39,7 +40,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -340,9 +340,8 @@ class CellSurveyTest {
     @Slow
     @Test
     void takesALargeRoomsWritesThoughSmallRoomsKeysFillItsMemory() {
-        long small = ok(new Write.CreateRoom("small")).id();
-        east.crowds.putAll(Map.of(room, 600L, small, 999L));
-        west.crowds.put(room, 400L);
+        ok(new Write.CreateRoom("small"));
+        registryState.apply(Command.toLogEntry(List.of(new Command.Promote(room, 1))));
         for (int entry = 0; entry < 10_700; entry++) {
             registryState.apply(Command.toLogEntry(IntStream.range(0, 1000)
                     .<Command>mapToObj(_ -> new Command.Call(

@@ -49,6 +49,17 @@ class CutOffLeaderTest {
     }
 
     @Test
+    void aSaturatedLeaderKeepsTheLeadThroughAShortSilenceButNotALongOne() {
+        start(1);
+        Node busy = leader(Role.REGISTRY);
+        show.cluster.node(busy.name()).process().setLoad(1);
+        show.inject(Kind.CUT_FROM_CELLS, List.of(busy));
+
+        assertThat(changesOfLeader(Role.REGISTRY, 3)).isZero();
+        assertThat(changesOfLeader(Role.REGISTRY, 2)).isOne();
+    }
+
+    @Test
     void aHandOffThatBeginsWithTheCutStillEnds() {
         start(2);
         show.inject(Kind.CUT_FROM_CELLS, List.of(leader(Role.REGISTRY)));

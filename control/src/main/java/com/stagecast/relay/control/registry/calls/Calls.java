@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * answered from this member's own state. So any member serves any request, and no answer crosses the network.
  */
 public final class Calls {
-    public static final int MAX_OPEN = 16_384;
+    /** Bounds the memory of calls that a fault holds up. Writes that have priority may take as much again. */
+    private static final int MAX_OPEN = 16_384;
 
     private static final long OFFER_AGAIN_NS = 200 * Timing.MS;
     private static final long CHECK_INTERVAL_NS = 20 * Timing.MS;
@@ -145,7 +146,13 @@ public final class Calls {
                 : UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
         Command.Call call = new Command.Call(env.random().nextLong(), id, dateOf(write), write);
         Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
-        keys.admit(id, write, () -> begin(open, call, inquiry), refusal -> finish(open, refusal.toAnswer()));
+        try {
+            keys.admit(id, write);
+        } catch (RefusedException e) {
+            finish(open, e.toAnswer());
+            return;
+        }
+        begin(open, call, inquiry);
     }
 
     private void begin(Open open, Command.Call call, Judge.@Nullable Inquiry inquiry) {
@@ -226,6 +233,16 @@ public final class Calls {
         }
     }
 
+    /** The leader had no time for it. */
+    public void onOverload(long nonce) {
+        Open call = unapplied.remove(nonce);
+        if (call != null) {
+            String why =
+                    "the registry has more writes than it can finish. Send this one again later, under the same key";
+            finish(call, new Answer.Failed<>(Problem.OVERLOADED, why));
+        }
+    }
+
     public void onResult(long nonce, Result result) {
         Open call = unapplied.remove(nonce);
         if (call == null) {
@@ -302,17 +319,18 @@ public final class Calls {
         spread.onProgress();
     }
 
+    /** How many calls are open. */
+    public int size() {
+        return beingJudged.size() + unapplied.size() + atBarrier.size() + namesakes.size() + spread.size();
+    }
+
     public void onNewLeader() {
         unapplied.values().forEach(call -> call.offerAtNs = 0);
         checkAtNs = 0;
     }
 
     public long onTick(long now) {
-        if (beingJudged.isEmpty()
-                && unapplied.isEmpty()
-                && atBarrier.isEmpty()
-                && namesakes.isEmpty()
-                && spread.size() == 0) {
+        if (size() == 0) {
             return Long.MAX_VALUE;
         }
         if (now >= checkAtNs) {
@@ -348,7 +366,9 @@ public final class Calls {
     }
 
     private void open(Open call) {
-        if (unapplied.size() + atBarrier.size() + namesakes.size() + spread.size() >= MAX_OPEN) {
+        boolean hasPriority =
+                call.command instanceof Command.Call write && Admissions.hasPriority(state.catalog(), write.write());
+        if (size() >= (hasPriority ? 2 : 1) * MAX_OPEN) {
             finish(call, new Answer.Failed<>(Problem.OVERLOADED, "this member has " + MAX_OPEN + " requests open"));
         } else {
             unapplied.put(call.command.nonce(), call);

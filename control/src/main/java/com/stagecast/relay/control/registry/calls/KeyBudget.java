@@ -11,12 +11,11 @@ import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Every request id is remembered for 15 minutes, so a member takes new writes only as fast as it has memory for their ids. The last
- * part of that memory is for large rooms and for changes to the cluster. A refusal is not logged, and leaves its id unused.
+ * part of that memory is for main rooms and for changes to the cluster. A refusal is not logged, and leaves its id unused.
  */
 public final class KeyBudget {
     /** What a registry's least heap sets aside. */
@@ -38,40 +37,29 @@ public final class KeyBudget {
     private final Env env;
     private final RegistryState state;
     private final SpentKeys keys;
-    private final LargeRooms largeRooms;
     private final LongSupplier spareHeapBytes;
     private long spentUntilNs;
     private long seenTick = -1;
     private long tickAtNs;
 
-    public KeyBudget(Env env, RegistryState state, LargeRooms largeRooms, LongSupplier spareHeapBytes) {
+    public KeyBudget(Env env, RegistryState state, LongSupplier spareHeapBytes) {
         this.env = env;
         this.state = state;
         this.keys = state.spentKeys();
-        this.largeRooms = largeRooms;
         this.spareHeapBytes = spareHeapBytes;
     }
 
-    public void admit(UUID id, Write<?> write, Runnable admitted, Consumer<RefusedException> refused) {
-        if ((keys.young() < unreserved() && !pace().isSpent(spentUntilNs, env.nowNs())) || state.wasUsed(id)) {
-            admitted.run();
-            return;
-        }
-        Consumer<Boolean> decide = mayUseReserve -> {
-            if (mayUseReserve && keys.young() < unreserved() + RESERVED_KEYS) {
-                admitted.run();
-                return;
-            }
+    /** Throws {@link RefusedException} if there is no memory for a new id. */
+    public void admit(UUID id, Write<?> write) {
+        boolean fits = Admissions.hasPriority(state.catalog(), write)
+                ? keys.young() < unreserved() + RESERVED_KEYS
+                : keys.young() < unreserved() && !pace().isSpent(spentUntilNs, env.nowNs());
+        if (!fits && !state.wasUsed(id)) {
             env.counters().dropped("too_many_request_ids").increment();
-            refused.accept(new RefusedException(
+            throw new RefusedException(
                     Problem.OVERLOADED,
                     "the registry can remember the keys of " + Timing.SECOND / pace().costNs()
-                            + " writes a second, and more have come. Nothing was done: send it again later"));
-        };
-        if (write instanceof Write.OfRoom ofRoom) {
-            largeRooms.ask(ofRoom.room(), decide);
-        } else {
-            decide.accept(true);
+                            + " writes a second, and more have come. Nothing was done: send it again later");
         }
     }
 

@@ -13,21 +13,21 @@ import java.util.List;
  * Keeps the catalog within its budget. The leader decides, and puts each refusal in the log in the write's
  * place. So members need not agree on the budget, and a retry gets the same answer at any of them.
  */
-public final class Rations {
+final class Rations {
     private final Catalog catalog;
     private final long limitBytes;
     private long inFlight;
 
     /** Commands as they go into the log, and the most that they may add to the catalog. */
-    public record Batch(List<Command> commands, long growth) {}
+    record Batch(List<Command> commands, long growth) {}
 
-    public Rations(Catalog catalog, long limitBytes) {
+    Rations(Catalog catalog, long limitBytes) {
         this.catalog = catalog;
         this.limitBytes = limitBytes;
     }
 
     /** Their growth counts as taken until the batch is {@linkplain #settle settled}. */
-    public Batch admit(List<Command> proposed) {
+    Batch admit(List<Command> proposed) {
 
         long before = inFlight;
         List<Command> commands = new ArrayList<>();
@@ -37,7 +37,7 @@ public final class Rations {
         return new Batch(commands, inFlight - before);
     }
 
-    public void settle(Batch batch) {
+    void settle(Batch batch) {
         inFlight -= batch.growth();
     }
 

@@ -41,14 +41,16 @@ public final class Spread {
         return waiters.size();
     }
 
-    void onProgress() {
-        if (waiters.isEmpty()) {
-            return;
-        }
-        long knownToCells = Stream.of(Lane.values())
+    /** The version that enough of either lane's voters have. */
+    long knownToCells() {
+        return Stream.of(Lane.values())
                 .filter(lane -> !catalog.voters(lane).isEmpty())
                 .mapToLong(voters::blockedBelow)
                 .reduce(0, Math::max);
+    }
+
+    void onProgress() {
+        long knownToCells = waiters.isEmpty() ? 0 : knownToCells();
         while (!waiters.isEmpty() && waiters.element().version() <= knownToCells) {
             waiters.remove().done().accept(true);
         }

@@ -1,7 +1,6 @@
 package com.stagecast.relay.control.registry.drain;
 
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.registry.calls.Calls;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
@@ -17,6 +16,8 @@ import java.util.SequencedMap;
 public final class Turnstile {
     /** In place of a version, for a write that is made whatever came before it. */
     public static final long UNJUDGED = Long.MAX_VALUE;
+
+    private static final int MAX_WAITING = 16_384;
 
     private final Env env;
     private final RegistryState state;
@@ -42,7 +43,7 @@ public final class Turnstile {
         long mark = env.random().nextLong();
         waiting.put(mark, new Judged(call, judgedAtVersion));
         proposer.propose(new Command.Mark(mark));
-        if (waiting.size() > Calls.MAX_OPEN) {
+        if (waiting.size() > MAX_WAITING) {
             waiting.pollFirstEntry();
         }
     }

@@ -1,8 +1,10 @@
 package com.stagecast.relay.control.registry.reports;
 
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.registry.load.Intake;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Webhooks;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
@@ -29,6 +31,7 @@ public final class Reads {
     /** A read is promised in 3 s. That leaves time for a diagnosis's last look, and for the answer to be written. */
     private static final long CELLS_ANSWER_WITHIN_NS = 2800 * Timing.MS;
 
+    private final Env env;
     private final RegistryState state;
     private final CellSurvey survey;
     private final ReadBudget budget = new ReadBudget();
@@ -37,6 +40,7 @@ public final class Reads {
     private final Overviews overviews;
     private final Keyring keys;
     private final LookUps lookUps;
+    private final Intake pages;
 
     public Reads(
             Env env,
@@ -52,16 +56,45 @@ public final class Reads {
         this.survey = survey;
         this.cluster = cluster;
         this.keys = keys;
+        this.env = env;
+        pages = new Intake(env, survey::isKeptUpWith);
         lookUps = new LookUps(env, survey);
     }
 
     /** Returns when to call again. */
     public long onTick(long nowNs) {
-        return lookUps.onTick(nowNs);
+        return Math.min(pages.onTick(nowNs), lookUps.onTick(nowNs));
     }
 
-    /** Calls one of the two back, now or when the cells have replied, unless it throws {@link RefusedException}. */
+    /** Calls one of the two back, now or when the cells have replied. */
     public void answer(
+            Read<?> read, long takenNs, String leader, Consumer<Object> done, Consumer<RefusedException> refuse) {
+        Runnable begin = () -> {
+            try {
+                begin(read, takenNs, leader, done, refuse);
+            } catch (RefusedException e) {
+                refuse.accept(e);
+            }
+        };
+        switch (read) {
+            case Read.ListListeners r -> awaitTurn(r.room(), begin, refuse);
+            case Read.ListPresence r -> awaitTurn(r.room(), begin, refuse);
+            default -> begin.run();
+        }
+    }
+
+    /** A page is the one answer that costs a cell's directory much, and hand-offs need that directory too. */
+    private void awaitTurn(String room, Runnable begin, Consumer<RefusedException> refuse) {
+        String why =
+                "the cells are asked for more pages than they can write; repeat the call, with fewer readers at once";
+        pages.add(
+                env.random().nextLong(),
+                room,
+                begin,
+                () -> refuse.accept(new RefusedException(Problem.OVERLOADED, why)));
+    }
+
+    private void begin(
             Read<?> read, long takenNs, String leader, Consumer<Object> done, Consumer<RefusedException> refuse) {
         long latestNs = takenNs + CELLS_ANSWER_WITHIN_NS;
         Cells cells = survey.until(latestNs);

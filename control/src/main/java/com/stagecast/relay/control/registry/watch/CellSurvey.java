@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.watch;
 
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.registry.load.InFlight;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.control.uplink.ReplyParts;
 import com.stagecast.relay.core.catalog.Cell;
@@ -45,12 +46,19 @@ public final class CellSurvey implements Cells {
     private static final long ASK_AGAIN_NS = 250 * Timing.MS;
     private static final long TIMEOUT_NS = 4 * ASK_AGAIN_NS;
 
+    /** A directory writes this many pages in a few milliseconds, for which its voters' reports wait. */
+    private static final int LEAST_QUESTIONS_AT_ONCE = 8;
+
+    private static final long SLACK_NS = 15 * Timing.MS;
+
     private final Env env;
     private final Mesh mesh;
     private final Predicate<String> mayBeFed;
     private final Map<Long, Survey<?>> open = new LinkedHashMap<>();
 
-    /** How many of those count towards {@link #MAX_OPEN}. */
+    private final Map<String, InFlight> askedByCell = new HashMap<>();
+
+    /** How many of the open ones count towards {@link #MAX_OPEN}. */
     private int counted;
 
     private final Writer out = new Writer();
@@ -105,6 +113,7 @@ public final class CellSurvey implements Cells {
                     silent.add(from.cell());
                 }
                 unanswered.remove(from.cell());
+                asked(from.cell()).onFinished(nonce);
             }
         }
 
@@ -139,6 +148,7 @@ public final class CellSurvey implements Cells {
                 open.remove(nonce);
                 counted -= isCounted ? 1 : 0;
                 silent.addAll(unanswered.keySet());
+                unanswered.keySet().forEach(cell -> asked(cell).onCutShort(nonce));
                 if (!isRefused()) {
                     done.accept(new Replies<>(replies, List.copyOf(silent), areFarApart));
                 }
@@ -183,6 +193,16 @@ public final class CellSurvey implements Cells {
         until(Long.MAX_VALUE).ask(questionForCell, done);
     }
 
+    /** Whether every cell that answers keeps up with the reads of pages so far. */
+    public boolean isKeptUpWith() {
+        return mesh.catalog().cells().stream()
+                .allMatch(cell -> asked(cell.name()).hasRoom());
+    }
+
+    private InFlight asked(String cell) {
+        return askedByCell.computeIfAbsent(cell, _ -> new InFlight(env, LEAST_QUESTIONS_AT_ONCE, SLACK_NS));
+    }
+
     private void checkRoom() {
         if (counted >= MAX_OPEN) {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " questions to cells open");
@@ -219,6 +239,9 @@ public final class CellSurvey implements Cells {
             return;
         }
         survey.unanswered.putAll(questionsByCell);
+        if (share != null) {
+            questionsByCell.keySet().forEach(cell -> asked(cell).onBegun(survey.nonce));
+        }
         open.put(survey.nonce, survey);
         counted += isCounted ? 1 : 0;
         survey.ask();

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.bench.handoffs;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
@@ -40,6 +42,7 @@ final class Venue implements AutoCloseable {
     private static final int MEMBERS = 3;
     private static final int SEATS = 5000;
     private static final int CALLS_AT_ONCE = 128;
+    private static final int MOST_TRIES = 5;
 
     private final Workload workload;
     private final ScratchFolder folder;
@@ -88,7 +91,7 @@ final class Venue implements AutoCloseable {
         List<A> values = new ArrayList<>(count);
         Iterator<Answer<A>> answers = IntStream.range(0, count)
                 .mapToObj(request)
-                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, api::call))
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, this::insist))
                 .iterator();
         while (answers.hasNext()) {
             values.add(valueOf(answers.next()));
@@ -127,6 +130,18 @@ final class Venue implements AutoCloseable {
             folder.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A cluster that has just started is slow. */
+    private <A> Answer<A> insist(Request<A> request) {
+        String key = UUID.randomUUID().toString();
+        for (int tries = 1; ; tries++) {
+            CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
+            api.call(key, request, answer::complete);
+            if (tries == MOST_TRIES || !(answer.join() instanceof Answer.Failed<A> failed && failed.problem().isRetryable())) {
+                return answer.join();
+            }
         }
     }
 

@@ -1,0 +1,220 @@
+package com.stagecast.relay.control.registry;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.calls.Admissions;
+import com.stagecast.relay.control.registry.calls.Calls;
+import com.stagecast.relay.control.registry.drain.Turnstile;
+import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.recovery.Lineage;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.FirstCatalog;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Batches;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.function.LongConsumer;
+
+/** A call's way from the member that took it into the leader's log, and back if the leader has no time for it. */
+final class ToLeader implements Calls.Leader {
+    /** A datagram costs the leader more than a refusal does, so a busy member's calls travel together. */
+    private static final long GATHER_NS_PER_OPEN_CALL = Timing.MS / 10;
+
+    private static final long LONGEST_GATHER_NS = 5 * Timing.MS;
+    private static final long REFUSE_EVERY_NS = 20 * Timing.MS;
+
+    private final NodeContext context;
+    private final Env env;
+    private final Mesh mesh;
+    private final RegistryState state;
+    private final ReplicatedLog log;
+    private final Lineage lineage;
+    private final Proposer proposer;
+    private final Admissions admissions;
+    private final Turnstile turnstile;
+    private final LongConsumer onOverload;
+    private final Batches offers = new Batches(Topic.PROPOSAL);
+    private final Batches refusals = new Batches(Topic.PROPOSAL);
+    private long offerAtNs;
+    private long refuseAtNs;
+    private String leader = "";
+    private boolean leading;
+
+    private enum Kind {
+        OFFER,
+        OVERLOAD
+    }
+
+    /** @param onOverload takes the nonce of a call of this member's that the leader has refused */
+    ToLeader(
+            NodeContext context,
+            Mesh mesh,
+            RegistryState state,
+            ReplicatedLog log,
+            Lineage lineage,
+            Proposer proposer,
+            Admissions admissions,
+            LongConsumer onOverload) {
+        this.context = context;
+        this.mesh = mesh;
+        this.state = state;
+        this.log = log;
+        this.lineage = lineage;
+        this.proposer = proposer;
+        this.admissions = admissions;
+        this.onOverload = onOverload;
+        env = context.env();
+        turnstile = new Turnstile(env, state, proposer);
+    }
+
+    void onNewLeader(String name, boolean isSelf) {
+        leader = name;
+        leading = isSelf;
+        turnstile.reset();
+        admissions.onNewLeader();
+    }
+
+    long onTick(long nowNs, int openCalls) {
+        if (!offers.isEmpty() && nowNs >= offerAtNs) {
+            offerAtNs = nowNs + Math.min(LONGEST_GATHER_NS, openCalls * GATHER_NS_PER_OPEN_CALL);
+            offers.flush();
+        }
+        if (!refusals.isEmpty() && nowNs >= refuseAtNs) {
+            refuseAtNs = nowNs + REFUSE_EVERY_NS;
+            refusals.flush();
+        }
+        return Math.min(
+                offers.isEmpty() ? Long.MAX_VALUE : offerAtNs, refusals.isEmpty() ? Long.MAX_VALUE : refuseAtNs);
+    }
+
+    void onMark(long nonce) {
+        turnstile.onMark(nonce);
+    }
+
+    @Override
+    public void offer(Command command, long version) {
+        Link link = mesh.link(leader, Role.REGISTRY);
+        if (founds(command)) {
+            // An empty group may have no leader until each member has been told.
+            mesh.links(Role.REGISTRY).forEach(member -> forward(command, version, member));
+            found();
+        } else if (leading) {
+            admit(command, version, onOverload);
+        } else if (link != null) {
+            forward(command, version, link);
+        }
+    }
+
+    private void forward(Command command, long version, Link member) {
+        offers.add(member, out -> {
+            Command.write(out.choice(Kind.OFFER), command);
+            out.varint(version);
+        });
+    }
+
+    @Override
+    public boolean mayAcknowledge(Command command) {
+        // These two are the way on when most cells are gone for good.
+        boolean needsNoCells = command instanceof Command.Call call
+                && (call.write() instanceof Write.RemoveCell || call.write() instanceof Write.FenceBroker);
+        return command instanceof Command.Mark
+                || addsMember(command)
+                || (needsNoCells ? lineage.isFollowedByABroker() : lineage.isFollowed());
+    }
+
+    @Override
+    public String whyNot(Command command) {
+        if (state.isBlank() && !founds(command)) {
+            return "this member of the registry " + lineage.trouble();
+        }
+        return !mayAcknowledge(command) ? lineage.whyNotFollowed() : "no majority of the registry answered in time";
+    }
+
+    /** It needs no follower, since nobody dials a member that the catalog lacks. */
+    private static boolean addsMember(Command command) {
+        return command instanceof Command.Call call
+                && call.write() instanceof Write.PutNode(Node node)
+                && node.has(Role.REGISTRY);
+    }
+
+    private boolean lacksWitness(Command command) {
+        return !(command instanceof Command.Mark) && !addsMember(command) && !lineage.isFollowedByAnybody();
+    }
+
+    /** Whether it is an operator's call to begin the catalog, and there is none yet. */
+    private boolean founds(Command command) {
+        return state.isBlank() && command instanceof Command.Call call && call.write() instanceof Write.FoundCluster;
+    }
+
+    /** The call itself is offered again, and is answered like any other once the catalog exists. */
+    private void found() {
+        if (lineage.isBehind() || !lineage.isFollowed()) {
+            return;
+        }
+        if (log.lacksFounder()) {
+            log.letFound(0);
+        } else if (log.isLeader()) {
+            log.submit(Command.toLogEntry(FirstCatalog.commands(context.seeds(), env.wallMs())), _ -> {});
+        }
+    }
+
+    void onMessage(Link from, Reader in) {
+        if (from.role() != Role.REGISTRY) {
+            throw new MalformedException("only members propose");
+        }
+        while (in.remaining() > 0) {
+            switch (in.choice(Kind.values())) {
+                case OFFER -> onOffer(from, Command.read(in), in.varint());
+                case OVERLOAD -> onOverload.accept(in.u64());
+            }
+        }
+    }
+
+    private void onOffer(Link from, Command command, long judgedAtVersion) {
+        if (!(command instanceof Command.Awaited)) {
+            throw new MalformedException("members propose only for their callers");
+        }
+        if (founds(command)) {
+            found();
+        } else if (leading) {
+            proposer.announceCommits(Calls.WRITE_TIMEOUT_NS);
+            admit(
+                    command,
+                    judgedAtVersion,
+                    nonce -> refusals.add(from, out -> out.choice(Kind.OVERLOAD).u64(nonce)));
+        }
+    }
+
+    private void admit(Command command, long judgedAtVersion, LongConsumer refuse) {
+        if (command instanceof Command.Call call) {
+            admissions.admit(call, () -> begin(call, judgedAtVersion), () -> refuse.accept(call.nonce()));
+        } else {
+            begin(command, judgedAtVersion);
+        }
+    }
+
+    private void begin(Command command, long judgedAtVersion) {
+        if (command instanceof Command.Call call && state.wasUsed(call.requestId())) {
+            // The log gives the first answer in place of this one, for as long as it has that.
+            String why =
+                    "a write under this key was answered before, and may have been applied, but that answer is no longer kept."
+                            + " Nothing was done again. Read the present state before you send it under a new key";
+            proposer.propose(new Command.Refuse(call, Problem.ANSWER_FORGOTTEN, why));
+        } else if (lacksWitness(command)) {
+            env.counters().dropped("unwitnessed_write").increment();
+        } else if (command instanceof Command.Call call && Turnstile.guards(call.write())) {
+            turnstile.admit(call, judgedAtVersion);
+        } else {
+            proposer.propose(Command.forLog(command));
+        }
+    }
+}

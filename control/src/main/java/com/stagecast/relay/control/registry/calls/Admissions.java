@@ -1,0 +1,102 @@
+package com.stagecast.relay.control.registry.calls;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.load.InFlight;
+import com.stagecast.relay.control.registry.load.Intake;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The leader begins a write only while those before it are getting through the log and out to the cells. Main rooms and changes
+ * to the cluster have a line and a window of their own, so they never wait behind small rooms.
+ */
+public final class Admissions {
+    private static final int LEAST_WRITES_AT_ONCE = 32;
+
+    /** The log, the catalog's feed and the voters' reports each gather for a moment under load. */
+    private static final long SLACK_NS = 60 * Timing.MS;
+
+    private final Catalog catalog;
+    private final Spread spread;
+    private final Share main;
+    private final Share standard;
+    private final Queue<Applied> applied = new ArrayDeque<>();
+    private long knownToCells;
+
+    private record Share(InFlight inFlight, Intake intake) {
+        static Share of(Env env) {
+            InFlight inFlight = new InFlight(env, LEAST_WRITES_AT_ONCE, SLACK_NS);
+            return new Share(inFlight, new Intake(env, inFlight::hasRoom));
+        }
+    }
+
+    private record Applied(long nonce, InFlight inFlight, long version) {}
+
+    public Admissions(Env env, Catalog catalog, Spread spread) {
+        this.catalog = catalog;
+        this.spread = spread;
+        main = Share.of(env);
+        standard = Share.of(env);
+    }
+
+    /** Whether a write may use what is kept from small rooms. */
+    static boolean hasPriority(Catalog catalog, Write<?> write) {
+        return switch (write) {
+            case Write.CreateRoom create -> create.tier() == Tier.MAIN;
+            case Write.OfRoom ofRoom -> catalog.room(ofRoom.room()) instanceof Room room && room.isMain();
+            default -> true;
+        };
+    }
+
+    /** Runs one of the two, now or later. A copy of a call that has begun adds no load, and may stand for one that was lost. */
+    public void admit(Command.Call call, Runnable begin, Runnable refuse) {
+        Share share = hasPriority(catalog, call.write()) ? main : standard;
+        if (share.inFlight().has(call.nonce())) {
+            begin.run();
+            return;
+        }
+        Runnable counted = () -> {
+            share.inFlight().onBegun(call.nonce());
+            begin.run();
+        };
+        share.intake()
+                .add(call.nonce(), call.write() instanceof Write.OfRoom write ? write.room() : "", counted, refuse);
+    }
+
+    public void onApplied(long nonce) {
+        InFlight inFlight = (main.inFlight().has(nonce) ? main : standard).inFlight();
+        if (catalog.version() <= knownToCells) {
+            inFlight.onCutShort(nonce);
+        } else if (inFlight.has(nonce)) {
+            applied.add(new Applied(nonce, inFlight, catalog.version()));
+        }
+    }
+
+    /** The log or the voters have moved on. */
+    public void onProgress() {
+        knownToCells = spread.knownToCells();
+        while (applied.peek() instanceof Applied(long nonce, InFlight inFlight, long version)
+                && (version <= knownToCells || !inFlight.has(nonce))) {
+            applied.remove();
+            if (version <= knownToCells) {
+                inFlight.onFinished(nonce);
+            }
+        }
+    }
+
+    /** Each member offers its calls to the new leader. */
+    public void onNewLeader() {
+        main.intake().clear();
+        standard.intake().clear();
+    }
+
+    public long onTick(long nowNs) {
+        return Math.min(main.intake().onTick(nowNs), standard.intake().onTick(nowNs));
+    }
+}

@@ -1,0 +1,81 @@
+package com.stagecast.relay.control.registry.calls;
+
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.drain.RemovalRules;
+import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.placement.Placer;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** What the leader decides about a call as it goes into the log, so that every member applies it alike. */
+public final class Decisions implements Proposer.Decider {
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final ReplicatedLog log;
+    private final Rations rations;
+    private final Placer placer;
+
+    public Decisions(NodeContext context, Catalog catalog, ReplicatedLog log, Placer placer) {
+        this.context = context;
+        this.catalog = catalog;
+        this.log = log;
+        this.placer = placer;
+        rations = new Rations(catalog, context.catalogLimitBytes());
+    }
+
+    @Override
+    public Proposer.Decided decide(List<Command> batch) {
+        Rations.Batch admitted = rations.admit(batch);
+        List<Command> logged = admitted.commands().stream().map(this::completed).toList();
+        return new Proposer.Decided(logged, () -> {
+            rations.settle(admitted);
+            logged.forEach(placer::settle);
+        });
+    }
+
+    /** The keys, and who votes in the registry, are no part of its state. So the leader says in the command what follows from them, and where a new room goes. */
+    private Command completed(Command command) {
+        if (!(command instanceof Command.Call call)) {
+            return command;
+        }
+        return switch (call.write()) {
+            case Write.CreateRoom create -> placer.place(call, create);
+            case Write.PutNode _ -> new Command.ChangeNodes(call, false);
+            case Write.RemoveNode(String name) ->
+                removal(call, node -> node.name().equals(name), log.fellows().lacks(name));
+            case Write.RemoveCell(String name) ->
+                removal(call, node -> node.cell().equals(name), false);
+            case Write.RemoveParticipant(String name, String participant) -> {
+                Room room = catalog.room(name);
+                yield room == null
+                        ? call
+                        : new Command.Sealed(
+                                call,
+                                new RemovedParticipant(room.id(), participant, call.atMs())
+                                        .sealUnder(context.coreKey()));
+            }
+            default -> command;
+        };
+    }
+
+    /** A removed node is distrusted, so a group that still listed it would wait for it at every start. */
+    private Command removal(Command.Call call, Predicate<Node> goes, boolean outOfGroup) {
+        return catalog.nodes(Role.REGISTRY).stream()
+                .filter(goes)
+                .map(Node::name)
+                .filter(log.fellows()::lists)
+                .findFirst()
+                .<Command>map(member -> new Command.Refuse(
+                        call, Problem.CONFLICT, RemovalRules.whyStillAMember(member, "the registry")))
+                .orElseGet(() -> new Command.ChangeNodes(call, outOfGroup));
+    }
+}

@@ -1,0 +1,133 @@
+package com.stagecast.relay.system.fencing;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.Slow;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each datagram takes its receiver and its sender time, so the registry or a directory can do only so much. */
+class RegistryOverloadTest {
+    private static final int ROOMS = 4000;
+
+    private final SimCluster cluster = SimCluster.start(Scale.of(2, 2, 100), 1);
+    private final World world = cluster.world();
+    private final Set<Problem> problems = new HashSet<>();
+    private final Set<String> leaders = new HashSet<>();
+    private int calls;
+    private int completed;
+    private long slowestOfFinalNs;
+
+    @BeforeEach
+    void openRooms() {
+        cluster.ok(new Write.CreateRoom("final", Tier.MAIN));
+        cluster.ok(new Write.GrantFloor("final", "caster"));
+        offer(ROOMS, 1, call -> new Write.CreateRoom(room(call)));
+        offer(ROOMS, 1, RegistryOverloadTest::handOff);
+        world.runFor(SECOND);
+    }
+
+    @Test
+    @Slow
+    void offeredThreeTimesItsPeakTheRegistryRefusesTheRestAndKeepsItsLeaderAndItsFinal() {
+        slowDown(Role.REGISTRY, 100_000);
+        int peak = 100;
+        for (int rate = peak; problems.isEmpty(); rate += rate / 4) {
+            completed = 0;
+            offer(rate, 2, RegistryOverloadTest::handOff);
+            peak = Math.max(peak, completed / 2);
+        }
+        offer(3 * peak, 2, RegistryOverloadTest::handOff);
+        completed = 0;
+        offer(3 * peak, 5, RegistryOverloadTest::handOff);
+        System.out.println("XX peak " + peak + " done " + completed / 5 + " final " + slowestOfFinalNs / MS);
+        assertThat(completed / 5).isGreaterThan(peak * 9 / 10);
+        assertOnlyTheExcessWasRefused();
+    }
+
+    @Test
+    @Slow
+    void aFloodOfCreationsHoldsUpNoHandOffOfTheFinal() {
+        slowDown(Role.REGISTRY, 100_000);
+        offer(10_000, 5, call -> new Write.CreateRoom("new-" + call));
+        System.out.println("XX creations " + completed / 5 + " final " + slowestOfFinalNs / MS);
+        assertOnlyTheExcessWasRefused();
+    }
+
+    @Test
+    void aFloodOfPresenceReadersHoldsUpNoHandOffOfTheFinal() {
+        slowDown(Role.DIRECTORY, 500_000);
+        offer(2000, 4, _ -> new Read.ListPresence(room(0), ""));
+        System.out.println("XX presence " + completed / 4 + " final " + slowestOfFinalNs / MS);
+        assertOnlyTheExcessWasRefused();
+    }
+
+    private void assertOnlyTheExcessWasRefused() {
+        world.runFor(6 * SECOND);
+        assertThat(slowestOfFinalNs / MS).isLessThan(400);
+        assertThat(problems).containsExactly(Problem.OVERLOADED);
+        assertThat(leaders).hasSize(1);
+    }
+
+    private void slowDown(Role role, long datagramNs) {
+        cluster.nodes(role).forEach(node -> node.process().setDatagramCostNs(datagramNs));
+        completed = 0;
+        slowestOfFinalNs = 0;
+    }
+
+    /** The final, in which nobody talks, has two hand-offs a second meanwhile. */
+    private void offer(int perSecond, int seconds, IntFunction<Request<?>> request) {
+        int first = calls;
+        for (long ms = 1; ms <= 1000L * seconds; ms++) {
+            for (; calls - first < perSecond * ms / 1000; calls++) {
+                cluster.call("load-" + calls, request.apply(calls), this::count);
+            }
+            if (ms % 500 == 0) {
+                handOffInFinal();
+            }
+            world.runFor(MS);
+        }
+    }
+
+    private void count(Answer<?> answer) {
+        switch (answer) {
+            case Answer.Ok<?> _ -> completed++;
+            case Answer.Failed<?> failed -> problems.add(failed.problem());
+        }
+    }
+
+    private void handOffInFinal() {
+        long askedNs = world.nowNs();
+        cluster.call("final-" + calls, new Write.GrantFloor("final", "caster-" + calls), answer -> {
+            assertThat(answer).isInstanceOf(Answer.Ok.class);
+            slowestOfFinalNs = Math.max(slowestOfFinalNs, world.nowNs() - askedNs);
+        });
+        cluster.nodes(Role.REGISTRY).stream()
+                .filter(member -> member.machine(Registry.class).isLeader())
+                .forEach(member -> leaders.add(member.node().name()));
+    }
+
+    private static Write.GrantFloor handOff(int call) {
+        return new Write.GrantFloor(room(call), "speaker-" + call);
+    }
+
+    private static String room(int call) {
+        return "room-" + call % ROOMS;
+    }
+}
