@@ -97,6 +97,10 @@ public final class Registry implements Machine, Operations {
     private final Stewardship stewardship;
     private String leader = "";
     private boolean leading;
+
+    /** The log or the voters have moved on since the last tick. */
+    private boolean hasProgressed;
+
     private long tendAtNs;
 
     private interface Writes {
@@ -162,7 +166,7 @@ public final class Registry implements Machine, Operations {
                 mesh,
                 log,
                 List.of(Duty.toEachCell(Role.DIRECTORY), Duty.toEachNode(Role.REGISTRY), Duty.toEachNode(Role.BROKER)));
-        mesh.on(Topic.FENCE, this::onFence);
+        mesh.on(Topic.FENCE, (from, in) -> FenceMessage.readAll(in, message -> onFence(from, message)));
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
         mesh.on(Topic.CHECKPOINTS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
@@ -243,10 +247,16 @@ public final class Registry implements Machine, Operations {
             return Math.min(Math.min(mesh.onTick(), calls.onTick(now)), toLeader.onTick(now, calls.size()));
         }
         noticeLeader();
+        if (hasProgressed) {
+            hasProgressed = false;
+            barrier.onProgress();
+            calls.onProgress();
+            admissions.onProgress();
+        }
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
         next = Math.min(next, enrolment.onTick(now));
         next = Math.min(next, reads.onTick(now));
-        next = Math.min(next, Math.min(calls.onTick(now), survey.onTick(now)));
+        next = Math.min(next, survey.onTick(now));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
         if (leading) {
@@ -254,8 +264,9 @@ public final class Registry implements Machine, Operations {
         }
         next = Math.min(next, tend(now));
         if (!state.restoreBarrier().isUp()) {
-            next = Math.min(next, barrier.onTick(now, leading, calls::onProgress));
+            next = Math.min(next, barrier.onTick(now));
         }
+        next = Math.min(next, calls.onTick(now));
         next = Math.min(next, toLeader.onTick(now, calls.size()));
         return leading && lineage.isBehind() ? next : Math.min(next, proposer.onTick(now));
     }
@@ -318,8 +329,8 @@ public final class Registry implements Machine, Operations {
         calls.onOverload(nonce);
     }
 
-    private void onFence(Link from, Reader in) {
-        switch (FenceMessage.read(in)) {
+    private void onFence(Link from, FenceMessage message) {
+        switch (message) {
             case FenceMessage.LeaseRequest(long nonce) -> {
                 if (leading) {
                     leases.onRequest(from, nonce);
@@ -344,11 +355,7 @@ public final class Registry implements Machine, Operations {
     }
 
     private void onProgress(Link roomServer, FenceMessage.Progress progress) {
-        if (voters.onProgress(roomServer, progress)) {
-            barrier.wake();
-            calls.onProgress();
-            admissions.onProgress();
-        }
+        hasProgressed |= voters.onProgress(roomServer, progress);
     }
 
     private final class Observer implements RegistryState.Observer {
@@ -374,9 +381,7 @@ public final class Registry implements Machine, Operations {
 
         @Override
         public void onApplied() {
-            calls.onProgress();
-            admissions.onProgress();
-            barrier.wake();
+            hasProgressed = true;
             env.counters().get("rooms").set(catalog().rooms().size());
             env.counters().get("barriers_pending").set(state.fences().all().size());
             env.counters()

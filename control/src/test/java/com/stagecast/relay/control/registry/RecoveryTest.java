@@ -131,7 +131,7 @@ class RecoveryTest {
         state.apply(Command.toLogEntry(IntStream.range(0, rooms)
                 .<Command>mapToObj(n -> new Command.Call(n, new UUID(0, n), 0, new Write.CreateRoom("room-" + n)))
                 .toList()));
-        run(context(BROKER)).on(Topic.FENCE, (_, _) -> queries++);
+        run(context(BROKER)).on(Topic.FENCE, (_, in) -> FenceMessage.readAll(in, _ -> queries++));
         world.runFor(SECOND);
 
         state.onRecovered(member.env().wallMs());
@@ -381,11 +381,11 @@ class RecoveryTest {
     }
 
     private void confirmAllAt(Node broker) {
-        run(context(broker)).on(Topic.FENCE, (link, in) -> {
-            if (FenceMessage.read(in) instanceof FenceMessage.Query query) {
+        run(context(broker)).on(Topic.FENCE, (link, in) -> FenceMessage.readAll(in, message -> {
+            if (message instanceof FenceMessage.Query query) {
                 link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
             }
-        });
+        }));
         world.runFor(5 * SECOND);
     }
 

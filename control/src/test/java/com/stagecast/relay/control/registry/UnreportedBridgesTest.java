@@ -99,11 +99,11 @@ class UnreportedBridgesTest {
     private Mesh broker(Node node) {
         NodeContext context = context(node);
         Mesh mesh = new Mesh(context, Role.BROKER);
-        mesh.on(Topic.FENCE, (link, message) -> {
-            if (FenceMessage.read(message) instanceof FenceMessage.Query query) {
+        mesh.on(Topic.FENCE, (link, in) -> FenceMessage.readAll(in, message -> {
+            if (message instanceof FenceMessage.Query query) {
                 link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
             }
-        });
+        }));
         return ((SimProcess) context.env()).run(mesh);
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.fence;
 
+import java.util.function.Consumer;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -109,7 +110,11 @@ public sealed interface FenceMessage {
 
     /** Clears the writer, and writes this message with its topic. */
     default Writer write(Writer out) {
-        out.clear().choice(Topic.FENCE);
+        return append(out.clear().choice(Topic.FENCE));
+    }
+
+    /** Writes it without its topic. A datagram between the registry and a broker may hold many. */
+    default Writer append(Writer out) {
         return switch (this) {
             case LeaseRequest(long nonce) -> out.u8(1).u64(nonce);
             case LeaseGrant(long nonce, long version) -> out.u8(2).u64(nonce).varint(version);
@@ -142,6 +147,12 @@ public sealed interface FenceMessage {
             case Settled(long version, long leftNs) ->
                 out.u8(23).varint(version).varint(leftNs);
         };
+    }
+
+    static void readAll(Reader in, Consumer<FenceMessage> hearer) {
+        while (in.remaining() > 0) {
+            hearer.accept(read(in));
+        }
     }
 
     static FenceMessage read(Reader in) {

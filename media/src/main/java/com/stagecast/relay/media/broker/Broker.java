@@ -76,7 +76,7 @@ public final class Broker implements Machine {
         mesh.serve(speakers);
         DeadCells.judge(env, mesh);
         mesh.on(Topic.STREAM, bridges::onMessage);
-        mesh.on(Topic.FENCE, this::onFence);
+        mesh.on(Topic.FENCE, (from, in) -> FenceMessage.readAll(in, message -> onFence(from, message)));
         mesh.on(Topic.CENSUS, census::onMessage);
     }
 
@@ -150,8 +150,8 @@ public final class Broker implements Machine {
         return live;
     }
 
-    private void onFence(Link from, Reader in) {
-        switch (FenceMessage.read(in)) {
+    private void onFence(Link from, FenceMessage message) {
+        switch (message) {
             case FenceMessage.LeaseGrant word when from.role() == Role.BROKER -> lease.onOtherLanesWord(from, word);
             case FenceMessage.LeaseRequest(long nonce)
             when from.role() == Role.BROKER -> lease.vouchToOtherLane(from, nonce);

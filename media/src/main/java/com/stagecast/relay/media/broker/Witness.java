@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.mesh.Batches;
+import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -24,8 +26,8 @@ final class Witness {
     private final long startedNs;
     private final Long2LongMap lastCaptureByRoom = new Long2LongOpenHashMap();
     private final List<Waiting> waiting = new ArrayList<>();
-    private final Writer out = new Writer();
     private long lastOfAllNs;
+    private final Batches answers = new Batches(Topic.FENCE);
     private long forgetAtNs;
 
     private record Waiting(long version, Runnable answer) {}
@@ -56,7 +58,7 @@ final class Witness {
     void onSettle(Link from, FenceMessage.Settle settle) {
         await(settle.scheduledBy(), () -> {
             long leftNs = Math.max(0, holds.endNs(settle.room()) - env.nowNs());
-            from.send(new FenceMessage.Settled(settle.version(), leftNs).write(out));
+            answers.add(from, new FenceMessage.Settled(settle.version(), leftNs)::append);
         });
     }
 
@@ -64,6 +66,7 @@ final class Witness {
         long now = env.nowNs();
         if (!waiting.isEmpty()) {
             waiting.removeIf(this::answer);
+            answers.flush();
         }
         if (now >= forgetAtNs) {
             forgetAtNs = now + REMEMBER_NS;
@@ -91,7 +94,7 @@ final class Witness {
         long lastNs =
                 query.room() == 0 ? Math.max(holds.lastBeganNs(), lastOfAllNs) : lastCaptureByRoom.get(query.room());
         long quietNs = Math.min(env.nowNs() - orStart(lastNs), REMEMBER_NS);
-        asker.send(new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo()).write(out));
+        answers.add(asker, new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo())::append);
     }
 
     /** The first deadline is the earliest that can be kept: when the frames that are already out expire. */
@@ -103,14 +106,14 @@ final class Witness {
                 ? airtime.close(close, now, now < expiresNs)
                 : airtime.close(close, expiresNs, now < expiresNs) + Timing.CLOCK_MARGIN_NS;
         long leftNs = Math.max(0, silentAtNs - now);
-        asker.send(new FenceMessage.Promise(
+        answers.add(asker, new FenceMessage.Promise(
                         close.version(),
                         close.asker(),
                         now,
                         leftNs,
                         airtime.isTalkingOn(close.room()),
                         airtime.mayHoldOver(close.room()))
-                .write(out));
+                ::append);
     }
 
     /** This broker's previous run may have admitted frames right up to this one's start. */

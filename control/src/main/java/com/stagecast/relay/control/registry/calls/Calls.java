@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.calls;
 
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
@@ -54,9 +56,19 @@ public final class Calls {
     private final EndedNames endedNames;
     private final KeyBudget keys;
     private final Leader leader;
-    private final Set<Open> beingJudged = new LinkedHashSet<>();
-    private final Map<Long, Open> unapplied = new LinkedHashMap<>();
-    private final List<AtBarrier> atBarrier = new ArrayList<>();
+    private final FenceWaits fenceWaits;
+
+    /** Every open call is in one of these two, which are in the order of their deadlines. */
+    private final SequencedSet<Open> writes = new LinkedHashSet<>();
+
+    private final SequencedSet<Open> marks = new LinkedHashSet<>();
+
+    /** By nonce, in the order in which they are to be offered again. */
+    private final SequencedMap<Long, Open> unapplied = new LinkedHashMap<>();
+
+    /** Those of them that are good only while no other write gets in first. */
+    private final Set<Open> judged = new LinkedHashSet<>();
+
     private final List<Namesake> namesakes = new ArrayList<>();
     private long checkAtNs;
 
@@ -72,10 +84,13 @@ public final class Calls {
         String whyNot(Command command);
     }
 
-    private static final class Open {
+    private final class Open {
         final long deadlineNs;
         final Consumer<Answer<Object>> done;
         long offerAtNs;
+
+        /** Ends it at its deadline, in the way that fits what it is waiting for. */
+        Runnable expire = () -> failAsUnapplied(this);
 
         /** A call that is refused goes to the log as that refusal. */
         Command.Awaited command;
@@ -94,22 +109,6 @@ public final class Calls {
 
     /** A room that has been made, and is answered once its name means it everywhere. */
     private record Namesake(Open call, Room room) {}
-
-    private static final class AtBarrier {
-        final Open call;
-        final Room room;
-
-        /** The version of the last fence that it waits for. */
-        final long upTo;
-
-        boolean awaitsBrokers;
-
-        AtBarrier(Open call, Room room, long upTo) {
-            this.call = call;
-            this.room = room;
-            this.upTo = upTo;
-        }
-    }
 
     public Calls(
             Env env,
@@ -132,6 +131,7 @@ public final class Calls {
         this.judge = judge;
         this.barrier = barrier;
         this.leader = leader;
+        fenceWaits = new FenceWaits(state.fences());
     }
 
     public void write(String requestId, Write<?> write, Consumer<Answer<Object>> done) {
@@ -146,7 +146,9 @@ public final class Calls {
                 : UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8));
         Command.Call call = new Command.Call(env.random().nextLong(), id, dateOf(write), write);
         Open open = new Open(call, env.nowNs() + WRITE_TIMEOUT_NS, done);
+        writes.add(open);
         try {
+            requireRoom(Admissions.hasPriority(state.catalog(), write) ? 2 * MAX_OPEN : MAX_OPEN);
             keys.admit(id, write);
         } catch (RefusedException e) {
             finish(open, e.toAnswer());
@@ -164,7 +166,7 @@ public final class Calls {
         catchUp(caughtUp -> {
             if (caughtUp instanceof Answer.Failed<Object>) {
                 finish(open, caughtUp);
-            } else {
+            } else if (writes.contains(open)) {
                 open.judgement.run();
             }
         });
@@ -187,15 +189,14 @@ public final class Calls {
             open(open);
             return;
         }
-        beingJudged.add(open);
+        open.expire = () -> fail(open, Problem.UNAVAILABLE, "the cells did not answer in time");
         try {
             inquiry.hold(verdict -> {
-                if (beingJudged.remove(open)) {
+                if (writes.contains(open)) {
                     decide(open, call, verdict);
                 }
             });
         } catch (RefusedException e) {
-            beingJudged.remove(open);
             finish(open, e.toAnswer());
         }
     }
@@ -216,14 +217,20 @@ public final class Calls {
     }
 
     private boolean isOvertaken(Open open) {
-        return open.judgedAtVersion != Turnstile.UNJUDGED
-                && open.command instanceof Command.Call call
+        return open.command instanceof Command.Call call
                 && DrainRules.isOvertaken(state, call.write(), open.judgedAtVersion);
     }
 
     /** Succeeds once this member has every write that was acknowledged before now. */
     public void catchUp(Consumer<Answer<Object>> done) {
-        open(new Open(new Command.Mark(env.random().nextLong()), env.nowNs() + READ_TIMEOUT_NS, done));
+        Open mark = new Open(new Command.Mark(env.random().nextLong()), env.nowNs() + READ_TIMEOUT_NS, done);
+        marks.add(mark);
+        try {
+            requireRoom(MAX_OPEN);
+            open(mark);
+        } catch (RefusedException e) {
+            finish(mark, e.toAnswer());
+        }
     }
 
     public void onMark(long nonce) {
@@ -239,7 +246,7 @@ public final class Calls {
         if (call != null) {
             String why =
                     "the registry has more writes than it can finish. Send this one again later, under the same key";
-            finish(call, new Answer.Failed<>(Problem.OVERLOADED, why));
+            fail(call, Problem.OVERLOADED, why);
         }
     }
 
@@ -248,8 +255,9 @@ public final class Calls {
         if (call == null) {
             return;
         }
+        judged.remove(call);
         switch (result) {
-            case Result.Refused(Problem problem, String message) -> finish(call, new Answer.Failed<>(problem, message));
+            case Result.Refused(Problem problem, String message) -> fail(call, problem, message);
             case Result.Changed(long version) -> finish(call, new Answer.Ok<>(new Write.Change(version)));
             case Result.RoomIs(Room room) -> {
                 if (writeOf(call) instanceof Write.CreateRoom && endedNames.isUnconfirmed(room.name())) {
@@ -270,36 +278,44 @@ public final class Calls {
     private void answerOnceItHolds(Open call, Room room) {
         Floor floor = room.floor();
         switch (writeOf(call)) {
-            case Write.EndRoom _ -> awaitBrokers(new AtBarrier(call, room, Long.MAX_VALUE));
-            case Write.RemoveParticipant _ -> awaitBrokers(new AtBarrier(call, room, floor.grant()));
-            case Write.CreateRoom _ when endedNames.isInDoubt(room.name()) -> namesakes.add(new Namesake(call, room));
+            case Write.EndRoom _ -> awaitBrokers(call, room, Long.MAX_VALUE);
+            case Write.RemoveParticipant _ -> awaitBrokers(call, room, floor.grant());
+            case Write.CreateRoom _ when endedNames.isInDoubt(room.name()) -> {
+                call.expire = () -> fail(call, Problem.BARRIER_PENDING, "the room is made, but its name may still mean the last");
+                namesakes.add(new Namesake(call, room));
+            }
             case Write.CreateRoom _
-            when state.fences().holdUp(room, room.id()) -> atBarrier.add(new AtBarrier(call, room, room.id()));
+            when state.fences().holdUp(room, room.id()) -> awaitFences(call, room, room.id());
             case Write.GrantFloor _, Write.RevokeFloor _
             when floor.pending() || state.restoreBarrier().isUp() ->
-                atBarrier.add(new AtBarrier(call, room, floor.grant()));
+                awaitFences(call, room, floor.grant());
             default -> answerOnceSpread(call, room);
         }
     }
 
     private void answerOnceSpread(Open call, Room room) {
-        spread.await(
-                room,
-                call.deadlineNs,
-                hasLeft -> finish(
-                        call,
-                        hasLeft
-                                ? new Answer.Ok<>(RoomInfo.of(room))
-                                : new Answer.Failed<>(Problem.BARRIER_PENDING, whyPending())));
+        call.expire = () -> failAsPending(call);
+        spread.await(room, call.deadlineNs, () -> finish(call, new Answer.Ok<>(RoomInfo.of(room))));
     }
 
     /** Listeners are shut out by no fence. But the catalog goes wherever a broker's audio does. */
-    private void awaitBrokers(AtBarrier waiting) {
-        waiting.awaitsBrokers = true;
-        atBarrier.add(waiting);
-        barrier.awaitBrokers(waiting.room, waiting.call.deadlineNs, () -> {
-            waiting.awaitsBrokers = false;
+    private void awaitBrokers(Open call, Room room, long upToFence) {
+        call.expire = () -> failAsPending(call);
+        barrier.awaitBrokers(room, call.deadlineNs, () -> {
+            if (writes.contains(call)) {
+                awaitFences(call, room, upToFence);
+                checkAtNs = 0;
+            }
         });
+    }
+
+    private void awaitFences(Open call, Room room, long upToFence) {
+        Room passed = room.with(new Floor(room.floor().grant(), room.floor().speaker(), false));
+        Runnable cancel = fenceWaits.add(new FenceWaits.Wait(room, upToFence, () -> answerOnceSpread(call, passed)));
+        call.expire = () -> {
+            cancel.run();
+            failAsPending(call);
+        };
     }
 
     /** The log or the voters have moved on. */
@@ -308,20 +324,13 @@ public final class Calls {
             return;
         }
         endedNames.onProgress(() -> Math.min(voters.blockedBelow(Lane.A), voters.blockedBelow(Lane.B)));
-        atBarrier.removeIf(waiting -> {
-            if (waiting.awaitsBrokers || state.fences().holdUp(waiting.room, waiting.upTo)) {
-                return false;
-            }
-            Floor floor = waiting.room.floor();
-            answerOnceSpread(waiting.call, waiting.room.with(new Floor(floor.grant(), floor.speaker(), false)));
-            return true;
-        });
+        fenceWaits.check();
         spread.onProgress();
     }
 
     /** How many calls are open. */
     public int size() {
-        return beingJudged.size() + unapplied.size() + atBarrier.size() + namesakes.size() + spread.size();
+        return writes.size() + marks.size();
     }
 
     public void onNewLeader() {
@@ -335,63 +344,77 @@ public final class Calls {
         }
         if (now >= checkAtNs) {
             checkAtNs = now + CHECK_INTERVAL_NS;
-            beingJudged.removeIf(call -> expires(call, now, Problem.UNAVAILABLE, "the cells did not answer in time"));
-            unapplied.values().removeIf(call -> expires(call, now, Problem.UNAVAILABLE, leader.whyNot(call.command)));
-            for (Open call :
-                    unapplied.values().stream().filter(this::isOvertaken).toList()) {
+            expire(marks, now);
+            expire(writes, now);
+            for (Open call : judged.stream().filter(this::isOvertaken).toList()) {
+                judged.remove(call);
                 unapplied.remove(call.command.nonce());
                 call.judgement.run();
             }
             List<Namesake> waited = List.copyOf(namesakes);
             namesakes.clear();
             waited.stream()
-                    .filter(each -> !expires(
-                            each.call(),
-                            now,
-                            Problem.BARRIER_PENDING,
-                            "the room is made, but its name may still mean the last"))
+                    .filter(each -> writes.contains(each.call()))
                     .forEach(each -> answerOnceItHolds(each.call(), each.room()));
-            atBarrier.removeIf(waiting -> expires(waiting.call, now, Problem.BARRIER_PENDING, whyPending()));
+            onProgress();
             spread.check(now);
-            unapplied.values().stream().filter(call -> now >= call.offerAtNs).forEach(this::offer);
+            while (!unapplied.isEmpty() && now >= unapplied.firstEntry().getValue().offerAtNs) {
+                offer(unapplied.firstEntry().getValue());
+            }
         }
         return checkAtNs;
     }
 
-    private String whyPending() {
-        return "the change is committed, but "
-                + (state.restoreBarrier().isUp()
-                        ? "the registry " + state.restoreBarrier().trouble()
-                        : "too few cells or brokers have confirmed it");
+    private static void expire(SequencedSet<Open> calls, long now) {
+        while (!calls.isEmpty() && now >= calls.getFirst().deadlineNs) {
+            calls.getFirst().expire.run();
+        }
+    }
+
+    private void requireRoom(int mostOpen) {
+        if (size() > mostOpen) {
+            throw new RefusedException(Problem.OVERLOADED, "this member has " + mostOpen + " requests open");
+        }
     }
 
     private void open(Open call) {
-        boolean hasPriority =
-                call.command instanceof Command.Call write && Admissions.hasPriority(state.catalog(), write.write());
-        if (size() >= (hasPriority ? 2 : 1) * MAX_OPEN) {
-            finish(call, new Answer.Failed<>(Problem.OVERLOADED, "this member has " + MAX_OPEN + " requests open"));
-        } else {
-            unapplied.put(call.command.nonce(), call);
-            offer(call);
+        call.expire = () -> failAsUnapplied(call);
+        if (call.judgedAtVersion != Turnstile.UNJUDGED) {
+            judged.add(call);
         }
+        offer(call);
     }
 
     private void offer(Open call) {
         call.offerAtNs = env.nowNs() + OFFER_AGAIN_NS;
+        unapplied.putLast(call.command.nonce(), call);
         // It has just been judged, or found not to be overtaken.
         leader.offer(
                 call.command, Math.max(call.judgedAtVersion, state.catalog().version()));
     }
 
-    private boolean expires(Open call, long now, Problem problem, String message) {
-        if (now >= call.deadlineNs) {
-            finish(call, new Answer.Failed<>(problem, message));
-        }
-        return now >= call.deadlineNs;
+    private void failAsUnapplied(Open call) {
+        fail(call, Problem.UNAVAILABLE, leader.whyNot(call.command));
+    }
+
+    private void failAsPending(Open call) {
+        String why = state.restoreBarrier().isUp()
+                ? "the registry " + state.restoreBarrier().trouble()
+                : "too few cells or brokers have confirmed it";
+        fail(call, Problem.BARRIER_PENDING, "the change is committed, but " + why);
+    }
+
+    private void fail(Open call, Problem problem, String message) {
+        finish(call, new Answer.Failed<>(problem, message));
     }
 
     /** Later, since a caller may call again from its callback, and we may be in the middle of a log entry. */
     private void finish(Open call, Answer<Object> answer) {
+        if (!writes.remove(call) && !marks.remove(call)) {
+            return; // its deadline came first
+        }
+        unapplied.remove(call.command.nonce());
+        judged.remove(call);
         Answer<Object> given = answer instanceof Answer.Failed<Object> || leader.mayAcknowledge(call.command)
                 ? answer
                 : new Answer.Failed<>(Problem.UNAVAILABLE, leader.whyNot(call.command));

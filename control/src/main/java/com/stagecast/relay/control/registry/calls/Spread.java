@@ -24,7 +24,7 @@ public final class Spread {
     private final BrokerWatch brokers;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
 
-    private record Waiter(Room room, long version, long deadlineNs, Consumer<Boolean> done) {}
+    private record Waiter(Room room, long version, long deadlineNs, Runnable done) {}
 
     public Spread(Catalog catalog, Voters voters, BrokerWatch brokers) {
         this.catalog = catalog;
@@ -32,13 +32,9 @@ public final class Spread {
         this.brokers = brokers;
     }
 
-    /** Calls back with true once this member's present catalog has left the registry, or with false at the deadline. */
-    void await(Room room, long deadlineNs, Consumer<Boolean> done) {
+    /** Calls back once this member's present catalog has left the registry, and gives up at the deadline. */
+    void await(Room room, long deadlineNs, Runnable done) {
         waiters.add(new Waiter(room, catalog.version(), deadlineNs, done));
-    }
-
-    int size() {
-        return waiters.size();
     }
 
     /** The version that enough of either lane's voters have. */
@@ -52,7 +48,7 @@ public final class Spread {
     void onProgress() {
         long knownToCells = waiters.isEmpty() ? 0 : knownToCells();
         while (!waiters.isEmpty() && waiters.element().version() <= knownToCells) {
-            waiters.remove().done().accept(true);
+            waiters.remove().done().run();
         }
     }
 
@@ -60,11 +56,10 @@ public final class Spread {
     void check(long now) {
         waiters.removeIf(waiter -> {
             boolean hasLeft = isKnownToBrokers(waiter);
-            boolean ends = hasLeft || now >= waiter.deadlineNs();
-            if (ends) {
-                waiter.done().accept(hasLeft);
+            if (hasLeft) {
+                waiter.done().run();
             }
-            return ends;
+            return hasLeft || now >= waiter.deadlineNs();
         });
     }
 

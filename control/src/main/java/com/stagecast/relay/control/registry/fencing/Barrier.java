@@ -1,33 +1,42 @@
 package com.stagecast.relay.control.registry.fencing;
 
-import com.stagecast.relay.control.registry.log.Proposer;
-import com.stagecast.relay.control.registry.placement.Warden;
-import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.control.registry.state.Fence;
-import com.stagecast.relay.control.registry.state.RegistryState;
-import com.stagecast.relay.control.registry.watch.BrokerWatch;
-import com.stagecast.relay.control.registry.watch.Voters;
-import com.stagecast.relay.control.registry.watch.Voters.Blocked;
-import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Slot;
-import com.stagecast.relay.core.fence.FenceMessage;
-import com.stagecast.relay.core.mesh.Link;
-import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
+import com.stagecast.relay.control.registry.watch.BrokerWatch;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.control.registry.state.Fences;
 import java.util.HashMap;
+import java.util.HashSet;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.core.mesh.Link;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
+import com.stagecast.relay.core.mesh.Mesh;
+import java.util.NavigableMap;
+import com.stagecast.relay.core.catalog.Notice;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.catalog.Room;
+import java.util.Set;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.TreeMap;
+import com.stagecast.relay.control.registry.watch.Voters;
+import com.stagecast.relay.control.registry.placement.Warden;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.watch.Voters.Blocked;
 
 /**
  * Works out when whatever a {@link Fence} shuts out can no longer be played anywhere. A fence that cuts at once needs a
  * {@link Confirmation}, and one that leaves its holder talking, under notice, a {@link Changeover}.
+ *
+ * <p>A barrier is looked at only when its own timer is due, or when there is news for it: the voters have reached its version, a
+ * broker has answered it, its room's fences have changed, or a slot has.
  *
  * <p>What it learns is true whoever leads, and none of it is stored: a new leader starts each barrier over.
  */
@@ -35,48 +44,32 @@ public final class Barrier {
     private static final long PROPOSE_AGAIN_NS = 200 * Timing.MS;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** Ten times what a look at a fence costs. News and fences both grow with the hand-offs, and each look is at all. */
-    private static final long REST_NS_PER_FENCE = 40_000;
-
     /**
-     * Of the fences that cut a room at once, the oldest go first and the rest wait their turn. A recovery fences every room, and
-     * to ask about them all would leave no time to hear the answers.
+     * Of the fences that cut a small room at once, the oldest go first and the rest wait their turn. To ask about every room at once
+     * would leave no time to hear the answers.
      */
     public static final int MAX_RUNS = 4096;
 
     private final Env env;
-    private final Mesh mesh;
     private final RegistryState state;
     private final Catalog catalog;
+    private final Fences fences;
     private final Voters voters;
     private final BrokerWatch brokers;
     private final Warden warden;
     private final Proposer proposer;
-    private final Map<Long, Run> runs = new HashMap<>();
-    private final Map<Long, List<Errand>> errands = new HashMap<>();
+    private final ToBrokers toBrokers;
+    private final Agenda agenda = new Agenda();
+    private final NavigableMap<Long, Run> runs = new TreeMap<>();
+    private final NavigableMap<Long, List<Errand>> errands = new TreeMap<>();
+    private final NavigableMap<Long, Run> awaitingTurn = new TreeMap<>();
+    private final Set<Run> havingTurn = new HashSet<>();
+    private final Map<String, Set<Run>> awaitingBroker = new HashMap<>();
+    private Map<Lane, Blocked> blocked = Map.of(Lane.A, new Blocked(0, 0), Lane.B, new Blocked(0, 0));
+    private boolean votersMayHaveMoved;
+    private boolean leading;
     private long inheritedUpTo = NEVER;
     private long firstMark;
-    private long checkAtNs;
-    private long restUntilNs;
-
-    private static final class Run {
-        final Confirmation confirmation;
-        long proposeAtNs;
-        long waitEndsAtNs = NEVER;
-
-        @Nullable
-        Changeover changeover;
-
-        @Nullable
-        Settlement settlement;
-
-        Run(Confirmation confirmation) {
-            this.confirmation = confirmation;
-        }
-    }
-
-    /** A barrier that only a caller waits for, and that any member runs. */
-    private record Errand(Confirmation confirmation, long giveUpAtNs, Runnable passed) {}
 
     public Barrier(
             Env env,
@@ -87,26 +80,34 @@ public final class Barrier {
             Warden warden,
             Proposer proposer) {
         this.env = env;
-        this.mesh = mesh;
         this.state = state;
         this.catalog = state.catalog();
+        this.fences = state.fences();
         this.voters = voters;
         this.brokers = brokers;
         this.warden = warden;
         this.proposer = proposer;
+        toBrokers = new ToBrokers(mesh);
+        fences.watch(this::onChanged);
+        mesh.feed().watch(change -> {
+            if (change.entry() == null || change.entry() instanceof Slot) {
+                wakeBetween(0, NEVER);
+            }
+        });
     }
 
-    /** The fences, the slots or the voters' progress have changed. */
-    public void wake() {
-        checkAtNs = Math.min(checkAtNs, restUntilNs);
+    /** The log or the voters have moved on. */
+    public void onProgress() {
+        votersMayHaveMoved = true;
     }
 
     /** Starts over, as each member does when the leader changes. */
-    public void reset(boolean leading) {
-        runs.clear();
-        wake();
+    public void reset(boolean nowLeading) {
+        leading = nowLeading;
+        List.copyOf(runs.values()).forEach(Run::end);
         inheritedUpTo = NEVER;
         if (leading) {
+            fences.all().forEach(this::wake);
             firstMark = env.random().nextLong();
             proposer.propose(new Command.Mark(firstMark));
         }
@@ -115,6 +116,7 @@ public final class Barrier {
     public void onMark(long mark) {
         if (mark == firstMark) {
             inheritedUpTo = catalog.version();
+            wakeBetween(0, NEVER);
         }
     }
 
@@ -134,29 +136,31 @@ public final class Barrier {
     }
 
     private void awaitBrokers(Room room, List<Integer> slots, long giveUpAtNs, Runnable passed) {
-        Fence fence = new Fence(catalog.version(), room.id(), room.name(), slots, true);
-        errands.computeIfAbsent(fence.version(), _ -> new ArrayList<>(1))
-                .add(new Errand(new Confirmation(mesh, fence), giveUpAtNs, passed));
-        wake();
+        Errand errand = new Errand(new Fence(catalog.version(), room.id(), room.name(), slots, true), giveUpAtNs, passed);
+        errands.computeIfAbsent(catalog.version(), _ -> new ArrayList<>(1)).add(errand);
+        wake(errand);
     }
 
     public void onAck(Link broker, FenceMessage.Ack ack) {
-        if (!runs.isEmpty() || !errands.isEmpty()) {
-            wake(); // a changeover may be waiting for any sign of life
-        }
+        votersMayHaveMoved = true; // the brokers' word can retire a lone voter
+        awaiting(broker.node()).forEach(this::wake);
+        awaiting(broker.node()).clear();
         Run run = runs.get(ack.version());
         if (run != null) {
             run.confirmation.onAck(broker, ack, env.nowNs());
+            wake(run);
         }
-        errands.getOrDefault(ack.version(), List.of())
-                .forEach(errand -> errand.confirmation().onAck(broker, ack, env.nowNs()));
+        for (Errand errand : errands.getOrDefault(ack.version(), List.of())) {
+            errand.confirmation.onAck(broker, ack, env.nowNs());
+            wake(errand);
+        }
     }
 
     public void onPromise(Link broker, FenceMessage.Promise promise) {
         Run run = runs.get(promise.version());
         if (run != null && run.changeover != null) {
             run.changeover.onPromise(broker, promise);
-            wake();
+            wake(run);
         }
     }
 
@@ -164,118 +168,199 @@ public final class Barrier {
         Run run = runs.get(settled.version());
         if (run != null && run.settlement != null) {
             run.settlement.onSettled(broker, settled, env.nowNs());
-            wake();
+            wake(run);
         }
     }
 
-    /**
-     * Takes the steps that are due.
-     *
-     * @param afterErrands runs once after any number of {@link #awaitBrokers}' callbacks
-     */
-    public long onTick(long now, boolean leading, Runnable afterErrands) {
-        if (now >= checkAtNs) {
-            checkAtNs = NEVER;
-            List<Fence> fences = leading ? fencesToRun() : List.of();
-            int open = fences.size() + errands.size();
-            restUntilNs = now + REST_NS_PER_FENCE * Math.max(0, open - 1);
-            runs.keySet().removeIf(version -> state.fences().at(version) == null);
-            if (open > 0) {
-                Map<Lane, Blocked> byLane = voters.blocked();
-                fences.forEach(fence -> advance(fence, byLane, now));
-                if (!errands.isEmpty()) {
-                    errands.values().forEach(each -> each.removeIf(errand -> ends(errand, byLane, now)));
-                    errands.values().removeIf(List::isEmpty);
-                    afterErrands.run();
-                }
+    public long onTick(long now) {
+        if (votersMayHaveMoved && !(runs.isEmpty() && errands.isEmpty())) {
+            votersMayHaveMoved = false;
+            Map<Lane, Blocked> before = blocked;
+            blocked = voters.blocked();
+            for (Lane lane : Lane.values()) {
+                Blocked old = Objects.requireNonNull(before.get(lane));
+                wakeBetween(old.below(), blockedIn(lane).below());
+                wakeBetween(old.afterRestartBelow(), blockedIn(lane).afterRestartBelow());
             }
         }
-        return checkAtNs;
+        long nextNs = agenda.run(now);
+        while (havingTurn.size() < MAX_RUNS && !awaitingTurn.isEmpty()) {
+            Run oldest = awaitingTurn.pollFirstEntry().getValue();
+            havingTurn.add(oldest);
+            wake(oldest);
+            nextNs = now;
+        }
+        toBrokers.flush();
+        return nextNs;
     }
 
-    /** A fence that may be waiting for a later one, as a notice does for a slot's, must not take that one's turn. */
-    private List<Fence> fencesToRun() {
-        List<Fence> fences = new ArrayList<>();
-        int turnsLeft = MAX_RUNS;
-        for (Fence fence : state.fences().all()) {
-            Room room = catalog.room(fence.roomId());
-            boolean queues = fence.isOfRoom()
-                    && (room == null || !room.notice().isGiven())
-                    && !state.fences().isOvertaken(fence);
-            if (!queues || turnsLeft-- > 0) {
-                fences.add(fence);
+    private void onChanged(Fence fence) {
+        if (leading) {
+            wake(fence);
+            fences.namesakesOf(fence).forEach(this::wake);
+        }
+    }
+
+    private void wakeBetween(long afterVersion, long lastVersion) {
+        if (afterVersion < lastVersion) {
+            runs.subMap(afterVersion, false, lastVersion, true).values().forEach(this::wake);
+            errands.subMap(afterVersion, false, lastVersion, true).values().forEach(all -> all.forEach(this::wake));
+        }
+    }
+
+    private void wake(Fence fence) {
+        wake(runs.computeIfAbsent(fence.version(), _ -> new Run(fence)));
+    }
+
+    private void wake(Agenda.Task task) {
+        agenda.add(task, 0);
+    }
+
+    private Set<Run> awaiting(String broker) {
+        return awaitingBroker.computeIfAbsent(broker, _ -> new LinkedHashSet<>());
+    }
+
+    private Blocked blockedIn(Lane lane) {
+        return Objects.requireNonNull(blocked.get(lane));
+    }
+
+    /** A barrier that only a caller waits for, and that any member runs. */
+    private final class Errand extends Agenda.Task {
+        final Confirmation confirmation;
+        private final long version;
+        private final long giveUpAtNs;
+        private final Runnable passed;
+
+        Errand(Fence fence, long giveUpAtNs, Runnable passed) {
+            this.giveUpAtNs = giveUpAtNs;
+            this.passed = passed;
+            version = fence.version();
+            confirmation = new Confirmation(catalog, toBrokers, fence);
+        }
+
+        @Override
+        long advance(long now) {
+            long againNs = confirmation.advance(blocked, now);
+            long endsAtNs = Math.min(confirmation.silentAtNs(), giveUpAtNs);
+            if (now < endsAtNs) {
+                return Math.min(againNs, endsAtNs);
             }
-        }
-        return fences;
-    }
-
-    private boolean ends(Errand errand, Map<Lane, Blocked> byLane, long now) {
-        long againNs = errand.confirmation().advance(byLane, now);
-        long passAtNs = errand.confirmation().silentAtNs();
-        if (now >= passAtNs) {
-            errand.passed().run();
-        } else if (now < errand.giveUpAtNs()) {
-            checkAtNs = Math.min(Math.min(checkAtNs, againNs), Math.min(passAtNs, errand.giveUpAtNs()));
-            return false;
-        }
-        return true;
-    }
-
-    private void advance(Fence fence, Map<Lane, Blocked> byLane, long now) {
-        Run run = runs.computeIfAbsent(fence.version(), _ -> new Run(new Confirmation(mesh, fence)));
-        long passAtNs = Math.max(run.proposeAtNs, silentAtNs(fence, run, byLane, now));
-        if (state.fences().waitNs(fence) > 0) {
-            if (run.settlement == null) {
-                run.settlement = new Settlement(mesh, fence);
+            errands.computeIfPresent(version, (_, all) -> all.remove(this) && all.isEmpty() ? null : all);
+            if (now >= confirmation.silentAtNs()) {
+                passed.run();
             }
-            checkAtNs = Math.min(checkAtNs, run.settlement.advance(now));
-            passAtNs = Math.max(passAtNs, run.settlement.overAtNs());
-        }
-        if (state.fences().followsNamesake(fence)) {
-            return;
-        }
-        if (now >= passAtNs) {
-            if (fence.isOfRoom()) {
-                proposer.propose(new Command.Pass(fence.version()));
-            } else {
-                warden.onPassed(fence);
-            }
-            run.proposeAtNs = now + PROPOSE_AGAIN_NS;
-            passAtNs = run.proposeAtNs;
-        }
-        checkAtNs = Math.min(checkAtNs, passAtNs);
-    }
-
-    private long silentAtNs(Fence fence, Run run, Map<Lane, Blocked> byLane, long now) {
-        if (state.fences().isOvertaken(fence)) {
-            long waitNs = state.fences().waitNs(fence);
-            run.waitEndsAtNs = waitNs == 0 ? NEVER : Math.min(run.waitEndsAtNs, now + waitNs);
-            return Math.min(run.waitEndsAtNs, run.changeover == null ? NEVER : run.changeover.silentAtNs());
-        }
-        Room room = catalog.room(fence.roomId());
-        if (room == null || !room.notice().isGiven()) {
-            checkAtNs = Math.min(checkAtNs, run.confirmation.advance(byLane, now));
-            return run.confirmation.silentAtNs();
-        }
-        if (run.changeover == null) {
-            run.changeover = new Changeover(env, mesh, brokers, warden, proposer, fence);
-        }
-        Command renewal = state.renewalOf(fence);
-        if (renewal != null
-                && !room.notice().isScheduled()
-                && (fence.version() <= inheritedUpTo || run.changeover.lacksALane())) {
-            // An earlier leader may have left deadlines that this one cannot move.
-            proposer.propose(renewal);
-            checkAtNs = Math.min(checkAtNs, now + PROPOSE_AGAIN_NS);
             return NEVER;
         }
-        Function<Slot, Blocked> blocked = slot -> Objects.requireNonNull(byLane.get(slot.lane()));
-        long againNs = run.changeover.advance(
-                room.notice(),
-                slot -> blocked.apply(slot).bindsWordOn(fence),
-                slot -> blocked.apply(slot).below() >= fence.version(),
-                now);
-        checkAtNs = Math.min(checkAtNs, againNs);
-        return run.changeover.silentAtNs();
+    }
+
+    /** The leader's barrier for one committed fence. */
+    private final class Run extends Agenda.Task {
+        final Confirmation confirmation;
+
+        @Nullable
+        Changeover changeover;
+
+        @Nullable
+        Settlement settlement;
+
+        private final Fence fence;
+        private String awaitedBroker = "";
+        private long proposeAtNs;
+        private long waitEndsAtNs = NEVER;
+        private long againNs;
+        private boolean hasEnded;
+
+        Run(Fence fence) {
+            this.fence = fence;
+            confirmation = new Confirmation(catalog, toBrokers, fence);
+        }
+
+        void end() {
+            hasEnded = true;
+            runs.remove(fence.version(), this);
+            awaitingTurn.remove(fence.version(), this);
+            havingTurn.remove(this);
+            await("");
+        }
+
+        @Override
+        long advance(long now) {
+            if (hasEnded || fences.at(fence.version()) == null) {
+                end();
+                return NEVER;
+            }
+            againNs = NEVER;
+            long passAtNs = Math.max(proposeAtNs, silentAtNs(now));
+            if (fences.waitNs(fence) > 0) {
+                if (settlement == null) {
+                    settlement = new Settlement(catalog, toBrokers, fence);
+                }
+                againNs = Math.min(againNs, settlement.advance(now));
+                passAtNs = Math.max(passAtNs, settlement.overAtNs());
+            }
+            if (fences.followsNamesake(fence)) {
+                return againNs;
+            }
+            if (now >= passAtNs) {
+                if (fence.isOfRoom()) {
+                    proposer.propose(new Command.Pass(fence.version()));
+                } else {
+                    warden.onPassed(fence);
+                }
+                proposeAtNs = now + PROPOSE_AGAIN_NS;
+                passAtNs = proposeAtNs;
+            }
+            return Math.min(againNs, passAtNs);
+        }
+
+        private long silentAtNs(long now) {
+            if (fences.isOvertaken(fence)) {
+                // It waits for a later fence, as a notice may for a slot's, so neither may keep that one from its turn.
+                awaitingTurn.remove(fence.version());
+                havingTurn.remove(this);
+                long waitNs = fences.waitNs(fence);
+                waitEndsAtNs = waitNs == 0 ? NEVER : Math.min(waitEndsAtNs, now + waitNs);
+                return Math.min(waitEndsAtNs, changeover == null ? NEVER : changeover.silentAtNs());
+            }
+            Room room = catalog.room(fence.roomId());
+            if (room != null && room.notice().isGiven()) {
+                return changeOver(room.notice(), now);
+            }
+            if (fence.isOfRoom() && (room == null || !room.isMain()) && !havingTurn.contains(this)) {
+                awaitingTurn.put(fence.version(), this);
+                return NEVER;
+            }
+            againNs = confirmation.advance(blocked, now);
+            return confirmation.silentAtNs();
+        }
+
+        private long changeOver(Notice notice, long now) {
+            if (changeover == null) {
+                changeover = new Changeover(env, catalog, toBrokers, brokers, warden, proposer, fence);
+            }
+            if (!notice.isScheduled()
+                    && (fence.version() <= inheritedUpTo || changeover.lacksALane())
+                    && state.renewalOf(fence) instanceof Command renewal) {
+                // An earlier leader may have left deadlines that this one cannot move.
+                proposer.propose(renewal);
+                againNs = now + BrokerWatch.PROBE_INTERVAL_NS;
+                return NEVER;
+            }
+            againNs = changeover.advance(
+                    notice,
+                    slot -> blockedIn(slot.lane()).bindsWordOn(fence),
+                    slot -> blockedIn(slot.lane()).below() >= fence.version(),
+                    now);
+            await(changeover.awaitedBroker());
+            return changeover.silentAtNs();
+        }
+
+        private void await(String broker) {
+            awaiting(awaitedBroker).remove(this);
+            awaitedBroker = broker;
+            if (!broker.isEmpty()) {
+                awaiting(broker).add(this);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.fencing;
 
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.placement.Warden;
 import com.stagecast.relay.control.registry.state.Command;
@@ -36,10 +37,14 @@ final class Changeover {
     /** Patience is counted in rounds, of which a leader that is paused has none. */
     private static final long ROUNDS_BEFORE_DEPOSING = BrokerWatch.SILENT_AFTER_NS / ROUND_NS;
 
+    /** A log that is slow must not get more work for it. */
+    private static final long LONGEST_REPEAT_NS = 4 * ROUND_NS;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Env env;
-    private final Mesh mesh;
+    private final Catalog catalog;
+    private final ToBrokers toBrokers;
     private final BrokerWatch brokers;
     private final Warden warden;
     private final Proposer proposer;
@@ -51,6 +56,8 @@ final class Changeover {
     private long roundAtNs;
     private long silentAtNs = NEVER;
     private boolean scheduled;
+    private long scheduleAgainNs = ROUND_NS;
+    private @Nullable Command proposed;
 
     /** What is known of one slot. */
     private final class Side {
@@ -67,7 +74,7 @@ final class Changeover {
         }
 
         Slot slot() {
-            return Objects.requireNonNull(mesh.catalog().slot(id));
+            return Objects.requireNonNull(catalog.slot(id));
         }
 
         boolean isPast() {
@@ -75,9 +82,10 @@ final class Changeover {
         }
     }
 
-    Changeover(Env env, Mesh mesh, BrokerWatch brokers, Warden warden, Proposer proposer, Fence fence) {
+    Changeover(Env env, Catalog catalog, ToBrokers toBrokers, BrokerWatch brokers, Warden warden, Proposer proposer, Fence fence) {
         this.env = env;
-        this.mesh = mesh;
+        this.catalog = catalog;
+        this.toBrokers = toBrokers;
         this.brokers = brokers;
         this.warden = warden;
         this.proposer = proposer;
@@ -85,12 +93,22 @@ final class Changeover {
         sides = fence.slots().stream().map(Side::new).toList();
         asker = env.random().nextLong();
         startedNs = env.nowNs();
-        sides.forEach(side -> brokers.probe(side.slot().lastHolder()));
+        sides.forEach(side -> toBrokers.probe(side.slot().lastHolder()));
     }
 
     /** From when nothing of the holder's can be played, or {@code Long.MAX_VALUE} while that is unknown. */
     long silentAtNs() {
         return scheduled ? silentAtNs : NEVER; // until then the notice may be given again
+    }
+
+    /** A broker that must show a sign of life before anything is asked, or the empty name. */
+    String awaitedBroker() {
+        for (Side side : sides) {
+            if (askedNs == NEVER && silentAtNs == NEVER && !side.isPast() && !answers(side)) {
+                return side.slot().lastHolder();
+            }
+        }
+        return "";
     }
 
     /** Whether it is still open, and one of the room's brokers is not carrying the holder for having come too late. */
@@ -144,7 +162,7 @@ final class Changeover {
             return schedule(now);
         }
         if (!sides.stream().allMatch(side -> side.isPast() || bound.test(side.slot()))) {
-            return NEVER;
+            return now + BrokerWatch.PROBE_INTERVAL_NS; // it may come to lack a lane meanwhile
         }
         if (askedNs == NEVER && sides.stream().allMatch(side -> side.isPast() || answers(side))) {
             askedNs = now;
@@ -162,14 +180,18 @@ final class Changeover {
 
     private long schedule(long now) {
         if (now >= roundAtNs) {
-            roundAtNs = now + ROUND_NS;
+            roundAtNs = now + scheduleAgainNs;
+            scheduleAgainNs = Math.min(scheduleAgainNs * 3 / 2, LONGEST_REPEAT_NS);
             // A wait of 0 ends the notice at once, with no Settlement.
             boolean mayHoldOver = sides.stream().anyMatch(side -> side.promise != null && side.promise.mayHoldOver());
             long leftNs = Math.max(mayHoldOver ? 1 : 0, silentAtNs - now);
             sides.forEach(this::level);
             sides.forEach(
-                    side -> send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));
-            proposer.propose(new Command.Schedule(fence.version(), leftNs));
+                    side -> toBrokers.send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));
+            if (proposed == null || !proposer.isOnItsWay(proposed)) {
+                proposed = new Command.Schedule(fence.version(), leftNs);
+                proposer.propose(proposed);
+            }
         }
         return roundAtNs;
     }
@@ -178,7 +200,7 @@ final class Changeover {
     private void level(Side side) {
         if (side.promise != null && side.silentAtNs + ROUND_NS < silentAtNs) {
             long untilNs = side.promise.clockNs() + silentAtNs - side.answeredNs - Timing.CLOCK_MARGIN_NS;
-            send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, Math.max(0, untilNs)));
+            toBrokers.send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, Math.max(0, untilNs)));
         }
     }
 
@@ -198,14 +220,7 @@ final class Changeover {
             side.silentAtNs = Math.max(side.silentAtNs, side.answeredNs + forNs + Timing.CLOCK_MARGIN_NS);
         }
         side.asked = side.slot().lastHolder();
-        send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, untilNs));
-    }
-
-    private void send(String broker, FenceMessage message) {
-        Link link = mesh.link(broker, Role.BROKER);
-        if (link != null) {
-            link.send(message.write(new Writer()));
-        }
+        toBrokers.send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, untilNs));
     }
 
     /** Only while the other lane carries the holder: if neither answers, the fault may be ours. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.fencing;
 
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.watch.Voters;
 import com.stagecast.relay.core.catalog.Slot;
@@ -33,7 +34,8 @@ public final class Confirmation {
     private static final long LONGEST_RETRY_NS = 500 * Timing.MS;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final Mesh mesh;
+    private final Catalog catalog;
+    private final ToBrokers toBrokers;
     private final Fence fence;
     private final List<Watch> watches;
     private long silentAtNs = NEVER;
@@ -51,8 +53,9 @@ public final class Confirmation {
         }
     }
 
-    public Confirmation(Mesh mesh, Fence fence) {
-        this.mesh = mesh;
+    Confirmation(Catalog catalog, ToBrokers toBrokers, Fence fence) {
+        this.catalog = catalog;
+        this.toBrokers = toBrokers;
         this.fence = fence;
         watches = fence.slots().stream().map(Watch::new).toList();
     }
@@ -76,7 +79,7 @@ public final class Confirmation {
         long againNs = NEVER;
         silentAtNs = 0;
         for (Watch watch : watches) {
-            Slot slot = Objects.requireNonNull(mesh.catalog().slot(watch.slot));
+            Slot slot = Objects.requireNonNull(catalog.slot(watch.slot));
             if (!fence.isPast(slot)) {
                 if (watch.silentAtNs == NEVER) {
                     begin(watch, Objects.requireNonNull(byLane.get(slot.lane())), now);
@@ -105,10 +108,7 @@ public final class Confirmation {
         watch.asked = slot.lastHolder();
         watch.queryAtNs = now + watch.retryNs < watch.silentAtNs ? now + watch.retryNs : NEVER;
         watch.retryNs = Math.min(watch.retryNs * 3 / 2, LONGEST_RETRY_NS);
-        Link broker = mesh.link(watch.asked, Role.BROKER);
-        if (broker != null) {
-            broker.send(new FenceMessage.Query(fence.roomId(), fence.version()).write(new Writer()));
-        }
+        toBrokers.send(watch.asked, new FenceMessage.Query(fence.roomId(), fence.version()));
     }
 
     private long quietWaitNs() {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.fencing;
 
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -20,18 +21,20 @@ final class Settlement {
     private static final long LONGEST_RETRY_NS = 500 * Timing.MS;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final Mesh mesh;
+    private final Catalog catalog;
+    private final ToBrokers toBrokers;
     private final Fence fence;
     private final FenceMessage.Settle question;
     private long overAtNs = NEVER;
     private long askAtNs;
     private long retryNs = FIRST_RETRY_NS;
 
-    Settlement(Mesh mesh, Fence fence) {
-        this.mesh = mesh;
+    Settlement(Catalog catalog, ToBrokers toBrokers, Fence fence) {
+        this.catalog = catalog;
+        this.toBrokers = toBrokers;
         this.fence = fence;
         question = new FenceMessage.Settle(
-                fence.roomId(), fence.version(), mesh.catalog().version());
+                fence.roomId(), fence.version(), catalog.version());
     }
 
     /** When the last holdover ends, or {@code Long.MAX_VALUE} while that is unknown. */
@@ -56,14 +59,13 @@ final class Settlement {
         if (now >= askAtNs) {
             askAtNs = now + retryNs;
             retryNs = Math.min(2 * retryNs, LONGEST_RETRY_NS);
-            slots().flatMap(slot -> Stream.ofNullable(mesh.link(slot.lastHolder(), Role.BROKER)))
-                    .forEach(broker -> broker.send(question.write(new Writer())));
+            slots().forEach(slot -> toBrokers.send(slot.lastHolder(), question));
         }
         return askAtNs;
     }
 
     private Stream<Slot> slots() {
         return fence.slots().stream()
-                .map(id -> Objects.requireNonNull(mesh.catalog().slot(id)));
+                .map(id -> Objects.requireNonNull(catalog.slot(id)));
     }
 }

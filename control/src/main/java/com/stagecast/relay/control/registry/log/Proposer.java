@@ -18,6 +18,11 @@ public final class Proposer {
     /** Each entry makes every bridge report its progress, so this also bounds what the cells send to the registry. */
     private static final long MIN_INTERVAL_NS = 2 * Timing.MS;
 
+    /** An entry costs every member a sync, whatever it holds. So the busier the log, the longer it gathers the next. */
+    private static final long GATHER_NS_PER_COMMAND = Timing.MS / 2;
+
+    private static final long MAX_INTERVAL_NS = 8 * Timing.MS;
+
     private static final int MAX_WAITING = 1 << 15;
     private static final int MAX_PER_ENTRY = 512;
     private static final int MAX_ENTRIES_IN_FLIGHT = 64;
@@ -75,7 +80,8 @@ public final class Proposer {
             return Long.MAX_VALUE;
         }
         if (now >= submitAtNs) {
-            submitAtNs = now + MIN_INTERVAL_NS;
+            long gatherNs = waiting.size() > MAX_PER_ENTRY ? 0 : waiting.size() * GATHER_NS_PER_COMMAND;
+            submitAtNs = now + Math.clamp(gatherNs, MIN_INTERVAL_NS, MAX_INTERVAL_NS);
             submit();
         }
         return submitAtNs;

@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
+import java.util.function.Consumer;
+import java.util.Objects;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
@@ -27,8 +29,15 @@ public final class Fences {
 
     private final Map<Long, Long> waitsNs = new TreeMap<>();
 
+    private final List<Consumer<Fence>> watchers = new ArrayList<>();
+
     /** Whom a notice ends, and the fence that they were themselves waiting for, if any. */
     private record Leaver(Floor floor, long behind) {}
+
+    /** The watcher hears of each fence that is raised, scheduled or removed. That is in the middle of a command, so it only takes note. */
+    public void watch(Consumer<Fence> watcher) {
+        watchers.add(watcher);
+    }
 
     public Collection<Fence> all() {
         return Collections.unmodifiableCollection(byVersion.values());
@@ -68,6 +77,7 @@ public final class Fences {
 
     void setWait(long notice, long afterNs) {
         waitsNs.put(notice, afterNs);
+        onChanged(Objects.requireNonNull(at(notice)));
     }
 
     /** One who is removed while under notice talks on no more. */
@@ -86,6 +96,7 @@ public final class Fences {
         if (fence.isOfRoom()) {
             byRoom.computeIfAbsent(fence.room(), _ -> new ArrayList<>(1)).add(fence);
         }
+        onChanged(fence);
     }
 
     /** Removes it with those that it has overtaken. */
@@ -103,7 +114,12 @@ public final class Fences {
                 .anyMatch(fence -> fence.roomId() <= room.id() && fence.version() <= version);
     }
 
-    private Stream<Fence> namesakesOf(Fence fence) {
+    private void onChanged(Fence fence) {
+        watchers.forEach(watcher -> watcher.accept(fence));
+    }
+
+    /** The open fences of all rooms that have had this one's name. */
+    public Stream<Fence> namesakesOf(Fence fence) {
         return byRoom.getOrDefault(fence.room(), List.of()).stream();
     }
 
@@ -115,6 +131,7 @@ public final class Fences {
             fences.remove(fence);
             return fences.isEmpty() ? null : fences;
         });
+        onChanged(fence);
     }
 
     void removeAllOf(Room room) {
@@ -126,6 +143,7 @@ public final class Fences {
 
     Table<?> table() {
         return new Table<Fence>(() -> List.copyOf(all()), Fence::write, Fence::read, stored -> {
+            all().forEach(this::onChanged);
             byVersion.clear();
             byRoom.clear();
             stored.forEach(this::add);

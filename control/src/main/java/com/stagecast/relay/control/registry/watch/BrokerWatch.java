@@ -23,7 +23,7 @@ public final class BrokerWatch {
     /** A broker that has yet to reach this member may be starting, or dialling it. */
     private static final long FIRST_CONTACT_NS = 2 * Timing.SECOND;
 
-    private static final FenceMessage PROBE = new FenceMessage.Query(0, 0);
+    public static final FenceMessage PROBE = new FenceMessage.Query(0, 0);
 
     private final Env env;
     private final Mesh mesh;
@@ -57,13 +57,6 @@ public final class BrokerWatch {
     public boolean hasReached(String broker, long version) {
         Link link = mesh.link(broker, Role.BROKER);
         return link != null && link.catalogVersion() >= version;
-    }
-
-    public void probe(String broker) {
-        Link link = mesh.link(broker, Role.BROKER);
-        if (link != null) {
-            link.send(PROBE.write(out));
-        }
     }
 
     public boolean hasAnsweredSince(String broker, long sinceNs) {

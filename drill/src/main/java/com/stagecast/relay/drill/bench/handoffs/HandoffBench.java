@@ -147,7 +147,7 @@ public final class HandoffBench {
                 requireOnAir(rooms.get(number - ROOMS_CONNECTING_AT_ONCE));
             }
             TalkRoom room = new TalkRoom(number, info.name(), findings);
-            room.connect(venue, relay, swarms.get(number % swarms.size()), workload.frameMs(), listenersOf(number));
+            room.connect(venue, relay, swarms.get(number % swarms.size()), listenersOf(number));
             rooms.add(new Turns(room, info.floor().grant(), findings));
         }
         for (Turns room : rooms) {

@@ -51,11 +51,11 @@ final class TalkRoom {
         return name;
     }
 
-    void connect(Venue venue, Relay relay, Swarm swarm, int frameMs, int listeners) {
+    void connect(Venue venue, Relay relay, Swarm swarm, int listeners) {
         for (int i = 0; i < 2; i++) {
             int seat = i;
             String token = venue.token(speakerOf(seat), name, Claims.Access.SPEAKER);
-            start(swarm, env -> new Voice(env, relay, token, seat, frameMs * Timing.MS));
+            start(swarm, env -> new Voice(env, relay, token, seat));
         }
         deafListeners.set(listeners);
         for (int i = 0; i < listeners; i++) {
@@ -103,14 +103,12 @@ final class TalkRoom {
         private final Env env;
         private final SpeakerMachine speaker;
         private final int seat;
-        private final long frameNs;
         private long dueNs;
         private int sent;
 
-        Voice(Env env, Relay relay, String token, int seat, long frameNs) {
+        Voice(Env env, Relay relay, String token, int seat) {
             this.env = env;
             this.seat = seat;
-            this.frameNs = frameNs;
             speaker = new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, new SpeakerEvents() {});
         }
 
@@ -128,8 +126,8 @@ final class TalkRoom {
                 return speaker.onTick();
             }
             // After a stall of the load's own, frames that have expired would only prolong it.
-            for (dueNs = Math.max(dueNs, env.nowNs() - Timing.MAX_AGE_NS); dueNs <= env.nowNs(); dueNs += frameNs) {
-                Frame frame = speaker.send(Payload.of(number, sent++, dueNs), (int) (frameNs / 1000), dueNs);
+            for (dueNs = Math.max(dueNs, env.nowNs() - Timing.MAX_AGE_NS); dueNs <= env.nowNs(); dueNs += Workload.FRAME_NS) {
+                Frame frame = speaker.send(Payload.of(number, sent++, dueNs), (int) (Workload.FRAME_NS / 1000), dueNs);
                 if (frame != null) {
                     spokenGrants.lazySet(seat, frame.grant());
                 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.bench.handoffs;
 
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.drill.isolation.Cpus;
 
 /**
@@ -9,9 +10,11 @@ import com.stagecast.relay.drill.isolation.Cpus;
  * @param otherCpus for every process but the registry's members
  */
 public record Workload(
-        int rooms, int talking, int rate, int warmUpS, int seconds, int frameMs, Cpus registryCpus, Cpus otherCpus) {
-    private static final int FRAMES_PER_BROKER_AND_SECOND = 50_000;
-    private static final int FRAMES_PER_SWARM_AND_SECOND = 30_000;
+        int rooms, int talking, int rate, int warmUpS, int seconds, Cpus registryCpus, Cpus otherCpus) {
+    static final long FRAME_NS = 20 * Timing.MS;
+
+    private static final int ROOMS_PER_BROKER = 1000;
+    private static final int ROOMS_PER_SWARM = 500;
 
     public Workload {
         if (rooms < 1 || rate < 1 || seconds < 1 || warmUpS < 0) {
@@ -21,20 +24,17 @@ public record Workload(
         if (talking < 1 || talking > rooms) {
             throw new IllegalArgumentException("--talking must be from 1 to --rooms");
         }
-        if (frameMs < 10 || frameMs > 120) {
-            throw new IllegalArgumentException("--frame-ms must be from 10 to 120");
-        }
     }
 
     int brokersPerLane() {
-        return Math.ceilDiv(framesPerSecond(), FRAMES_PER_BROKER_AND_SECOND);
+        return Math.ceilDiv(talking, ROOMS_PER_BROKER);
     }
 
     int swarms() {
-        return Math.ceilDiv(framesPerSecond(), FRAMES_PER_SWARM_AND_SECOND);
+        return Math.ceilDiv(talking, ROOMS_PER_SWARM);
     }
 
-    int framesPerSecond() {
-        return Math.toIntExact(talking * 1000L / frameMs);
+    long framesPerSecond() {
+        return talking * Timing.SECOND / FRAME_NS;
     }
 }

@@ -37,9 +37,6 @@ final class HandoffsCommand implements Callable<Integer> {
             description = "For how long the rate rises before that (default: ${DEFAULT-VALUE}).")
     private int warmUpS = 20;
 
-    @Option(names = "--frame-ms", paramLabel = "MS", description = "A frame's length (default: ${DEFAULT-VALUE}).")
-    private int frameMs = 20;
-
     @Option(
             names = "--registry-cpus",
             paramLabel = "LIST",
@@ -55,6 +52,6 @@ final class HandoffsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--registry-cpus must name some of the cores " + all + ", but not all");
         }
         int inUse = talking == 0 ? Math.min(rooms, rate) : talking;
-        return HandoffBench.run(new Workload(rooms, inUse, rate, warmUpS, seconds, frameMs, registry, others));
+        return HandoffBench.run(new Workload(rooms, inUse, rate, warmUpS, seconds, registry, others));
     }
 }
