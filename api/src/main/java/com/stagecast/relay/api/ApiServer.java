@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a member of the registry serves over HTTP, and the webhooks that it sends while it leads. */
 public final class ApiServer implements AutoCloseable {
+    /** Enough to refuse several times what the registry's own thread can take. They leave it half of the cores. */
+    private static final int MOST_THREADS = 4;
+
     private final HttpServer http;
     private final WebhookSender webhooks;
 
@@ -44,7 +47,8 @@ public final class ApiServer implements AutoCloseable {
         Routes routes = new ApiRoutes(
                         onItsThread, context.tokens(), System::currentTimeMillis, ForkJoinPool.commonPool())
                 .routes();
-        HttpServer http = HttpServer.start(local, tls, Console.addTo(routes), env.counters());
+        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS);
+        HttpServer http = HttpServer.startOnThreads(threads, local, tls, Console.addTo(routes), env.counters());
         return new ApiServer(http, WebhookSender.start(env, registry.outbox()));
     }
 

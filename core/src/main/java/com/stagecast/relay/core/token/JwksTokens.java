@@ -1,5 +1,9 @@
 package com.stagecast.relay.core.token;
 
+import java.security.MessageDigest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -29,8 +33,17 @@ public final class JwksTokens implements Tokens {
 
     private record Trusted(IssuerKey key, Purpose purpose, String thumbprint) {}
 
+    /** A backend shows one token with every call, and its signature costs more than all else in that call. */
+    private final AtomicReferenceArray<@Nullable Signed> recentAdmins = new AtomicReferenceArray<>(1024);
+
+    private record Signed(String token, JWTClaimsSet claims, Trusted signer) {
+        boolean isOf(String shown) {
+            return MessageDigest.isEqual(token.getBytes(UTF_8), shown.getBytes(UTF_8));
+        }
+    }
+
     private interface Opener {
-        JWTClaimsSet claimsOf(SignedToken jwt) throws BadTokenException, ParseException;
+        JWTClaimsSet claimsOf(String token) throws BadTokenException, ParseException;
     }
 
     /** Throws {@link IllegalArgumentException}, with the cause, for a key set that cannot be used. */
@@ -51,21 +64,15 @@ public final class JwksTokens implements Tokens {
 
     /** What a token says, whoever signed it. Only for one that something else proves to have been verified. */
     static Claims readUnverified(String token, long wallMs) throws BadTokenException {
-        return read(token, wallMs, SignedToken::claims);
+        return read(token, wallMs, unverified -> parseToken(unverified).claims());
     }
 
     private static Claims read(String token, long wallMs, Opener opener) throws BadTokenException {
         if (token.length() > MAX_TOKEN_LENGTH) {
             throw new BadTokenException("the token is over " + MAX_TOKEN_LENGTH + " characters");
         }
-        SignedToken jwt;
         try {
-            jwt = SignedToken.parse(token);
-        } catch (ParseException | RuntimeException e) { // such as a header of "null"
-            throw new BadTokenException("the token is not a signed JWT");
-        }
-        try {
-            return claims(opener.claimsOf(jwt), wallMs);
+            return claims(opener.claimsOf(token), wallMs);
         } catch (ParseException e) {
             throw new BadTokenException("a claim of the token has the wrong type");
         } catch (IllegalArgumentException e) {
@@ -73,8 +80,29 @@ public final class JwksTokens implements Tokens {
         }
     }
 
+    private static SignedToken parseToken(String token) throws BadTokenException {
+        try {
+            return SignedToken.parse(token);
+        } catch (ParseException | RuntimeException e) { // such as a header of "null"
+            throw new BadTokenException("the token is not a signed JWT");
+        }
+    }
+
+    private JWTClaimsSet trustedClaims(String token) throws BadTokenException, ParseException {
+        int place = Math.floorMod(token.hashCode(), recentAdmins.length());
+        Signed signed = recentAdmins.get(place);
+        if (signed == null || !signed.isOf(token) || isDenied.test(signed.signer().thumbprint())) {
+            signed = checkSignature(token);
+            if ("admin".equals(signed.claims().getClaim("role"))) {
+                recentAdmins.set(place, signed);
+            }
+        }
+        return signed.claims();
+    }
+
     /** The claims are parsed only once a key has signed them. A key may be listed once for each of its purposes. */
-    private JWTClaimsSet trustedClaims(SignedToken jwt) throws BadTokenException, ParseException {
+    private Signed checkSignature(String token) throws BadTokenException, ParseException {
+        SignedToken jwt = parseToken(token);
         if (jwt.header().getCriticalParams() != null) {
             throw new BadTokenException("the token has a 'crit' header, and no extension is supported");
         }
@@ -90,7 +118,7 @@ public final class JwksTokens implements Tokens {
                         ? "the token's key has been retired"
                         : trusted.purpose().objectionTo(claims);
                 if (objection == null) {
-                    return claims;
+                    return new Signed(token, claims, trusted);
                 }
             }
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.token;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +41,24 @@ class JwksTokensTest {
             assertThat(tokens.verify(token, NOW_MS)).isEqualTo(ANA);
             assertBad(token.substring(0, token.length() - 8) + "AAAAAAAA", "signature is wrong");
         }
+    }
+
+    @Test
+    void anAdminsTokenThatPassedBeforeIsRefusedOnceItsKeyIsRetired() throws Exception {
+        AtomicBoolean retired = new AtomicBoolean();
+        tokens = new JwksTokens(minter.jwks(), _ -> retired.get());
+        Claims admin = new Claims("backend", "", Claims.Access.ADMIN, NOW_MS, NOW_MS + 600_000);
+        String token = minter.mint(admin);
+        assertThat(tokens.verify(token, NOW_MS)).isEqualTo(admin);
+
+        char[] forged = token.toCharArray();
+        forged[forged.length - 9]++;
+        forged[forged.length - 8] -= (char) 31;
+        assertThat(new String(forged)).hasSameHashCodeAs(token);
+        assertThat(tokens.accepts(new String(forged), NOW_MS)).isFalse();
+
+        retired.set(true);
+        assertBad(token, "retired");
     }
 
     @Test
