@@ -99,6 +99,7 @@ class RegistryOverloadTest {
                 cluster.call("load-" + calls, request.apply(calls), this::count);
             }
             if (ms % 500 == 0) {
+System.out.println("XX " + perSecond + " " + completed);
                 handOffInFinal();
             }
             world.runFor(MS);

@@ -35,11 +35,12 @@ import java.util.stream.IntStream;
 /** Measures hand-offs in many talking rooms, and beside them in one final, and checks every answer. */
 public final class HandoffBench {
     private static final String FINAL = "final";
-    private static final int FINALS_LISTENERS = 30;
     private static final double FINALS_RATE = 0.5;
 
-    /** The busiest room's. The n-th has an n-th of that, and of the rest one in this many has two. */
-    private static final int MOST_LISTENERS = 50;
+    /** Listeners are there to check the fencing. One room in this many has two, and so do the final and the busiest rooms. */
+    private static final int ROOMS_PER_HEARD_ROOM = 25;
+
+    private static final int BUSIEST_ROOMS = 10;
 
     private static final int ROOMS_CONNECTING_AT_ONCE = 200;
     private static final long PATIENCE_NS = 60 * Timing.SECOND;
@@ -124,6 +125,7 @@ public final class HandoffBench {
                         () -> ofFinal.open() + ofRest.open() == 0
                                 && rooms.stream().allMatch(Turns::isReady)));
         Map<String, Floor> floors = venue.floors();
+        System.err.println("Dropped since the start: " + venue.drops());
         System.out.print(on(thread, () -> {
             IntStream.range(0, rooms.size()).forEach(number -> rooms.get(number).check(floors.get(nameOf(number))));
             return report(ofFinal, ofRest, before, after);
@@ -211,10 +213,7 @@ public final class HandoffBench {
     }
 
     private static int listenersOf(int number) {
-        if (number == 0) {
-            return FINALS_LISTENERS;
-        }
-        return number % MOST_LISTENERS == 0 ? 2 : MOST_LISTENERS / number;
+        return number <= BUSIEST_ROOMS || number % ROOMS_PER_HEARD_ROOM == 0 ? 2 : 0;
     }
 
     private static void requireOnAir(Turns room) throws IOException {

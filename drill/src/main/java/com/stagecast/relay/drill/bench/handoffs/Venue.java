@@ -1,5 +1,8 @@
 package com.stagecast.relay.drill.bench.handoffs;
 
+import java.util.stream.Collectors;
+import java.util.regex.Pattern;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.UUID;
 import com.stagecast.relay.api.ApiClient;
@@ -39,6 +42,8 @@ import java.util.stream.IntStream;
 final class Venue implements AutoCloseable {
     static final int CELLS = 3;
 
+    private static final Pattern DROPS =
+            Pattern.compile("dropped_total\\{(?=.*role=\"([a-z]+))(?=.*reason=\"(\\w+)).*} ([1-9][0-9]*)");
     private static final int MEMBERS = 3;
     private static final int SEATS = 5000;
     private static final int CALLS_AT_ONCE = 128;
@@ -114,6 +119,16 @@ final class Venue implements AutoCloseable {
     /** A metric of each node that has the role. */
     List<Double> metric(Role role, String name) {
         return file.nodes(role).stream().map(node -> Scrape.of(node).sum(name)).toList();
+    }
+
+    /** What all nodes have dropped or refused, by role and reason. */
+    Map<String, Long> drops() {
+        return file.nodes().stream()
+                .flatMap(node -> DROPS.matcher(Scrape.of(node).text()).results())
+                .collect(Collectors.groupingBy(
+                        found -> found.group(1) + "." + found.group(2),
+                        TreeMap::new,
+                        Collectors.summingLong(found -> Long.parseLong(found.group(3)))));
     }
 
     long cpuNs(Role role) {

@@ -40,18 +40,23 @@ final class HandoffsCommand implements Callable<Integer> {
     @Option(
             names = "--registry-cpus",
             paramLabel = "LIST",
-            description = "Cores for the registry's three members alone, such as 0-2 (default: all share every core).")
+            description = "Cores for the registry's three members alone, such as 0-2 (default: a quarter of 16 or more; with fewer, all share them).")
     private String registryCpus = "";
 
     @Override
     public Integer call() throws IOException {
         Cpus all = Cpus.allowed();
-        Cpus registry = registryCpus.isEmpty() ? all : Cpus.parse(registryCpus);
-        Cpus others = registryCpus.isEmpty() ? all : all.without(registry);
-        if (others.count() == 0 || registry.without(all).count() > 0) {
-            throw new IllegalArgumentException("--registry-cpus must name some of the cores " + all + ", but not all");
+        Cpus registry = registryCpus.isEmpty() ? usualShareOf(all) : Cpus.parse(registryCpus);
+        if (registry.without(all).count() > 0) {
+            throw new IllegalArgumentException("--registry-cpus must be among the cores " + all);
         }
+        Cpus others = registry.count() == all.count() ? all : all.without(registry);
         int inUse = talking == 0 ? Math.min(rooms, rate) : talking;
         return HandoffBench.run(new Workload(rooms, inUse, rate, warmUpS, seconds, registry, others));
+    }
+
+    /** Audio threads go ahead of the registry's where they share a core. */
+    private static Cpus usualShareOf(Cpus all) {
+        return all.count() < 16 ? all : new Cpus(all.numbers().subList(0, all.count() / 4));
     }
 }
