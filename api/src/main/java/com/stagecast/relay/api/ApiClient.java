@@ -143,7 +143,8 @@ public final class ApiClient implements Operations, AutoCloseable {
                 if (result instanceof Answer.Failed<A> failed
                         && failed.problem().isRetryable()) {
                     lastFailure = result;
-                    Duration pause = failed.problem() == Problem.OVERLOADED ? PAUSE_AFTER_OVERLOAD : PAUSE_AFTER_FAILURE;
+                    Duration pause =
+                            failed.problem() == Problem.OVERLOADED ? PAUSE_AFTER_OVERLOAD : PAUSE_AFTER_FAILURE;
                     moveOn.completeOnTimeout(true, pause.toMillis(), TimeUnit.MILLISECONDS);
                 } else if (answer.complete(result)) {
                     preferred = member;

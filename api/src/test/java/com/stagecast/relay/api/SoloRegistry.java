@@ -24,19 +24,20 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A real registry of one member with its API on a free port. Its log is in memory, and its other nodes never start.
- * Only the mesh of one broker follows it, since a registry that nobody follows takes no write. */
+ * Only the meshes of its brokers follow it, since a registry that nobody follows takes no write. */
 final class SoloRegistry implements AutoCloseable {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
     private final Minter minter = new Minter(SigningKey.generate(new Random(1)));
     private final MachineLoop loop = MachineLoop.bind("registry", Address.of(ANY_PORT));
-    private final MachineLoop follower = MachineLoop.bind("follower", Address.of(ANY_PORT));
+    private final List<MachineLoop> followers = new ArrayList<>();
     private final NodeContext context;
     private final Registry registry;
     private ApiServer server;
@@ -51,9 +52,12 @@ final class SoloRegistry implements AutoCloseable {
         Provision keys = Provision.of(clusterKey, nodes.getFirst());
         context = new NodeContext(loop, nodes.getFirst(), new Keyring(keys), nodes, new JwksTokens(minter.jwks()));
         registry = loop.start(env -> new Registry(context, state -> new SoloLog(env, state)));
-        Node broker = nodes.get(1);
-        Keyring own = new Keyring(Provision.of(clusterKey, broker));
-        follower.start(env -> new Mesh(new NodeContext(env, broker, own, nodes, (_, _) -> null), Role.BROKER));
+        for (Node broker : nodes.subList(1, 3)) {
+            MachineLoop follower = MachineLoop.bind(broker.name(), Address.of(ANY_PORT));
+            followers.add(follower);
+            Keyring own = new Keyring(Provision.of(clusterKey, broker));
+            follower.start(env -> new Mesh(new NodeContext(env, broker, own, nodes, (_, _) -> null), Role.BROKER));
+        }
         call(new Write.FoundCluster());
         server = ApiServer.start(context, registry, ANY_PORT, null);
     }
@@ -95,7 +99,7 @@ final class SoloRegistry implements AutoCloseable {
     @Override
     public void close() {
         server.close();
-        follower.close();
+        followers.forEach(MachineLoop::close);
         loop.close();
     }
 

@@ -66,7 +66,6 @@ import java.util.function.Consumer;
  * the catalog. The leader also grants leases, runs barriers and replaces brokers. No audio passes through it.
  */
 public final class Registry implements Machine, Operations {
-    private final NodeContext context;
     private final Env env;
     private final Mesh mesh;
     private final RegistryState state;
@@ -108,7 +107,6 @@ public final class Registry implements Machine, Operations {
     }
 
     public Registry(NodeContext context, ReplicatedLog.Opener opener) {
-        this.context = context;
         env = context.env();
         mesh = new Mesh(context, Role.REGISTRY);
         state = new RegistryState(context, mesh, new Observer());

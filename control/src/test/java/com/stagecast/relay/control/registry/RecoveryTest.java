@@ -381,11 +381,15 @@ class RecoveryTest {
     }
 
     private void confirmAllAt(Node broker) {
-        run(context(broker)).on(Topic.FENCE, (link, in) -> FenceMessage.readAll(in, message -> {
-            if (message instanceof FenceMessage.Query query) {
-                link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
-            }
-        }));
+        run(context(broker))
+                .on(
+                        Topic.FENCE,
+                        (link, in) -> FenceMessage.readAll(in, message -> {
+                            if (message instanceof FenceMessage.Query query) {
+                                link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0)
+                                        .write(new Writer()));
+                            }
+                        }));
         world.runFor(5 * SECOND);
     }
 

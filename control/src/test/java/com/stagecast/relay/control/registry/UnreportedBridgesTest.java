@@ -99,11 +99,13 @@ class UnreportedBridgesTest {
     private Mesh broker(Node node) {
         NodeContext context = context(node);
         Mesh mesh = new Mesh(context, Role.BROKER);
-        mesh.on(Topic.FENCE, (link, in) -> FenceMessage.readAll(in, message -> {
-            if (message instanceof FenceMessage.Query query) {
-                link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
-            }
-        }));
+        mesh.on(
+                Topic.FENCE,
+                (link, in) -> FenceMessage.readAll(in, message -> {
+                    if (message instanceof FenceMessage.Query query) {
+                        link.send(new FenceMessage.Ack(query.room(), query.version(), SECOND, 0).write(new Writer()));
+                    }
+                }));
         return ((SimProcess) context.env()).run(mesh);
     }
 

@@ -1,12 +1,12 @@
 package com.stagecast.relay.core.fence;
 
-import java.util.function.Consumer;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 

@@ -1,20 +1,20 @@
 package com.stagecast.relay.core.token;
 
-import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.stagecast.relay.protocol.name.Names;
+import java.security.MessageDigest;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +91,9 @@ public final class JwksTokens implements Tokens {
     private JWTClaimsSet trustedClaims(String token) throws BadTokenException, ParseException {
         int place = Math.floorMod(token.hashCode(), recentAdmins.length());
         Signed signed = recentAdmins.get(place);
-        if (signed == null || !signed.isOf(token) || isDenied.test(signed.signer().thumbprint())) {
+        if (signed == null
+                || !signed.isOf(token)
+                || isDenied.test(signed.signer().thumbprint())) {
             signed = checkSignature(token);
             if ("admin".equals(signed.claims().getClaim("role"))) {
                 recentAdmins.set(place, signed);

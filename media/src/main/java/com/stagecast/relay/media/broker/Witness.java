@@ -1,14 +1,13 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.core.mesh.Batches;
-import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Batches;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
@@ -106,14 +105,15 @@ final class Witness {
                 ? airtime.close(close, now, now < expiresNs)
                 : airtime.close(close, expiresNs, now < expiresNs) + Timing.CLOCK_MARGIN_NS;
         long leftNs = Math.max(0, silentAtNs - now);
-        answers.add(asker, new FenceMessage.Promise(
+        answers.add(
+                asker,
+                new FenceMessage.Promise(
                         close.version(),
                         close.asker(),
                         now,
                         leftNs,
                         airtime.isTalkingOn(close.room()),
-                        airtime.mayHoldOver(close.room()))
-                ::append);
+                        airtime.mayHoldOver(close.room()))::append);
     }
 
     /** This broker's previous run may have admitted frames right up to this one's start. */

@@ -47,7 +47,7 @@ class RegistryOverloadTest {
     @Slow
     void offeredThreeTimesItsPeakTheRegistryRefusesTheRestAndKeepsItsLeaderAndItsFinal() {
         slowDown(Role.REGISTRY, 100_000);
-        int peak = 100;
+        int peak = 1000;
         for (int rate = peak; problems.isEmpty(); rate += rate / 4) {
             completed = 0;
             offer(rate, 2, RegistryOverloadTest::handOff);
@@ -56,7 +56,6 @@ class RegistryOverloadTest {
         offer(3 * peak, 2, RegistryOverloadTest::handOff);
         completed = 0;
         offer(3 * peak, 5, RegistryOverloadTest::handOff);
-        System.out.println("XX peak " + peak + " done " + completed / 5 + " final " + slowestOfFinalNs / MS);
         assertThat(completed / 5).isGreaterThan(peak * 9 / 10);
         assertOnlyTheExcessWasRefused();
     }
@@ -66,7 +65,6 @@ class RegistryOverloadTest {
     void aFloodOfCreationsHoldsUpNoHandOffOfTheFinal() {
         slowDown(Role.REGISTRY, 100_000);
         offer(10_000, 5, call -> new Write.CreateRoom("new-" + call));
-        System.out.println("XX creations " + completed / 5 + " final " + slowestOfFinalNs / MS);
         assertOnlyTheExcessWasRefused();
     }
 
@@ -74,7 +72,6 @@ class RegistryOverloadTest {
     void aFloodOfPresenceReadersHoldsUpNoHandOffOfTheFinal() {
         slowDown(Role.DIRECTORY, 500_000);
         offer(2000, 4, _ -> new Read.ListPresence(room(0), ""));
-        System.out.println("XX presence " + completed / 4 + " final " + slowestOfFinalNs / MS);
         assertOnlyTheExcessWasRefused();
     }
 
@@ -99,7 +96,6 @@ class RegistryOverloadTest {
                 cluster.call("load-" + calls, request.apply(calls), this::count);
             }
             if (ms % 500 == 0) {
-System.out.println("XX " + perSecond + " " + completed);
                 handOffInFinal();
             }
             world.runFor(MS);

@@ -1,7 +1,5 @@
 package com.stagecast.relay.control.registry.calls;
 
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
@@ -27,7 +25,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -280,15 +279,15 @@ public final class Calls {
         switch (writeOf(call)) {
             case Write.EndRoom _ -> awaitBrokers(call, room, Long.MAX_VALUE);
             case Write.RemoveParticipant _ -> awaitBrokers(call, room, floor.grant());
-            case Write.CreateRoom _ when endedNames.isInDoubt(room.name()) -> {
-                call.expire = () -> fail(call, Problem.BARRIER_PENDING, "the room is made, but its name may still mean the last");
+            case Write.CreateRoom _
+            when endedNames.isInDoubt(room.name()) -> {
+                call.expire = () ->
+                        fail(call, Problem.BARRIER_PENDING, "the room is made, but its name may still mean the last");
                 namesakes.add(new Namesake(call, room));
             }
-            case Write.CreateRoom _
-            when state.fences().holdUp(room, room.id()) -> awaitFences(call, room, room.id());
+            case Write.CreateRoom _ when state.fences().holdUp(room, room.id()) -> awaitFences(call, room, room.id());
             case Write.GrantFloor _, Write.RevokeFloor _
-            when floor.pending() || state.restoreBarrier().isUp() ->
-                awaitFences(call, room, floor.grant());
+            when floor.pending() || state.restoreBarrier().isUp() -> awaitFences(call, room, floor.grant());
             default -> answerOnceSpread(call, room);
         }
     }

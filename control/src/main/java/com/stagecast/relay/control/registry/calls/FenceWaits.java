@@ -1,11 +1,11 @@
 package com.stagecast.relay.control.registry.calls;
 
 import com.stagecast.relay.control.registry.state.Fences;
+import com.stagecast.relay.core.catalog.Room;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import com.stagecast.relay.core.catalog.Room;
 import java.util.SequencedSet;
 import java.util.Set;
 

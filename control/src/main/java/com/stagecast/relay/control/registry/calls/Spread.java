@@ -8,7 +8,6 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.fencing;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+
 /** Tasks in the order in which they are due, so that one which only waits costs nothing. */
 final class Agenda {
     /** After a recovery every room has a fence, and the thread must still read its socket. */

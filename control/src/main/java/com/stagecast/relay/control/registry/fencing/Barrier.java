@@ -1,35 +1,35 @@
 package com.stagecast.relay.control.registry.fencing;
 
-import java.util.ArrayList;
-import com.stagecast.relay.control.registry.watch.BrokerWatch;
-import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.placement.Warden;
+import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
-import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.control.registry.state.Fences;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.watch.BrokerWatch;
+import com.stagecast.relay.control.registry.watch.Voters;
+import com.stagecast.relay.control.registry.watch.Voters.Blocked;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Notice;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.core.mesh.Link;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import com.stagecast.relay.core.mesh.Mesh;
 import java.util.NavigableMap;
-import com.stagecast.relay.core.catalog.Notice;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import com.stagecast.relay.control.registry.log.Proposer;
-import com.stagecast.relay.control.registry.state.RegistryState;
-import com.stagecast.relay.core.catalog.Room;
 import java.util.Set;
-import com.stagecast.relay.core.catalog.Slot;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.TreeMap;
-import com.stagecast.relay.control.registry.watch.Voters;
-import com.stagecast.relay.control.registry.placement.Warden;
-import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.control.registry.watch.Voters.Blocked;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out when whatever a {@link Fence} shuts out can no longer be played anywhere. A fence that cuts at once needs a
@@ -136,7 +136,8 @@ public final class Barrier {
     }
 
     private void awaitBrokers(Room room, List<Integer> slots, long giveUpAtNs, Runnable passed) {
-        Errand errand = new Errand(new Fence(catalog.version(), room.id(), room.name(), slots, true), giveUpAtNs, passed);
+        Errand errand =
+                new Errand(new Fence(catalog.version(), room.id(), room.name(), slots, true), giveUpAtNs, passed);
         errands.computeIfAbsent(catalog.version(), _ -> new ArrayList<>(1)).add(errand);
         wake(errand);
     }
@@ -338,9 +339,8 @@ public final class Barrier {
             if (changeover == null) {
                 changeover = new Changeover(env, catalog, toBrokers, brokers, warden, proposer, fence);
             }
-            if (!notice.isScheduled()
-                    && (fence.version() <= inheritedUpTo || changeover.lacksALane())
-                    && state.renewalOf(fence) instanceof Command renewal) {
+            Command renewal = notice.isScheduled() ? null : state.renewalOf(fence);
+            if (renewal != null && (fence.version() <= inheritedUpTo || changeover.lacksALane())) {
                 // An earlier leader may have left deadlines that this one cannot move.
                 proposer.propose(renewal);
                 againNs = now + BrokerWatch.PROBE_INTERVAL_NS;

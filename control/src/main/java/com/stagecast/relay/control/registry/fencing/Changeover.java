@@ -1,20 +1,17 @@
 package com.stagecast.relay.control.registry.fencing;
 
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.placement.Warden;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
-import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -82,7 +79,14 @@ final class Changeover {
         }
     }
 
-    Changeover(Env env, Catalog catalog, ToBrokers toBrokers, BrokerWatch brokers, Warden warden, Proposer proposer, Fence fence) {
+    Changeover(
+            Env env,
+            Catalog catalog,
+            ToBrokers toBrokers,
+            BrokerWatch brokers,
+            Warden warden,
+            Proposer proposer,
+            Fence fence) {
         this.env = env;
         this.catalog = catalog;
         this.toBrokers = toBrokers;
@@ -186,8 +190,8 @@ final class Changeover {
             boolean mayHoldOver = sides.stream().anyMatch(side -> side.promise != null && side.promise.mayHoldOver());
             long leftNs = Math.max(mayHoldOver ? 1 : 0, silentAtNs - now);
             sides.forEach(this::level);
-            sides.forEach(
-                    side -> toBrokers.send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));
+            sides.forEach(side ->
+                    toBrokers.send(side.asked, new FenceMessage.Countdown(fence.roomId(), fence.version(), leftNs)));
             if (proposed == null || !proposer.isOnItsWay(proposed)) {
                 proposed = new Command.Schedule(fence.version(), leftNs);
                 proposer.propose(proposed);
@@ -200,7 +204,8 @@ final class Changeover {
     private void level(Side side) {
         if (side.promise != null && side.silentAtNs + ROUND_NS < silentAtNs) {
             long untilNs = side.promise.clockNs() + silentAtNs - side.answeredNs - Timing.CLOCK_MARGIN_NS;
-            toBrokers.send(side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, Math.max(0, untilNs)));
+            toBrokers.send(
+                    side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, Math.max(0, untilNs)));
         }
     }
 

@@ -1,16 +1,13 @@
 package com.stagecast.relay.control.registry.fencing;
 
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.watch.Voters;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
-import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

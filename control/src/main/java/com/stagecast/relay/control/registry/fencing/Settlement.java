@@ -1,14 +1,11 @@
 package com.stagecast.relay.control.registry.fencing;
 
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
-import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -33,8 +30,7 @@ final class Settlement {
         this.catalog = catalog;
         this.toBrokers = toBrokers;
         this.fence = fence;
-        question = new FenceMessage.Settle(
-                fence.roomId(), fence.version(), catalog.version());
+        question = new FenceMessage.Settle(fence.roomId(), fence.version(), catalog.version());
     }
 
     /** When the last holdover ends, or {@code Long.MAX_VALUE} while that is unknown. */
@@ -65,7 +61,6 @@ final class Settlement {
     }
 
     private Stream<Slot> slots() {
-        return fence.slots().stream()
-                .map(id -> Objects.requireNonNull(catalog.slot(id)));
+        return fence.slots().stream().map(id -> Objects.requireNonNull(catalog.slot(id)));
     }
 }

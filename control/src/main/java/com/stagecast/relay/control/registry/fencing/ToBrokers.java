@@ -1,14 +1,15 @@
 package com.stagecast.relay.control.registry.fencing;
 
-import com.stagecast.relay.core.mesh.Batches;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
 import com.stagecast.relay.core.fence.FenceMessage;
-import java.util.HashSet;
+import com.stagecast.relay.core.mesh.Batches;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.protocol.wire.Role;
-import java.util.Set;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashSet;
+import java.util.Set;
+
 /** Gathers what all barriers have to say to each broker in one turn. */
 final class ToBrokers {
     private final Mesh mesh;

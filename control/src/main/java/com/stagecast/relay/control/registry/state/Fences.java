@@ -1,7 +1,5 @@
 package com.stagecast.relay.control.registry.state;
 
-import java.util.function.Consumer;
-import java.util.Objects;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
@@ -12,7 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -126,7 +126,9 @@ final class TalkRoom {
                 return speaker.onTick();
             }
             // After a stall of the load's own, frames that have expired would only prolong it.
-            for (dueNs = Math.max(dueNs, env.nowNs() - Timing.MAX_AGE_NS); dueNs <= env.nowNs(); dueNs += Workload.FRAME_NS) {
+            for (dueNs = Math.max(dueNs, env.nowNs() - Timing.MAX_AGE_NS);
+                    dueNs <= env.nowNs();
+                    dueNs += Workload.FRAME_NS) {
                 Frame frame = speaker.send(Payload.of(number, sent++, dueNs), (int) (Workload.FRAME_NS / 1000), dueNs);
                 if (frame != null) {
                     spokenGrants.lazySet(seat, frame.grant());

@@ -1,10 +1,5 @@
 package com.stagecast.relay.drill.bench.handoffs;
 
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.UUID;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
@@ -34,7 +29,12 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -154,7 +154,9 @@ final class Venue implements AutoCloseable {
         for (int tries = 1; ; tries++) {
             CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
             api.call(key, request, answer::complete);
-            if (tries == MOST_TRIES || !(answer.join() instanceof Answer.Failed<A> failed && failed.problem().isRetryable())) {
+            if (tries == MOST_TRIES
+                    || !(answer.join() instanceof Answer.Failed<A> failed
+                            && failed.problem().isRetryable())) {
                 return answer.join();
             }
         }

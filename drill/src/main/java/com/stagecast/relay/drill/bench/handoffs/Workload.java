@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.bench.handoffs;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.drill.isolation.Cpus;
+import com.stagecast.relay.protocol.wire.Timing;
 
 /**
  * One run of the benchmark.
@@ -9,8 +9,7 @@ import com.stagecast.relay.drill.isolation.Cpus;
  * @param talking how many of the rooms have speakers and hand-offs, not counting the final
  * @param otherCpus for every process but the registry's members
  */
-public record Workload(
-        int rooms, int talking, int rate, int warmUpS, int seconds, Cpus registryCpus, Cpus otherCpus) {
+public record Workload(int rooms, int talking, int rate, int warmUpS, int seconds, Cpus registryCpus, Cpus otherCpus) {
     static final long FRAME_NS = 20 * Timing.MS;
 
     private static final int ROOMS_PER_BROKER = 1000;

@@ -40,7 +40,8 @@ final class HandoffsCommand implements Callable<Integer> {
     @Option(
             names = "--registry-cpus",
             paramLabel = "LIST",
-            description = "Cores for the registry's three members alone, such as 0-2 (default: a quarter of 16 or more; with fewer, all share them).")
+            description =
+                    "Cores for the registry's three members alone, such as 0-2 (default: a quarter of 16 or more; with fewer, all share them).")
     private String registryCpus = "";
 
     @Override
