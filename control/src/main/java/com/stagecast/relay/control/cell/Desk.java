@@ -98,7 +98,7 @@ final class Desk {
         accounts.keySet().removeIf(server -> table.lease(server) == null);
     }
 
-    void tell(Link server, List<Seat.At> seats, Function<List<Seat.At>, DirectoryMessage> message) {
+    private void tell(Link server, List<Seat.At> seats, Function<List<Seat.At>, DirectoryMessage> message) {
         DirectoryMessage.inParts(seats, Seat.At::seat).forEach(part -> send(server, message.apply(part)));
     }
 
@@ -171,6 +171,7 @@ final class Desk {
     }
 
     private Taken take(Account account, Batch batch) {
+        table.prefetch(batch.seats());
         Boolean takesNewcomers = null; // costly to find out, and a crowd that rejoins has none
         List<Verdict> verdicts = new ArrayList<>(batch.seats().size());
         List<Seat.At> uncommitted = new ArrayList<>();

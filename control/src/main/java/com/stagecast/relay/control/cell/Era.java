@@ -12,11 +12,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 
 /**
  * One member's unbroken time as its directory's leader. It starts knowing of no seat, learns them all from the voice servers, and
@@ -34,8 +30,9 @@ final class Era implements CellSeats.Watcher {
     private final Desk desk;
     private final Upkeep upkeep;
     private final FormerHolders formerHolders;
-    private final Map<String, List<Seat.At>> replaced = new LinkedHashMap<>();
-    private final Map<String, List<Seat.At>> contested = new LinkedHashMap<>();
+    private final Notices replaced;
+    private final Notices contested;
+    private final Notices moved;
     private long forgetAtNs;
     private long noticesAtNs;
 
@@ -46,6 +43,9 @@ final class Era implements CellSeats.Watcher {
             Committer committer,
             Lookout lookout,
             Stewardship stewardship) {
+        replaced = new Notices(mesh, new DirectoryMessage.Replaced(List.of()));
+        contested = new Notices(mesh, new DirectoryMessage.Contested(List.of()));
+        moved = new Notices(mesh, new DirectoryMessage.Moved(List.of()));
         this.mesh = mesh;
         id = directory.era();
         table = new CellSeats(directory, this);
@@ -78,7 +78,10 @@ final class Era implements CellSeats.Watcher {
         upkeep.onRound(leads, nowNs);
         desk.onRound();
         table.onRound();
-        send(formerHolders.onRound(nowNs, leads && isCurrent), DirectoryMessage.Moved::new);
+        formerHolders
+                .onRound(nowNs, leads && isCurrent)
+                .forEach((server, seats) -> seats.forEach(seat -> moved.add(server, seat)));
+        moved.flush();
         if (nowNs >= forgetAtNs) {
             forgetAtNs = nowNs + Upkeep.SWEEP_NS;
             presence.forget(mesh.catalog()::hasEnded);
@@ -87,12 +90,13 @@ final class Era implements CellSeats.Watcher {
 
     /** Returns when to call again. */
     long onTick(long nowNs) {
-        boolean hasNotices = !replaced.isEmpty() || !contested.isEmpty();
+        boolean hasNotices =
+                !replaced.servers().isEmpty() || !contested.servers().isEmpty();
         if (hasNotices && nowNs >= noticesAtNs) {
             noticesAtNs = nowNs + NOTICE_INTERVAL_NS;
-            replaced.keySet().forEach(server -> upkeep.onReplaced(server, nowNs));
-            send(replaced, DirectoryMessage.Replaced::new);
-            send(contested, DirectoryMessage.Contested::new);
+            replaced.servers().forEach(server -> upkeep.onReplaced(server, nowNs));
+            replaced.flush();
+            contested.flush();
         }
         return Math.min(upkeep.onTick(nowNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
     }
@@ -105,21 +109,11 @@ final class Era implements CellSeats.Watcher {
 
     @Override
     public void onReplaced(ServerLease loser, Seat.At winner) {
-        replaced.computeIfAbsent(loser.server(), _ -> new ArrayList<>()).add(winner);
+        replaced.add(loser.server(), winner);
     }
 
     @Override
     public void onContested(ServerLease claimant, Seat.At join) {
-        contested.computeIfAbsent(claimant.server(), _ -> new ArrayList<>()).add(join);
-    }
-
-    private void send(Map<String, List<Seat.At>> notices, Function<List<Seat.At>, DirectoryMessage> message) {
-        notices.forEach((server, seats) -> {
-            Link link = mesh.link(server, Role.VOICE);
-            if (link != null) {
-                desk.tell(link, seats, message);
-            }
-        });
-        notices.clear();
+        contested.add(claimant.server(), join);
     }
 }

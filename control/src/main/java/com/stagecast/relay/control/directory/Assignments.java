@@ -32,6 +32,10 @@ final class Assignments {
         return before;
     }
 
+    void prefetch(List<Seat> seats) {
+        rows.prefetch(seats);
+    }
+
     void remove(Seat seat) {
         int row = rows.find(seat);
         if (row != SeatRows.NONE) {

@@ -53,6 +53,11 @@ public final class Directory implements ReplicatedState {
         return Math.max(assigned.generation(seat), inherited.generation(seat));
     }
 
+    /** Makes questions about these seats quicker, for a moment. */
+    public void prefetch(List<Seat> seats) {
+        assigned.prefetch(seats);
+    }
+
     public boolean covers(Seat.At session) {
         return session.generation() <= coveredUpTo(session.seat());
     }
@@ -132,7 +137,10 @@ public final class Directory implements ReplicatedState {
 
     private void apply(Command command) {
         switch (command) {
-            case Command.Assign(List<Seat.At> seats) -> seats.forEach(this::assign);
+            case Command.Assign(List<Seat.At> seats) -> {
+                prefetch(seats.stream().map(Seat.At::seat).toList());
+                seats.forEach(this::assign);
+            }
             case Command.Forget(List<Seat> seats) -> seats.forEach(this::forget);
             case Command.ForgetInherited() -> inherited.replaceAll(List.of());
             case Command.EndRooms(List<Long> rooms) -> rooms.forEach(this::endRoom);

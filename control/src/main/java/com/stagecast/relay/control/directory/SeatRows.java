@@ -13,6 +13,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -32,6 +33,7 @@ public final class SeatRows {
     private static final int HASH_AT = 16;
     private static final int LENGTH_AT = 20;
     private static final int FIELDS_AT = 24;
+    private static final int USUAL_NAME_BYTES = 36;
     private static final int PAGE_WORDS = 1 << 13;
 
     private final int nameAt;
@@ -48,6 +50,9 @@ public final class SeatRows {
     private int end = 1;
     private int size;
 
+    @SuppressWarnings("UnusedVariable") // or the compiler would drop the reads
+    private long prefetched;
+
     public SeatRows(int fields) {
         nameAt = FIELDS_AT + fields * Long.BYTES;
     }
@@ -59,6 +64,41 @@ public final class SeatRows {
         }
         byte[] name = seat.participant().getBytes(UTF_8);
         return (int) slots[slotOf(seat.room(), name, hash(seat.room(), name))];
+    }
+
+    /**
+     * Brings some seats' rows into the processor's cache. The reads of each pass do not depend on each other, so their misses
+     * overlap, where look-ups would take them one at a time.
+     */
+    public void prefetch(List<Seat> seats) {
+        int[] hashes = new int[seats.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = hash(seats.get(i).room(), seats.get(i).participant().getBytes(UTF_8));
+        }
+        int mask = slots.length - 1;
+        long read = 0;
+        for (int hash : hashes) {
+            read += slots[hash & mask];
+        }
+        int[] found = new int[hashes.length];
+        int count = 0;
+        for (int hash : hashes) {
+            int slot = hash & mask;
+            while (slots[slot] != 0 && hashIn(slots[slot]) != hash) {
+                slot = (slot + 1) & mask;
+            }
+            if (slots[slot] != 0) {
+                found[count++] = (int) slots[slot];
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            byte[] page = page(found[i]);
+            int start = start(found[i]);
+            read += page[start]
+                    + page[start + nameAt - 1]
+                    + page[Math.min(page.length - 1, start + nameAt + USUAL_NAME_BYTES)];
+        }
+        prefetched += read;
     }
 
     /** A new row's fields are 0. */

@@ -79,7 +79,7 @@ public final class CellSeats {
     /** Gives a server a lease with no claims, in place of any that it had. */
     public ServerLease open(String server, long id) {
         end(lease -> lease.server().equals(server));
-        ServerLease lease = new ServerLease(server, id, ++leasesOpened);
+        ServerLease lease = new ServerLease(server, id, ++leasesOpened, rows);
         seats.leases.put(lease.serial, lease);
         leases.put(server, lease);
         return lease;
@@ -97,14 +97,29 @@ public final class CellSeats {
         ended.forEach(lease -> seats.leases.remove(lease.serial));
     }
 
+    /** Makes these reports quicker to take, for a moment. */
+    public void prefetch(List<Seat.Report> reports) {
+        List<Seat> all = new ArrayList<>(reports.size());
+        List<Seat> claimed = new ArrayList<>(reports.size());
+        for (Seat.Report report : reports) {
+            all.add(report.seat());
+            if (report.highest() != 0) {
+                claimed.add(report.seat());
+            }
+        }
+        rows.prefetch(all);
+        directory.prefetch(claimed);
+    }
+
     /** Takes a server's claims on a seat in place of those that it had. */
     public Verdict report(ServerLease lease, Seat.Report report) {
         Seat seat = report.seat();
-        lease.replaced.remove(seat);
+
         int row = report.highest() == 0 ? rows.find(seat) : findOrAdd(seat);
         if (row == SeatRows.NONE) {
             return Verdict.UNOPPOSED;
         }
+        lease.replaced.remove(row);
         long latest = seats.latest(row);
         seats.setLatest(row, Math.max(latest, report.highest()));
         Occupancy before = seats.claims(row);
@@ -112,7 +127,7 @@ public final class CellSeats {
         long seated = after.highestSeated();
         for (SeatClaim claim : after.claims()) {
             if (claim.lease() != lease && claim.generation() < seated) {
-                claim.lease().replaced.put(seat, seated);
+                claim.lease().replaced.put(row, seated);
                 watcher.onReplaced(claim.lease(), seat.at(seated));
             } else if (report.joining() > Math.max(latest, claim.generation())) {
                 watcher.onContested(claim.lease(), seat.at(report.joining()));
@@ -257,6 +272,7 @@ public final class CellSeats {
     private void remove(int row) {
         departures.remove(row);
         beingForgotten.remove(row);
+        leases.values().forEach(lease -> lease.replaced.remove(row));
         rows.remove(row);
     }
 

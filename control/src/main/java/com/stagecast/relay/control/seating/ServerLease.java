@@ -1,14 +1,14 @@
 package com.stagecast.relay.control.seating;
 
+import com.stagecast.relay.control.directory.SeatRows;
 import com.stagecast.relay.core.directory.Seat;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** A voice server's standing with one leader, which its heartbeats renew. Its claims end with it. */
 public final class ServerLease {
-    /** Seats that it has lost and not yet given up, with the generations that took them. */
-    final Map<Seat, Long> replaced = new LinkedHashMap<>();
+    /** The rows of the seats that it has lost and not yet given up, with the generations that took them. */
+    final Int2LongLinkedOpenHashMap replaced = new Int2LongLinkedOpenHashMap();
 
     /** Tells it from every other lease of its leader. */
     final long serial;
@@ -18,8 +18,10 @@ public final class ServerLease {
 
     private final String server;
     private final long id;
+    private final SeatRows rows;
 
-    ServerLease(String server, long id, long serial) {
+    ServerLease(String server, long id, long serial, SeatRows rows) {
+        this.rows = rows;
         this.serial = serial;
         this.server = server;
         this.id = id;
@@ -44,9 +46,9 @@ public final class ServerLease {
 
     /** The oldest of the seats that it has lost and not yet given up. */
     public List<Seat.At> replaced(int limit) {
-        return replaced.entrySet().stream()
+        return replaced.int2LongEntrySet().stream()
                 .limit(limit)
-                .map(lost -> lost.getKey().at(lost.getValue()))
+                .map(lost -> rows.seat(lost.getIntKey()).at(lost.getLongValue()))
                 .toList();
     }
 }

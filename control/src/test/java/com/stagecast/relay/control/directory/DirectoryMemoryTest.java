@@ -187,7 +187,7 @@ class DirectoryMemoryTest {
     private void bring(Consumer<DirectoryMessage> send, int batches) {
         for (int number = 1; number <= batches; number++) {
             send.accept(batch(number, number));
-            if (number % DirectoryMessage.WINDOW == 0) {
+            if (number % DirectoryMessage.WINDOW == 0 || number == batches) {
                 long last = number;
                 world.runUntil(() -> answered == last, SECOND);
             }
