@@ -62,7 +62,7 @@ public final class Bench {
             if (startCrowd > 0) {
                 return new StartBench(testbed, startCrowd).play();
             }
-            return trial.joinRates().isEmpty()
+            return trial.joins().rates().isEmpty()
                     ? new FanOutBench(trial, testbed).play()
                     : new JoinBench(trial, testbed).play();
         }

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -21,16 +23,22 @@ final class JoinBench {
     /** Participants are used again in turn, long after their last visit. */
     private static final int PARTICIPANTS = 300_000;
 
+    /** With resumptions, this many are between two visits, so that each has left before it returns. */
+    private static final int AWAY = 200;
+
     private final Trial trial;
     private final Testbed testbed;
     private final List<String> tokens;
     private final List<Visitors> sections = new ArrayList<>();
+    private final Queue<Visitors.Guest> returning = new LinkedBlockingQueue<>();
     private long started;
+    private long restored;
 
     JoinBench(Trial trial, Testbed testbed) {
         this.trial = trial;
         this.testbed = testbed;
-        long offered = trial.joinRates().stream().mapToLong(rate -> rate).sum() * (trial.warmUpS() + trial.seconds());
+        long offered =
+                trial.joins().rates().stream().mapToLong(rate -> rate).sum() * (trial.warmUpS() + trial.seconds());
         tokens = IntStream.range(0, (int) Math.min(PARTICIPANTS, offered))
                 .parallel()
                 .mapToObj(number -> testbed.token("visitor-" + number, 0, Claims.Access.LISTENER))
@@ -46,7 +54,7 @@ final class JoinBench {
                 sections.getLast().seat(testbed.token("seated-" + i, 0, Claims.Access.LISTENER));
             }
             StringBuilder report = new StringBuilder();
-            for (int rate : trial.joinRates()) {
+            for (int rate : trial.joins().rates()) {
                 System.err.println("Offering " + rate + " joins a second...");
                 report.append(measure(rate));
             }
@@ -60,6 +68,7 @@ final class JoinBench {
         offer(rate, trial.warmUpS());
         sections.forEach(Visitors::take);
         double receivedBefore = received();
+        restored = 0;
         Reading start = Reading.take(testbed, trial.serverCpus());
         offer(rate, trial.seconds());
         Reading spent = Reading.take(testbed, trial.serverCpus()).since(start);
@@ -82,7 +91,7 @@ final class JoinBench {
                 "offered_per_s=%d arrived_per_s=%.0f joins_per_s=%.0f gave_up_untold=%d"
                         + " first_audio_p50_ms=%.0f first_audio_p99_ms=%.0f server_cores=%.2f"
                         + " cpu_us_per_join=%.0f server_heap_mib=%.1f datagrams_per_offer=%.1f"
-                        + " seated_gap_ms=%d listener_lag_ms=%d%n",
+                        + " seated_gap_ms=%d listener_lag_ms=%d resumed_share=%.2f%n",
                 rate,
                 arrived * 1e9 / spent.timeNs(),
                 waitsUs.getTotalCount() * 1e9 / spent.timeNs(),
@@ -94,7 +103,8 @@ final class JoinBench {
                 testbed.liveHeapBytes(Testbed.SERVER) / (double) (1 << 20),
                 received * 1e9 / spent.timeNs() / rate,
                 seatedGapNs / Timing.MS,
-                lagNs / Timing.MS);
+                lagNs / Timing.MS,
+                (double) restored / rate / trial.seconds());
     }
 
     private double received() {
@@ -107,8 +117,22 @@ final class JoinBench {
         for (long elapsedNs = STEP_NS; elapsedNs <= seconds * Timing.SECOND; elapsedNs += STEP_NS) {
             Testbed.sleepUntil(fromNs + elapsedNs);
             for (; started < before + rate * elapsedNs / Timing.SECOND; started++) {
-                sections.get((int) (started % sections.size())).arrive(tokens.get((int) (started % tokens.size())));
+                sections.get((int) (started % sections.size())).arrive(nextGuest());
             }
         }
+    }
+
+    private Visitors.Guest nextGuest() {
+        Visitors.Guest back = returning.size() > AWAY ? returning.poll() : null;
+        restored += back == null ? 0 : 1;
+        return back != null ? back : guest(tokens.get((int) (started % tokens.size())), "");
+    }
+
+    private Visitors.Guest guest(String token, String saved) {
+        return new Visitors.Guest(token, saved, listener -> {
+            if (trial.joins().resume()) {
+                returning.add(guest(token, listener.resumption()));
+            }
+        });
     }
 }

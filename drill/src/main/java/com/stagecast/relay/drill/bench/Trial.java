@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory whether to measure what a listener adds to the server's heap, in place of the fan-out
  * @param peer what to measure in place of a voice server, or empty
  * @param serverOptions for the measured server's JVM
- * @param joinRates the joins a second to offer in turn, or empty to measure the fan-out
+ * @param joins with no rates to measure the fan-out
  * @param crowd null if every listener is a real one
  */
 public record Trial(
@@ -38,10 +38,10 @@ public record Trial(
         boolean memory,
         String peer,
         List<String> serverOptions,
-        List<Integer> joinRates,
+        Joins joins,
         @Nullable CrowdPlan crowd) {
 
-    public static Trial ofJoins(List<Integer> rates, int seconds, Cpus server, Cpus load) {
+    public static Trial ofJoins(Joins joins, int seconds, Cpus server, Cpus load) {
         return new Trial(
                 Client.SDK,
                 ClusterFile.DEFAULT_SEATS,
@@ -60,8 +60,13 @@ public record Trial(
                 false,
                 "",
                 List.of(),
-                rates,
+                joins,
                 null);
+    }
+
+    /** The joins a second to offer in turn, and whether listeners come back with the resumption that they saved. */
+    public record Joins(List<Integer> rates, boolean resume) {
+        public static final Joins NONE = new Joins(List.of(), false);
     }
 
     /** How the listeners come in. */

@@ -13,6 +13,7 @@ import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
 /** One thread of real SDK listeners, each of which leaves when it hears a frame or runs out of patience. */
@@ -36,6 +37,9 @@ final class Visitors implements AutoCloseable {
      */
     record Heard(long arrived, Histogram waitsUs, long untold, long seatedGapNs, long lagNs) {}
 
+    /** Somebody who is about to come, with a saved resumption or the empty string. */
+    record Guest(String token, String saved, Consumer<ListenerMachine> onHeard) {}
+
     Visitors(Swarm swarm, Relay relay) {
         this.swarm = swarm;
         this.relay = relay;
@@ -54,10 +58,14 @@ final class Visitors implements AutoCloseable {
     }
 
     void arrive(String token) {
+arrive(new Guest(token, "", _ -> {}));
+}
+
+void arrive(Guest guest) {
         swarm.post(() -> {
             arrived++;
             SwarmClient client = swarm.open();
-            client.start(new Visitor(client, token));
+            client.start(new Visitor(client, guest));
         });
     }
 
@@ -87,14 +95,17 @@ final class Visitors implements AutoCloseable {
     private final class Visitor implements Machine, ListenerEvents {
         private final SwarmClient client;
         private final ListenerMachine listener;
+        private final Guest guest;
         private final long startedNs;
         private boolean heard;
         private boolean told;
 
-        Visitor(SwarmClient client, String token) {
+        Visitor(SwarmClient client, Guest guest) {
+            this.guest = guest;
             this.client = client;
             startedNs = client.nowNs();
-            listener = new ListenerMachine(client, relay, token, ListenerOptions.DEFAULT, this);
+            listener = new ListenerMachine(
+                    client, relay, guest.token(), ListenerOptions.DEFAULT.restoring(guest.saved()), this);
         }
 
         @Override
@@ -121,6 +132,9 @@ final class Visitors implements AutoCloseable {
                 return Math.min(listener.onTick(), startedNs + PATIENCE_NS);
             }
             untold += heard || told ? 0 : 1;
+            if (heard) {
+                guest.onHeard().accept(listener);
+            }
             listener.leave();
             client.close();
             return Long.MAX_VALUE;

@@ -147,7 +147,7 @@ final class FanOutCommand implements Callable<Integer> {
                 memory,
                 peer,
                 serverOptions,
-                List.of(),
+                Trial.Joins.NONE,
                 crowdPlan(server)));
     }
 

@@ -22,6 +22,11 @@ final class JoinsCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure (default: ${DEFAULT-VALUE}).")
     private int seconds = 10;
 
+    @Option(
+            names = "--resume",
+            description = "Listeners start from the resumption that they saved on their last visit.")
+    private boolean resume;
+
     @Mixin
     private final ServerCpusOption cpus = new ServerCpusOption();
 
@@ -30,6 +35,6 @@ final class JoinsCommand implements Callable<Integer> {
         if (seconds < 1 || rates.stream().anyMatch(rate -> rate < 1 || rate > MAX_RATE)) {
             throw new IllegalArgumentException("--seconds must be at least 1, and --rates 1 to " + MAX_RATE);
         }
-        return Bench.run(Trial.ofJoins(rates, seconds, cpus.server(), cpus.load()));
+        return Bench.run(Trial.ofJoins(new Trial.Joins(rates, resume), seconds, cpus.server(), cpus.load()));
     }
 }

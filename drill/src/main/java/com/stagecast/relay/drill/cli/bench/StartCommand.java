@@ -3,7 +3,6 @@ package com.stagecast.relay.drill.cli.bench;
 import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.Trial;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +23,6 @@ final class StartCommand implements Callable<Integer> {
         if (listeners < 1 || listeners > MAX_LISTENERS) {
             throw new IllegalArgumentException("--listeners must be 1 to " + MAX_LISTENERS);
         }
-        return Bench.runStarts(Trial.ofJoins(List.of(), 0, cpus.server(), cpus.load()), listeners);
+        return Bench.runStarts(Trial.ofJoins(Trial.Joins.NONE, 0, cpus.server(), cpus.load()), listeners);
     }
 }
