@@ -23,4 +23,4 @@ Two limiters stay. `Repeats` stops one token that is shown from many addresses, 
 | The wait for those who get no place | Always the queue's length; or a virtual queue that counts them too | The length, growing while under a quarter of those who ask get in. The virtual queue is what gave the 5 s. Growing with the time for which the queue had stood was built first, but cannot tell a slow stampede from a flood |
 | Late audio | Stop; or trickle | 100 a second, which closed [a known issue](../bugs/joins/late-server-delays-joins.md) |
 
-**The doors' share first fell in a straight line** from half full to full. Reports are 200 ms late, so at ten times the capacity that oscillated, and the servers of `JoinFloodTest` completed 87% of their peak where it asks for 90%. It now falls as a square.
+**The doors' share first fell in a straight line** from half full to full. Reports are 200 ms late, so at ten times the capacity that oscillated, and the servers of `JoinFloodTest` completed 87% of their peak where it asks for 90%. A square still swung between 0 and 80%. It now falls exponentially, which makes the gain of the loop the same for any size of flood.

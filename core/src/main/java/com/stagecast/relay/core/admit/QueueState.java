@@ -28,10 +28,11 @@ public record QueueState(int waiting, long waitNs, long fairWaitNs, long retryNs
         return 1 - (double) waitNs / AdmissionQueue.LONGEST_WAIT_NS;
     }
 
-    /** The share of newcomers that a door should send on. It is all of them until the queue is half full, and none once it is full. */
+    /** The share of newcomers that a door should send on. It is all of them until a fair turn is 400 ms away. */
     public double welcome() {
-        // It falls ever more gently, since reports are late, and in a flood a small share is much work.
-        return Math.pow(Math.min(1, 2 - 2.0 * fairWaitNs / AdmissionQueue.LONGEST_WAIT_NS), 2);
+        // Reports are late. A share that falls by a like factor for each step corrects as gently in a great flood as in
+        // a small one.
+        return Math.min(1, Math.exp(2 - 5.0 * fairWaitNs / AdmissionQueue.LONGEST_WAIT_NS));
     }
 
     /** Takes a lot from 0 to 1. Those who come together return apart, and the first of them well before the queue has run dry. */

@@ -58,10 +58,10 @@ final class Visitors implements AutoCloseable {
     }
 
     void arrive(String token) {
-arrive(new Guest(token, "", _ -> {}));
-}
+        arrive(new Guest(token, "", _ -> {}));
+    }
 
-void arrive(Guest guest) {
+    void arrive(Guest guest) {
         swarm.post(() -> {
             arrived++;
             SwarmClient client = swarm.open();
