@@ -8,15 +8,12 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One thread's outlet on the {@link ShortestPath}. It starts on UDP, and uses AF_XDP from when its self-test passes until
  * that fails. It then tries again, less and less often, and without zero-copy if that is what failed.
  */
 final class FallbackOutlet implements Outlet {
-    private static final Logger LOG = LoggerFactory.getLogger(FallbackOutlet.class);
     private static final long FIRST_RETRY_NS = Timing.SECOND / 2;
     private static final long LONGEST_RETRY_NS = 32 * Timing.SECOND;
 
@@ -88,7 +85,7 @@ final class FallbackOutlet implements Outlet {
         if (verdict == SelfTest.Verdict.PASSES && inUse.equals(udp)) {
             use(tested.outlet);
             reason = "";
-            LOG.info("sending through {}", tested.outlet);
+            path.log.write(false, "sending through " + tested.outlet);
         } else if (verdict == SelfTest.Verdict.FAILS) {
             use(udp);
             xdp = null;
@@ -110,7 +107,7 @@ final class FallbackOutlet implements Outlet {
     private void explain(String why) {
         if (!why.equals(reason)) {
             reason = why;
-            LOG.warn("sending by UDP, because {}", why);
+            path.log.write(true, "sending by UDP, because " + why);
         }
     }
 

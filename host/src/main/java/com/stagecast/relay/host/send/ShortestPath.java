@@ -12,29 +12,34 @@ import java.net.NetworkInterface;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Sends through AF_XDP while that is shown to work, and by UDP otherwise. All the threads of one role share it. */
 public final class ShortestPath implements Sending {
-    private static final Logger LOG = LoggerFactory.getLogger(ShortestPath.class);
 
     /** Stand for any listener when the kernel is asked for a route. They are reserved for documentation. */
     private static final List<Address> FAR_AWAY =
             List.of(Address.ipv4(0xcb007101, 0), new Address(0x20010db8ffff0000L, 1, 0));
 
     final Supplier<List<Address>> witnesses;
+    final Log log;
     final Random random = new SecureRandom();
 
     private final String interfaceName;
-    private final Map<Long, Runnable> awaited = new ConcurrentHashMap<>();
+    private final List<Awaited> awaited = new CopyOnWriteArrayList<>();
 
-    private ShortestPath(String interfaceName, Supplier<List<Address>> witnesses) {
+    private record Awaited(long id, Runnable onAnswer) {}
+
+    /** Takes a sentence for the operator at each change of path. Threads that carry audio call it, so it must not wait. */
+    public interface Log {
+        void write(boolean isFault, String sentence);
+    }
+
+    private ShortestPath(String interfaceName, Supplier<List<Address>> witnesses, Log log) {
+        this.log = log;
         this.interfaceName = interfaceName;
         this.witnesses = witnesses;
     }
@@ -45,12 +50,14 @@ public final class ShortestPath implements Sending {
      * @param interfaceName empty for that of the default route
      * @param witnesses ports of other nodes, for the {@link SelfTest}. Any thread may ask for them
      */
-    public static Sending choose(String interfaceName, Supplier<List<Address>> witnesses) throws IOException {
+    public static Sending choose(String interfaceName, Supplier<List<Address>> witnesses, Log log) throws IOException {
         if (interfaceName.isEmpty() && !Capabilities.wasGivenNetRaw()) {
-            LOG.info("sending by UDP, because the node was not given CAP_NET_RAW, which the cheaper AF_XDP needs");
+            log.write(
+                    false,
+                    "sending by UDP, because the node was not given CAP_NET_RAW, which the cheaper AF_XDP needs");
             return Sending.UDP;
         }
-        return new ShortestPath(interfaceName, witnesses);
+        return new ShortestPath(interfaceName, witnesses, log);
     }
 
     @Override
@@ -60,24 +67,27 @@ public final class ShortestPath implements Sending {
 
     @Override
     public boolean takesAnswer(byte[] datagram, int length) {
-        Runnable onAnswer = length > Long.BYTES && datagram[0] == Datagram.OFFER
-                ? awaited.get(ByteBuffer.wrap(datagram).getLong(1))
-                : null;
-        if (onAnswer != null) {
-            onAnswer.run();
+        if (length > Long.BYTES && datagram[0] == Datagram.OFFER) {
+            long id = ByteBuffer.wrap(datagram).getLong(1);
+            for (Awaited each : awaited) {
+                if (each.id() == id) {
+                    each.onAnswer().run();
+                    return true;
+                }
+            }
         }
-        return onAnswer != null;
+        return false;
     }
 
     /** A fresh number for probes, whose answers run the given task on whichever thread reads them. */
     long await(Runnable onAnswer) {
         long id = Steering.idFor(Steering.NODES, random);
-        awaited.put(id, onAnswer);
+        awaited.add(new Awaited(id, onAnswer));
         return id;
     }
 
     void forget(long id) {
-        awaited.remove(id);
+        awaited.removeIf(each -> each.id() == id);
     }
 
     NetworkInterface device(Address bound) throws IOException {

@@ -47,7 +47,8 @@ class ShortestPathTest {
         if (args[0].equals("echo")) {
             TwoNamespaces.echo(bytes -> bytes[0] = bytes[0] == Datagram.PROBE ? Datagram.OFFER : bytes[0]);
         }
-        Sending sending = ShortestPath.choose(args.length > 1 ? args[1] : "", () -> List.of(WITNESS));
+        Sending sending = ShortestPath.choose(
+                args.length > 1 ? args[1] : "", () -> List.of(WITNESS), (_, sentence) -> System.out.println(sentence));
         try (MachineLoop loop = MachineLoop.bind("near", Address.ipv4(0, 0), sending)) {
             Probe replies = loop.start(_ -> Probe.silent());
             Probe.await(() -> {

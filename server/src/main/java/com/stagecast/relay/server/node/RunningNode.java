@@ -51,6 +51,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One node at work: a thread for each of its roles, and the services around them. */
 public final class RunningNode implements AutoCloseable {
@@ -152,11 +153,17 @@ public final class RunningNode implements AutoCloseable {
                 .toList();
     }
 
+    private static void logAside(boolean isFault, String sentence) {
+        Thread.ofVirtual()
+                .name(Thread.currentThread().getName())
+                .start(() -> LOG.atLevel(isFault ? Level.WARN : Level.INFO).log(sentence));
+    }
+
     private void startRoles() throws IOException {
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
             Sending sending = role == Role.VOICE
-                    ? ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours)
+                    ? ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours, RunningNode::logAside)
                     : Sending.UDP;
             MachineLoop loop = loop(label(role), config.bindOf(role), sending);
             if (hooks.putsAudioFirst() && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER)) {
