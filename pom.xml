@@ -12,6 +12,7 @@
     <module>protocol</module>
     <module>sim</module>
     <module>sdk</module>
+    <module>player</module>
     <module>core</module>
     <module>media</module>
     <module>control</module>
@@ -76,6 +77,11 @@
       <dependency>
         <groupId>com.stagecast</groupId>
         <artifactId>relay-sdk</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.stagecast</groupId>
+        <artifactId>relay-player</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -368,6 +374,8 @@
               <!-- The Android build turns records into plain classes. -->
               <ignores>
                 <ignore>java.lang.Record</ignore>
+                <!-- Only JavaSound uses it, and nothing in these modules uses that. -->
+                <ignore>javax.sound.sampled.*</ignore>
               </ignores>
               <signature>
                 <groupId>com.toasttab.android</groupId>

@@ -15,6 +15,10 @@
       <artifactId>relay-server</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-player</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

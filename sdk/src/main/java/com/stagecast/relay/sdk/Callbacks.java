@@ -64,6 +64,16 @@ abstract class Callbacks {
         public void onSpeaker(SpeakerState speaker) {
             call("onSpeaker", () -> application.onSpeaker(speaker));
         }
+
+        @Override
+        public boolean wantsSpeakerNames() {
+            return application.wantsSpeakerNames();
+        }
+
+        @Override
+        public void onSpeakerNamed(long grant, String participant) {
+            call("onSpeakerNamed", () -> application.onSpeakerNamed(grant, participant));
+        }
     }
 
     static final class OfSpeaker extends Callbacks implements SpeakerEvents {

@@ -73,6 +73,14 @@ public final class Listener implements AutoCloseable {
         });
     }
 
+    /** Call it when the platform says that the device is on another network. Without it, the client finds that out by the silence. */
+    public void networkChanged() {
+        loop.post(() -> {
+            loop.forgetNetwork();
+            loop.machine().machine.networkChanged();
+        });
+    }
+
     public ListenerStats stats() {
         return loop.ask(current -> current.machine.stats());
     }

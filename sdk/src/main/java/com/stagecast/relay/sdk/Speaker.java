@@ -53,6 +53,11 @@ public final class Speaker implements AutoCloseable {
         loop.post(() -> loop.machine().send(copy, durationUs, capturedAtNanoTime));
     }
 
+    /** Call it when the platform says that the device is on another network. Without it, the client finds that out by the silence. */
+    public void networkChanged() {
+        loop.post(loop::forgetNetwork);
+    }
+
     @Override
     public void close() {
         loop.stopAfter(() -> loop.machine().close());

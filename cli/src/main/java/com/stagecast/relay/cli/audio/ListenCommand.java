@@ -29,8 +29,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "listen",
-        description = "Record a room as Ogg Opus, from its first frame until Ctrl-C, --seconds or the room's end.",
-        footer = {"", "To a loudspeaker:", "  stagecast listen --room final --out - | ffplay -nodisp -f ogg -"})
+        description =
+                "Play a room, or record it as Ogg Opus, from its first frame until Ctrl-C, --seconds or the room's end.")
 public final class ListenCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final long FINISH_WITHIN_S = 3;
@@ -41,8 +41,11 @@ public final class ListenCommand implements Callable<Integer> {
     @Mixin
     private final JoinOptions join = new JoinOptions();
 
-    @Option(names = "--out", required = true, paramLabel = "FILE", description = "The file, or - for standard output.")
+    @Option(names = "--out", paramLabel = "FILE", description = "The file, or - for standard output.")
     private String file = "";
+
+    @Option(names = "--play", description = "Play it through this machine's loudspeaker.")
+    private boolean play;
 
     @Option(names = "--overwrite", description = OutputFiles.OVERWRITE_HELP)
     private boolean overwrite;
@@ -60,11 +63,19 @@ public final class ListenCommand implements Callable<Integer> {
         if (!(seconds > 0)) {
             throw new IllegalArgumentException("--seconds must be more than 0");
         }
-        if (!isPiped()) {
+        if (play != file.isEmpty()) {
+            throw new IllegalArgumentException("give either --play, or --out with a file");
+        }
+        if (!play && !isPiped()) {
             OutputFiles.requireFree(Path.of(file), overwrite);
         }
         Duration patience = join.patience();
         String token = join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
+        ListenerOptions options = ListenerOptions.DEFAULT.preferring(cell);
+        if (play) {
+            new Playing(spec.commandLine().getErr()).run(join.url(), token, options, patience, seconds);
+            return 0;
+        }
         Inbox inbox = new Inbox(spec.commandLine().getErr(), cell, System::nanoTime);
         CompletableFuture<Void> finished = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -79,7 +90,7 @@ public final class ListenCommand implements Callable<Integer> {
                                 inbox.framesWaiting());
             }
         }));
-        try (Listener _ = Listener.join(join.url(), token, ListenerOptions.DEFAULT.preferring(cell), inbox)) {
+        try (Listener _ = Listener.join(join.url(), token, options, inbox)) {
             // Only then is the file opened, so that a failed join does not wipe an earlier recording.
             if (awaitSeat(inbox, patience)) {
                 record(inbox);

@@ -22,10 +22,11 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "speak",
-        description = "Speak an Ogg Opus file or pipe into a room, at its own pace, once the floor is granted.",
+        description =
+                "Speak a microphone, or an Ogg Opus file or pipe, into a room, at its own pace, once the floor is granted.",
         footer = {
             "",
-            "From a microphone:",
+            "From another encoder:",
             "  ffmpeg -f pulse -i default -c:a libopus -page_duration 20000 \\",
             "    -flush_packets 1 -f ogg - | stagecast speak --room final --live -"
         })
@@ -39,8 +40,11 @@ public final class SpeakCommand implements Callable<Integer> {
     @Mixin
     private final JoinOptions join = new JoinOptions();
 
-    @Parameters(paramLabel = "FILE", description = "An Ogg Opus file, or - for standard input.")
+    @Parameters(arity = "0..1", paramLabel = "FILE", description = "An Ogg Opus file, or - for standard input.")
     private String file = "";
+
+    @Option(names = "--microphone", description = "Speak this machine's microphone, until Ctrl-C or the room's end.")
+    private boolean microphone;
 
     @Option(names = "--live", description = "Keep up with a live source: skip whatever has waited in the pipe.")
     private boolean live;
@@ -48,6 +52,13 @@ public final class SpeakCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean piped = file.equals("-");
+        if (microphone != file.isEmpty()) {
+            throw new IllegalArgumentException("give either a file, or --microphone");
+        }
+        if (microphone) {
+            new Capturing(spec.commandLine().getErr()).run(join.url(), join.token(Claims.Access.SPEAKER, "caster"));
+            return 0;
+        }
         if (!piped && Files.isDirectory(Path.of(file))) {
             throw new IllegalArgumentException(file + " is a folder");
         }

@@ -2,21 +2,17 @@ package com.stagecast.relay.cli.audio;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.cli.Main;
 import com.stagecast.relay.cli.ogg.OpusReader;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,13 +77,6 @@ class SpeechEndToEndTest {
     }
 
     private String run(Object... words) {
-        String[] args = Stream.concat(Stream.of(words), Stream.of("--dir", root.resolve("cluster")))
-                .map(Object::toString)
-                .toArray(String[]::new);
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output, true);
-        int status = Main.commandLine().setOut(writer).setErr(writer).execute(args);
-        assertThat(status).as("%s: %s", List.of(args), output).isZero();
-        return output.toString();
+        return new Operator(root.resolve("cluster")).run(words);
     }
 }

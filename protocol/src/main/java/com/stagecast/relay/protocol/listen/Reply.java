@@ -123,6 +123,19 @@ public sealed interface Reply {
         }
     }
 
+    /**
+     * The room's newest grant, and whose it is.
+     *
+     * @param participant empty if the floor is free
+     * @param spreadMs over how long the room's listeners are to spread their questions at the next grant
+     */
+    record Speaker(long grant, String participant, int spreadMs) implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(9).varint(grant).text(participant).varint(spreadMs);
+        }
+    }
+
     Writer write(Writer out);
 
     static Reply read(Reader in) {
@@ -140,6 +153,7 @@ public sealed interface Reply {
             case 6 -> new End(in.choice(Reason.values()), in.u16());
             case 7 -> new Pending();
             case 8 -> new Renewed(in.bytes(), Ticket.read(in));
+            case 9 -> new Speaker(in.varint(), in.text(), in.count());
             default -> throw new MalformedException("unknown reply of a voice server");
         };
     }

@@ -139,6 +139,14 @@ public sealed interface Request {
         }
     }
 
+    /** Asks its server for a {@link Reply.Speaker}. */
+    record WhoSpeaks() implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(10);
+        }
+    }
+
     Writer write(Writer out);
 
     static Request read(Reader in) {
@@ -160,6 +168,7 @@ public sealed interface Request {
             case 7 -> new Renew();
             case 8 -> new Show(in.bytes());
             case 9 -> new Warn(Mark.read(in));
+            case 10 -> new WhoSpeaks();
             default -> throw new MalformedException("unknown request of a listener");
         };
     }

@@ -19,4 +19,12 @@ public interface ListenerEvents {
 
     /** What is known of the speaker has changed. A speaker who is lost shows here within about 2.5 s. */
     default void onSpeaker(SpeakerState speaker) {}
+
+    /** Whether {@link #onSpeakerNamed} is wanted, which costs a question to the server for each speaker. It is asked once. */
+    default boolean wantsSpeakerNames() {
+        return false;
+    }
+
+    /** Whose the frames of this grant are. It follows the first of them. The name is empty if the floor has moved on already. */
+    default void onSpeakerNamed(long grant, String participant) {}
 }

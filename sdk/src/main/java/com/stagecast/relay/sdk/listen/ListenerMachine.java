@@ -34,6 +34,7 @@ public final class ListenerMachine implements Machine {
     private final Search search;
     private final Navigator navigator;
     private final Resumer resumer;
+    private final @Nullable SpeakerNames names;
     private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
     private long dueNs;
 
@@ -58,6 +59,7 @@ public final class ListenerMachine implements Machine {
         search = new Search(env, gate.jam, relay, token, options, this::onSetback);
         navigator = new Navigator(gate, lines, search, status);
         resumer = new Resumer(env, relay.trust(), token, gate.succession, lines, search);
+        names = events.wantsSpeakerNames() ? new SpeakerNames(env, status) : null;
         resumer.restore(options.resumption());
     }
 
@@ -111,6 +113,17 @@ public final class ListenerMachine implements Machine {
         }
     }
 
+    /** The device may have another address, which its servers are to learn at once. */
+    public void networkChanged() {
+        for (int place = 0; place < Lines.PLACES; place++) {
+            Line line = lines.at(place);
+            if (line != null) {
+                line.pingAfresh();
+            }
+        }
+        dueNs = 0;
+    }
+
     /** Says goodbye, so that the seat is free at once. */
     public void leave() {
         end(Cause.LEFT);
@@ -156,7 +169,10 @@ public final class ListenerMachine implements Machine {
             long nextNs = status.hasEnded() ? Long.MAX_VALUE : navigator.onTick(env.nowNs());
             dueNs = Math.min(dueNs, nextNs); // a callback may have asked for something meanwhile
         }
-        return status.hasEnded() ? Long.MAX_VALUE : dueNs;
+        long namesNs = names == null || status.hasEnded()
+                ? Long.MAX_VALUE
+                : names.onTick(gate.mark().grant(), lines.server(), nowNs);
+        return status.hasEnded() ? Long.MAX_VALUE : Math.min(dueNs, namesNs);
     }
 
     private void onAudio(Address from, Reader in) {
@@ -218,6 +234,8 @@ public final class ListenerMachine implements Machine {
             navigator.startMove(move.leaveCell(), nowNs);
         } else if (reply instanceof Reply.Renewed renewed && line == lines.server()) {
             search.credentials.onRenewed(renewed);
+        } else if (reply instanceof Reply.Speaker speaker && names != null) {
+            names.onAnswer(speaker);
         } else if (reply instanceof Reply.Challenge challenge) {
             navigator.onChallenge(line, challenge, nowNs);
         } else if (reply instanceof Reply.End end) {

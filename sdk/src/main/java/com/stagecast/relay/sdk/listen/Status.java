@@ -87,6 +87,10 @@ final class Status {
         show(ListenerState.ENDED, why);
     }
 
+    void onSpeakerNamed(long grant, String participant) {
+        aside.accept(() -> events.onSpeakerNamed(grant, participant));
+    }
+
     void tellOfSpeaker() {
         if (speakerTold != gaps.speaker() && state != ListenerState.ENDED) {
             speakerTold = gaps.speaker();

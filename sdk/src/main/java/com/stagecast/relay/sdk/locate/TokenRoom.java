@@ -38,6 +38,10 @@ public final class TokenRoom {
         return participant == null ? "" : participant;
     }
 
+    public static boolean maySpeak(String token) {
+        return "speaker".equals(claim(token, "role"));
+    }
+
     private static @Nullable String claim(String token, String name) {
         Matcher part = PART.matcher(claims(token));
         int depth = 0;

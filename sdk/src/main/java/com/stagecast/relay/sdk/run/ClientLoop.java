@@ -106,6 +106,12 @@ public final class ClientLoop<M extends Machine> implements Env {
         }
     }
 
+    /** For the loop's thread. Tunnels and translated addresses belong to the network that they were made on. */
+    public void forgetNetwork() {
+        fallback.dropTunnels();
+        udp.forgetPaths();
+    }
+
     /** Runs a last task and ends the thread. From any thread but a client's, it waits for that. */
     public void stopAfter(Runnable last) {
         post(() -> {

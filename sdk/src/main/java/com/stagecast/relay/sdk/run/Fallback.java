@@ -233,6 +233,15 @@ final class Fallback {
         }
     }
 
+    /** New ones are opened as they are needed. */
+    void dropTunnels() {
+        close();
+        move = null;
+        routes.values().forEach(route -> route.tunnel.close());
+        routes.clear();
+        tryUdpAtNs = Long.MIN_VALUE;
+    }
+
     void close() {
         if (move != null) {
             move.tunnel.close();

@@ -47,6 +47,10 @@ final class UdpPaths {
         reachability.onSent(server, hasRoute);
     }
 
+    void forgetPaths() {
+        pathByServer.clear();
+    }
+
     /** Returns the address by which the machine knows the sender. */
     Address onReceived(Address path) {
         Address server = serverByPath.get(path);

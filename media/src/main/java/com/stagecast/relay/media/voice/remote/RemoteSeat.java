@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.remote;
 
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.media.roster.Claim;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The seat of a listener who speaks the native protocol. Its {@link Connection} may be on another thread. */
 final class RemoteSeat extends Seat implements SeatAtHub {
+    private static final int NAMES_PER_MS = 20;
+
     private final Shared server;
     private final Connection connection;
     private Address address;
@@ -173,6 +176,14 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             keyTurn = server.seats().credentials.keyTurn();
             send(renewed);
         });
+    }
+
+    @Override
+    public void onWhoSpeaks() {
+        if (state() == State.SEATED || state() == State.STANDING_BY) {
+            Floor floor = server.seats().floorOf(audience.room);
+            send(new Reply.Speaker(floor.grant(), floor.speaker(), audience.users() / NAMES_PER_MS));
+        }
     }
 
     @Override

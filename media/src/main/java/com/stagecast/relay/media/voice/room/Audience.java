@@ -68,6 +68,10 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
         }
     }
 
+    public int users() {
+        return users;
+    }
+
     @Override
     public Broadcast broadcast() {
         return broadcast;

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.seat;
 
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.ClusterClock;
@@ -21,6 +22,11 @@ public final class Rules {
         this.clock = clock;
         this.catalog = catalog;
         this.seed = seed;
+    }
+
+    Floor floorOf(long id) {
+        Room room = catalog.room(id);
+        return room == null ? Floor.FREE : room.floor();
     }
 
     /** The time on this host's wall clock by which this server or its cell must be empty, or 0 if neither is draining. */

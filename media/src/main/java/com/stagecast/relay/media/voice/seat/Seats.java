@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.seat;
 
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.media.roster.Roster;
@@ -52,6 +53,10 @@ public final class Seats implements Seat.Owner {
     @Override
     public Receipt.Stamp stamp(long token) {
         return credentials.receipts.stamp(token);
+    }
+
+    public Floor floorOf(long room) {
+        return rules.floorOf(room);
     }
 
     public Standbys standbys() {

@@ -191,6 +191,7 @@ public final class Connection {
                 case Request.Cover cover -> playback().onCover(cover, nowNs);
                 case Request.Warn warn -> playback().broadcast().warn(playback(), warn.after(), nowNs);
                 case Request.Rest _ -> playback().endCover(nowNs);
+                case Request.WhoSpeaks _ -> tell(SeatAtHub::onWhoSpeaks);
                 case Request.Renew _ -> tell(SeatAtHub::onRenew);
                 case Request.Show show -> tell(atHub -> atHub.onShow(show.ticket()));
                 case Request.Proof _, Request.Leave _ -> {}

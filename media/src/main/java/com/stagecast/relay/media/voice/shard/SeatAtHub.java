@@ -22,6 +22,8 @@ public interface SeatAtHub {
 
     void onRenew();
 
+    void onWhoSpeaks();
+
     void onShow(byte[] ticket);
 
     /** The listener has left, or its lease has run out. */

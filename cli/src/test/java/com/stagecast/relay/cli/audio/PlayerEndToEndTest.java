@@ -1,0 +1,386 @@
+package com.stagecast.relay.cli.audio;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.Claims.Access;
+import com.stagecast.relay.player.AudioInput;
+import com.stagecast.relay.player.AudioOutput;
+import com.stagecast.relay.player.Microphone;
+import com.stagecast.relay.player.MicrophoneEvents;
+import com.stagecast.relay.player.Player;
+import com.stagecast.relay.player.PlayerEvents;
+import com.stagecast.relay.player.TokenSource;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.local.FreePorts;
+import com.stagecast.relay.testing.RealTime;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Players and microphones against a cluster of real processes. Each speaker whistles a note of their own. */
+@RealTime
+@Timeout(60)
+class PlayerEndToEndTest {
+    private static final int LOW_HZ = 500;
+    private static final int HIGH_HZ = 1000;
+
+    @TempDir
+    static Path root;
+
+    private static Operator operator;
+    private static ClusterDir dir;
+
+    private final Deque<AutoCloseable> started = new ArrayDeque<>();
+
+    @BeforeAll
+    @Timeout(300)
+    static void startCluster() throws IOException {
+        operator = new Operator(root.resolve("cluster"));
+        operator.run("up", "--cells", 1, "--port", FreePorts.forNodes(5));
+        dir = new ClusterDir(root.resolve("cluster"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        operator.run("down");
+    }
+
+    @AfterEach
+    void stopClients() throws Exception {
+        while (!started.isEmpty()) {
+            started.pop().close();
+        }
+    }
+
+    @Test
+    void aPlayerPlaysAndNamesEachSpeakerButNotItsOwnParticipant() throws Exception {
+        openRoom("talk", "Zoë", LOW_HZ);
+        whistle(token("talk", "bo", Access.SPEAKER), HIGH_HZ);
+        Phone fan = new Phone(token("talk", "fan", Access.LISTENER));
+        Phone own = new Phone(token("talk", "Zoe\u0308", Access.SPEAKER));
+
+        await(() -> own.names.contains("Zoë"));
+        fan.awaitNote(LOW_HZ);
+        assertThat(own.player.stats().playedNs()).isZero();
+
+        operator.run("floor", "grant", "talk", "bo");
+        fan.awaitNote(HIGH_HZ);
+        own.awaitNote(HIGH_HZ);
+        await(() -> fan.names.size() > 1);
+        assertThat(fan.names).containsExactly("Zoë", "bo");
+
+        operator.run("room", "end", "talk");
+        await(() -> fan.state == ListenerState.ENDED);
+        assertThat(fan.cause).isEqualTo(Cause.ROOM_ENDED);
+        assertThat(fan.devicesOpen).hasValue(0);
+    }
+
+    @Test
+    void aSuspendedPlayerGivesUpItsSeatAndDeviceAndResumesWithoutItsBackend() throws Exception {
+        openRoom("call", "ann", LOW_HZ);
+        AtomicInteger fetched = new AtomicInteger();
+        Phone fan = new Phone(() -> {
+            fetched.incrementAndGet();
+            return token("call", "fan", Access.LISTENER).fetch();
+        });
+        fan.awaitNote(LOW_HZ);
+
+        fan.player.suspend();
+        await(() -> fan.devicesOpen.get() == 0
+                && !operator.run("room", "listeners", "call").contains("fan"));
+        fan.player.resume();
+        fan.awaitNote(LOW_HZ);
+        fan.player.networkChanged();
+        fan.awaitNote(LOW_HZ);
+
+        assertThat(fetched).hasValue(1);
+        assertThat(fan.resumption).isNotEmpty();
+    }
+
+    @Test
+    void aPlayerAndAMicrophoneAskAgainAfterAFailedFetchAndAnExpiredToken() throws Exception {
+        operator.run("room", "create", "late");
+        operator.run("floor", "grant", "late", "ann");
+
+        whistle(thirdTimeLucky("ann", Access.SPEAKER), LOW_HZ);
+        Phone fan = new Phone(thirdTimeLucky("fan", Access.LISTENER));
+
+        fan.awaitNote(LOW_HZ);
+        assertThat(fan.state).isNotEqualTo(ListenerState.ENDED);
+    }
+
+    @Test
+    void aPlayerEndsIfItsSourceGivesOnlyExpiredTokens() throws Exception {
+        operator.run("room", "create", "stale");
+
+        Phone fan = new Phone(expired("stale", "fan", Access.LISTENER));
+
+        await(() -> fan.state == ListenerState.ENDED);
+        assertThat(fan.cause).isEqualTo(Cause.TOKEN_EXPIRED);
+    }
+
+    @Test
+    void aPlayerEndsAndSaysWhyIfItsTokenIsNoToken() throws Exception {
+        Phone fan = new Phone(() -> "<html>");
+
+        await(() -> fan.state == ListenerState.ENDED);
+
+        assertThat(fan.cause).isEqualTo(Cause.FAILED);
+        assertThat(fan.failure).contains("not a signed JWT");
+    }
+
+    @Test
+    void aPlayerChangesRoomAndHearsAMutedMicrophoneAsSilence() throws Exception {
+        openRoom("final", "ann", LOW_HZ);
+        Microphone host = openRoom("after-show", "bo", HIGH_HZ);
+        Phone fan = new Phone(token("final", "fan", Access.LISTENER));
+        fan.awaitNote(LOW_HZ);
+
+        fan.player.changeRoom(token("after-show", "fan", Access.LISTENER));
+        fan.awaitNote(HIGH_HZ);
+        host.setMuted(true);
+        fan.awaitNote(0);
+        host.setMuted(false);
+        fan.awaitNote(HIGH_HZ);
+
+        assertThat(fan.state).isNotEqualTo(ListenerState.ENDED);
+    }
+
+    @Test
+    void theCommandsCarryAMicrophoneToALoudspeakerThroughPulseAudio() throws Exception {
+        operator.run("room", "create", "desk");
+        operator.run("floor", "grant", "desk", "caster");
+        Process deaf = stagecast("listen", "--room", "desk", "--play");
+        assertThat(deaf.errorReader().lines()).anyMatch(line -> line.contains("no free device that plays sound"));
+        assertThat(deaf.waitFor()).isNotZero();
+        withSoundServer(
+                "pulseaudio",
+                "-n",
+                "--daemonize=no",
+                "--exit-idle-time=-1",
+                "-Lmodule-null-sink sink_name=ear rate=48000 norewinds=1",
+                "-Lmodule-null-sink sink_name=mouth rate=48000 norewinds=1",
+                "-Lmodule-sine sink=mouth frequency=" + LOW_HZ,
+                "-Lmodule-native-protocol-unix auth-anonymous=1 socket=" + root.resolve("sound"));
+        await(() -> Files.exists(root.resolve("sound")));
+
+        Process speak = stagecast("speak", "--room", "desk", "--microphone");
+        Process listen = stagecast("listen", "--room", "desk", "--play");
+        DataInputStream air = new DataInputStream(withSoundServer(
+                        "parec",
+                        "-d",
+                        "ear.monitor",
+                        "--format=s16be",
+                        "--rate=48000",
+                        "--channels=2",
+                        "--latency-msec=50")
+                .getInputStream());
+        Tuner tuner = new Tuner();
+        for (short[] block = new short[960]; tuner.blocksOf(LOW_HZ) < 100; tuner.hear(block)) {
+            for (int i = 0; i < block.length; i++) {
+                block[i] = air.readShort();
+            }
+        }
+        operator.run("room", "end", "desk");
+
+        assertThat(listen.errorReader().lines()).contains("Now speaking: caster");
+        assertThat(List.of(listen.waitFor(), speak.waitFor())).containsOnly(0);
+    }
+
+    private Process stagecast(String... words) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(words));
+        command.addAll(List.of("--dir", dir.path().toString()));
+        return withSoundServer(command.toArray(String[]::new));
+    }
+
+    /** Its only sound device is this test's own server. */
+    private Process withSoundServer(String... command) throws IOException {
+        Path alsa = root.resolve("alsa.conf");
+        if (!Files.exists(alsa)) {
+            Files.writeString(alsa, "pcm.default { type pulse }\n");
+        }
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment()
+                .putAll(Map.of(
+                        "HOME",
+                        root.toString(),
+                        "XDG_RUNTIME_DIR",
+                        root.toString(),
+                        "ALSA_CONFIG_PATH",
+                        alsa.toString(),
+                        "PULSE_SERVER",
+                        "unix:" + root.resolve("sound"),
+                        "PULSE_SINK",
+                        "ear",
+                        "PULSE_SOURCE",
+                        "mouth.monitor"));
+        Process process = builder.start();
+        started.push(() -> process.destroyForcibly().waitFor());
+        return process;
+    }
+
+    private Microphone openRoom(String room, String speaker, int hz) throws IOException {
+        operator.run("room", "create", room);
+        operator.run("floor", "grant", room, speaker);
+        return whistle(token(room, speaker, Access.SPEAKER), hz);
+    }
+
+    private Microphone whistle(TokenSource tokens, int hz) throws IOException {
+        AudioInput.Opener mouth = () -> new AudioInput() {
+            private final Crystal crystal = new Crystal();
+
+            @Override
+            public void read(short[] block) {
+                crystal.await(20);
+                for (int i = 0; i < block.length; i++) {
+                    block[i] = (short) (10_000 * Math.sin(2 * Math.PI * hz * i / 48_000));
+                }
+            }
+
+            @Override
+            public void close() {}
+        };
+        Microphone microphone = Microphone.start(dir.relayUrl(), tokens, mouth, new MicrophoneEvents() {});
+        started.push(microphone);
+        return microphone;
+    }
+
+    private static TokenSource token(String room, String participant, Access access) {
+        long nowMs = System.currentTimeMillis();
+        return () -> dir.minter().mint(new Claims(participant, room, access, nowMs, nowMs + 600_000));
+    }
+
+    private static TokenSource expired(String room, String participant, Access access) {
+        long nowMs = System.currentTimeMillis();
+        return () -> dir.minter().mint(new Claims(participant, room, access, nowMs - 1_200_000, nowMs - 600_000));
+    }
+
+    private static TokenSource thirdTimeLucky(String participant, Access access) {
+        AtomicInteger calls = new AtomicInteger();
+        return () -> switch (calls.incrementAndGet()) {
+            case 1 -> throw new IOException("the backend is down");
+            case 2 -> expired("late", participant, access).fetch();
+            default -> token("late", participant, access).fetch();
+        };
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(20);
+        }
+    }
+
+    /** A device's pace. */
+    private static final class Crystal {
+        private long dueNs = System.nanoTime();
+
+        void await(int ms) {
+            dueNs += ms * 1_000_000L;
+            LockSupport.parkNanos(dueNs - System.nanoTime());
+        }
+    }
+
+    /** Tells the note of each stereo block of 10 ms by how often it swings up. */
+    private static final class Tuner {
+        private final List<Integer> notes = new CopyOnWriteArrayList<>();
+        private boolean isUp;
+
+        void hear(short[] block) {
+            int swings = 0;
+            for (int i = 0; i < block.length; i += 2) {
+                swings += !isUp && block[i] > 1000 ? 1 : 0;
+                isUp = block[i] > (isUp ? -1000 : 1000);
+            }
+            notes.add(100 * swings);
+        }
+
+        long blocksOf(int hz) {
+            return notes.stream().filter(each -> each == hz).count();
+        }
+    }
+
+    private final class Phone implements PlayerEvents {
+        final Tuner tuner = new Tuner();
+        final List<String> names = new CopyOnWriteArrayList<>();
+        final AtomicInteger devicesOpen = new AtomicInteger();
+        volatile ListenerState state = ListenerState.JOINING;
+        volatile Cause cause = Cause.NONE;
+        volatile String resumption = "";
+        volatile String failure = "";
+        final Player player;
+
+        Phone(TokenSource tokens) throws IOException {
+            player = Player.start(dir.relayUrl(), tokens, this::openLoudspeaker, this);
+            started.push(player);
+        }
+
+        /** Until half a second more of it has been played. */
+        void awaitNote(int hz) throws InterruptedException {
+            long before = tuner.blocksOf(hz);
+            await(() -> tuner.blocksOf(hz) >= before + 50);
+        }
+
+        @Override
+        public void onState(ListenerState newState, Cause why) {
+            cause = why;
+            state = newState;
+        }
+
+        @Override
+        public void onSpeakerNamed(String participant) {
+            names.add(participant);
+        }
+
+        @Override
+        public void onResumption(String newest) {
+            resumption = newest;
+        }
+
+        @Override
+        public void onFailure(Exception why) {
+            failure = why.toString();
+        }
+
+        private AudioOutput openLoudspeaker() {
+            Crystal crystal = new Crystal();
+            devicesOpen.incrementAndGet();
+            return new AudioOutput() {
+                @Override
+                public void write(short[] block) {
+                    tuner.hear(block);
+                    crystal.await(10);
+                }
+
+                @Override
+                public void close() {
+                    devicesOpen.decrementAndGet();
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package com.stagecast.relay.player;
+
+import com.stagecast.relay.player.sound.Encoder;
+import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a capture device's sound to a room, whenever its participant has the floor. Any thread may call it. */
+public final class Microphone implements AutoCloseable {
+    private final String url;
+    private final TokenSource tokens;
+    private final MicrophoneEvents events;
+    private final Control control = new Control("stagecast-microphone", this::fail);
+    private @Nullable DeviceThread device;
+    private volatile @Nullable Speaker speaker;
+    private volatile boolean muted;
+    private volatile boolean closed;
+
+    private Microphone(String url, TokenSource tokens, MicrophoneEvents events) {
+        this.url = url;
+        this.tokens = tokens;
+        this.events = events;
+    }
+
+    /** Returns at once. Throws {@link IllegalArgumentException} for a malformed URL; all else comes as an event. */
+    public static Microphone start(String url, TokenSource tokens, AudioInput.Opener input, MicrophoneEvents events) {
+        RelayUrl.parse(url);
+        Microphone microphone = new Microphone(url, tokens, events);
+        microphone.control.post(() -> microphone.open(input));
+        return microphone;
+    }
+
+    /** While it is muted it sends no sound, and keeps the floor. */
+    public void setMuted(boolean isMuted) {
+        muted = isMuted;
+    }
+
+    /** Call it when the platform says that the device is on another network. */
+    public void networkChanged() {
+        Speaker present = speaker;
+        if (present != null) {
+            present.networkChanged();
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        control.post(this::stop);
+        control.awaitEnd();
+    }
+
+    private void open(AudioInput.Opener input) {
+        device = new DeviceThread("stagecast-capture", running -> capture(input, running), control::postFailure);
+        connect(false);
+    }
+
+    private void connect(boolean isRenewal) {
+        control.fetchToken(tokens, () -> {}, token -> speaker = Speaker.connect(url, token, new Events(isRenewal)));
+    }
+
+    /** It encodes without the floor too, so that the first words find the encoder warm. */
+    private void capture(AudioInput.Opener opener, BooleanSupplier running) throws IOException {
+        Encoder encoder = new Encoder();
+        short[] block = Encoder.newBlock();
+        short[] silence = Encoder.newBlock();
+        try (AudioInput input = opener.open()) {
+            while (running.getAsBoolean()) {
+                boolean wasMuted = muted;
+                input.read(block);
+                long captureNs = encoder.captureNs(System.nanoTime());
+                boolean sends = !wasMuted && !muted && !closed;
+                byte[] packet = encoder.encode(sends ? block : silence); // or the next packet's copy would give it away
+                Speaker present = speaker;
+                if (present != null && sends) {
+                    present.send(packet, Encoder.PACKET_US, captureNs);
+                }
+            }
+        }
+    }
+
+    private void fail(Exception cause) {
+        stop();
+        Control.guarded(() -> events.onFailure(cause));
+        events.onEnded(Reason.UNAVAILABLE);
+    }
+
+    private void stop() {
+        Speaker present = speaker;
+        if (present != null) {
+            present.close();
+        }
+        if (device != null) {
+            device.stop();
+        }
+        control.end();
+    }
+
+    private final class Events implements SpeakerEvents {
+        private boolean mayRenew;
+
+        Events(boolean isRenewal) {
+            mayRenew = !isRenewal;
+        }
+
+        @Override
+        public void onFloor(long grant) {
+            control.post(() -> events.onFloor(grant));
+        }
+
+        @Override
+        public void onLanes(int connected) {
+            mayRenew |= connected > 0;
+            control.post(() -> events.onLanes(connected));
+        }
+
+        @Override
+        public void onEnded(Reason reason) {
+            boolean renews = reason == Reason.TOKEN_EXPIRED && mayRenew;
+            control.post(() -> {
+                Speaker ended = speaker;
+                if (renews && ended != null) {
+                    ended.close();
+                    connect(true);
+                } else {
+                    stop();
+                    events.onEnded(reason);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package com.stagecast.relay.player;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.ObjLongConsumer;
+
+/** Keeps a speaker's own voice from their player. A new grant's frames wait for its holder's name, which takes a round trip. */
+final class OwnVoice {
+    private final String participant;
+    private final ObjLongConsumer<Frame> others;
+    private final Deque<Arrival> unnamed = new ArrayDeque<>();
+    private long namedGrant;
+    private boolean isOwn;
+
+    private record Arrival(Frame frame, long atNs) {}
+
+    OwnVoice(String participant, ObjLongConsumer<Frame> others) {
+        this.participant = participant;
+        this.others = others;
+    }
+
+    void onFrame(Frame frame, long nowNs) {
+        if (frame.grant() != namedGrant) {
+            unnamed.removeIf(each -> each.frame.hasExpired(nowNs));
+            unnamed.add(new Arrival(frame, nowNs));
+        } else if (!isOwn) {
+            others.accept(frame, nowNs);
+        }
+    }
+
+    void onNamed(long grant, String speaker) {
+        namedGrant = grant;
+        isOwn = speaker.equals(participant);
+        for (Arrival each : unnamed) {
+            if (each.frame.grant() == grant) {
+                onFrame(each.frame, each.atNs);
+            }
+        }
+        unnamed.clear();
+    }
+}

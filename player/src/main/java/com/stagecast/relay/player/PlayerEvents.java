@@ -1,0 +1,23 @@
+package com.stagecast.relay.player;
+
+import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.ListenerState;
+
+/** What a player tells its application, on one thread that is not the sound's. An exception from here is logged, and costs only that event. */
+public interface PlayerEvents {
+    /** As for a listener, except that an expired token ends the player only if its source gives no newer one. */
+    default void onState(ListenerState state, Cause cause) {}
+
+    /** What is known of the speaker has changed. */
+    default void onSpeaker(SpeakerState speaker) {}
+
+    /** The voice now is this participant's. The name is empty if the relay could not tell. */
+    default void onSpeakerNamed(String participant) {}
+
+    /** Keep the newest as you would a token, and start with it if the application is killed. */
+    default void onResumption(String resumption) {}
+
+    /** The device or the source of tokens has failed. {@code ENDED} with the cause {@code FAILED} follows. */
+    default void onFailure(Exception cause) {}
+}

@@ -1,0 +1,93 @@
+package com.stagecast.relay.player.sound;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import io.github.jaredmdobson.concentus.OpusDecoder;
+import io.github.jaredmdobson.concentus.OpusException;
+import io.github.jaredmdobson.concentus.OpusMode;
+import io.github.jaredmdobson.concentus.OpusPacketInfo;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the sound of Opus packets to a {@link Pcm}, and makes sound up where there is no packet. */
+final class Decoder {
+    private static final int LONGEST_PACKET = Pcm.samplesIn(Frame.MAX_DURATION_US * 1000L);
+    private static final int SILK_FRAME = Pcm.samplesIn(20 * Timing.MS);
+
+    /** Made-up sound fades out over this long. Any longer, it would be a drone. */
+    private static final int FADE_OUT = Pcm.samplesIn(120 * Timing.MS);
+
+    private final OpusDecoder opus;
+    private final Pcm pcm;
+    private int fadeLeft;
+
+    Decoder(Pcm pcm) {
+        this.pcm = pcm;
+        try {
+            opus = new OpusDecoder(Pcm.RATE, Pcm.CHANNELS);
+        } catch (OpusException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Says whether the packet was Opus. */
+    boolean decode(byte[] packet) {
+        boolean decoded = packet.length > 0 && add(packet, LONGEST_PACKET, false);
+        fadeLeft = decoded ? FADE_OUT : fadeLeft;
+        return decoded;
+    }
+
+    /** Adds the rough copy that a packet has of the sound before it, which is {@link #copiedSamples} long. */
+    boolean decodeCopy(byte[] packet) {
+        return add(packet, copiedSamples(packet), true);
+    }
+
+    /** 0 if the packet has no in-band FEC. The flags follow those for voice activity (RFC 6716, 4.2.3). */
+    static int copiedSamples(byte[] packet) {
+        try {
+            if (OpusPacketInfo.getEncoderMode(packet, 0) == OpusMode.MODE_CELT_ONLY) {
+                return 0;
+            }
+            int samples = OpusPacketInfo.getNumSamplesPerFrame(packet, 0, Pcm.RATE);
+            int silkFrames = Math.max(1, samples / SILK_FRAME);
+            int mid = 0x80 >> silkFrames;
+            int side = OpusPacketInfo.getNumEncodedChannels(packet, 0) == 2 ? mid >> (silkFrames + 1) : 0;
+            byte flags = OpusPacketInfo.parseOpusPacket(packet, 0, packet.length)
+                    .Frames
+                    .get(0)[0];
+            return (flags & (mid | side)) == 0 ? 0 : samples;
+        } catch (OpusException | RuntimeException e) {
+            return 0;
+        }
+    }
+
+    void conceal(int samples) {
+        int from = pcm.samples;
+        if (fadeLeft == 0 || !add(null, samples, false)) {
+            Arrays.fill(pcm.values, from * Pcm.CHANNELS, (from + samples) * Pcm.CHANNELS, (short) 0);
+            pcm.samples += samples;
+        }
+        for (int at = from * Pcm.CHANNELS; at < pcm.samples * Pcm.CHANNELS; at++) {
+            int left = Math.max(0, fadeLeft - (at / Pcm.CHANNELS - from));
+            pcm.values[at] = (short) (pcm.values[at] * left / FADE_OUT);
+        }
+        fadeLeft = Math.max(0, fadeLeft - samples);
+    }
+
+    /** The next sound has nothing to do with the last. */
+    void reset() {
+        opus.resetState();
+        fadeLeft = 0;
+    }
+
+    private boolean add(byte @Nullable [] packet, int samples, boolean copy) {
+        try {
+            int length = packet == null ? 0 : packet.length;
+            pcm.samples += opus.decode(packet, 0, length, pcm.values, pcm.samples * Pcm.CHANNELS, samples, copy);
+            return true;
+        } catch (OpusException | RuntimeException | AssertionError e) { // a speaker may send any bytes
+            reset();
+            return false;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package com.stagecast.relay.player.sound;
+
+import com.stagecast.relay.protocol.wire.Timing;
+
+/** The time of a sound device's blocks. Its calls come in bursts and its crystal drifts, so this counts samples and leans towards the clock. */
+final class DeviceClock {
+    private static final int SMOOTHING = 64;
+
+    /** More than a device buffers, so it has stood still or lost sound. */
+    private static final long BREAK_NS = 150 * Timing.MS;
+
+    private boolean started;
+    private long nextNs;
+
+    boolean hasStoodStill(long nowNs) {
+        return !started || Math.abs(nowNs - nextNs) >= BREAK_NS;
+    }
+
+    long startOf(int samples, long nowNs) {
+        long startNs = hasStoodStill(nowNs) ? nowNs : nextNs + (nowNs - nextNs) / SMOOTHING;
+        started = true;
+        nextNs = startNs + Pcm.nsOf(samples);
+        return startNs;
+    }
+}

@@ -1,0 +1,168 @@
+package com.stagecast.relay.player.sound;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.Playout;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes frames as they come, and gives a device sound whenever it asks. {@link Playout} says when each frame is due, and
+ * stretching keeps the sound to that, which also takes up the drift between the speaker's device and this one. Safe on any thread.
+ */
+public final class JitterBuffer {
+    private static final int BLOCK = Pcm.samplesIn(10 * Timing.MS);
+    private static final long HALF_BLOCK_NS = Pcm.nsOf(BLOCK / 2);
+
+    /** A frame is aimed this far ahead of its expiry, since it starts only about when it is due. */
+    private static final long BEFORE_EXPIRY_NS = 30 * Timing.MS;
+
+    private final Playout playout = new Playout();
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final DeviceClock clock = new DeviceClock();
+    private final Pcm pcm = new Pcm();
+    private final Decoder decoder = new Decoder(pcm);
+
+    private @Nullable Frame last;
+    private long madeUpSinceLastNs;
+    private long recoveredSinceLastNs;
+
+    private long playedNs;
+    private long recoveredNs;
+    private long concealedNs;
+    private long delayNs;
+
+    private record Waiting(Frame frame, long dueNs) {}
+
+    /** Room for the 10 ms that {@link #read} gives. */
+    public static short[] newBlock() {
+        return new short[BLOCK * Pcm.CHANNELS];
+    }
+
+    /** Takes a listener's next frame. */
+    public synchronized void offer(Frame frame, long nowNs) {
+        dropExpired(nowNs);
+        long dueNs = playout.schedule(frame, nowNs);
+        if (dueNs != Playout.MISSED) {
+            long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - BEFORE_EXPIRY_NS;
+            waiting.add(new Waiting(frame, Math.min(dueNs, latestNs)));
+        }
+    }
+
+    public synchronized void read(short[] block, long nowNs) {
+        if (clock.hasStoodStill(nowNs)) {
+            dropSound();
+        }
+        long blockNs = clock.startOf(BLOCK, nowNs);
+        while (pcm.samples < BLOCK) {
+            dropExpired(nowNs + Pcm.nsOf(pcm.samples));
+            Waiting next = waiting.peek();
+            long earlyNs = next == null ? Long.MAX_VALUE : next.dueNs - blockNs - Pcm.nsOf(pcm.samples);
+            if (next != null && continues(next.frame)) {
+                playOn(earlyNs, nowNs);
+            } else if (earlyNs < HALF_BLOCK_NS) {
+                playNext(nowNs);
+            } else if (next == null || !recoverBefore(next.frame, earlyNs)) {
+                decoder.conceal(BLOCK);
+                madeUpSinceLastNs += Pcm.nsOf(BLOCK);
+            }
+        }
+        pcm.takeInto(block);
+    }
+
+    /** Drops all that has not been played. */
+    public synchronized void clear() {
+        waiting.clear();
+        last = null;
+        dropSound();
+    }
+
+    public synchronized SoundStats stats() {
+        return new SoundStats(playedNs, recoveredNs, concealedNs, delayNs);
+    }
+
+    private void dropSound() {
+        pcm.samples = 0;
+        decoder.reset();
+    }
+
+    private void dropExpired(long atNs) {
+        while (!waiting.isEmpty() && waiting.element().frame.hasExpired(atNs)) {
+            waiting.remove();
+        }
+    }
+
+    /** Whether it carries straight on from the sound so far, so that any wait for it would be heard. */
+    private boolean continues(Frame frame) {
+        return last != null
+                && madeUpSinceLastNs == 0
+                && isSameTake(last, frame)
+                && gapNs(last, frame) - recoveredSinceLastNs < Timing.MS;
+    }
+
+    private void playOn(long earlyNs, long nowNs) {
+        playNext(nowNs);
+        if (Math.abs(earlyNs) > Stretch.TOLERANCE_NS) {
+            while (pcm.samples < Stretch.WANTED_SAMPLES && canPlayAhead(nowNs)) {
+                playNext(nowNs);
+            }
+            Stretch.towards(earlyNs, pcm);
+        }
+    }
+
+    private boolean canPlayAhead(long nowNs) {
+        dropExpired(nowNs + Pcm.nsOf(pcm.samples));
+        return !waiting.isEmpty() && continues(waiting.element().frame);
+    }
+
+    private void playNext(long nowNs) {
+        Frame frame = waiting.remove().frame;
+        Frame before = last != null && isSameTake(last, frame) ? last : null;
+        if (before == null) {
+            decoder.reset();
+        }
+        int start = pcm.samples;
+        if (!decoder.decode(frame.payload())) {
+            return;
+        }
+        if (before != null) {
+            long lostNs = lostNs(before, frame);
+            boolean paused = gapNs(before, frame) - lostNs >= Timing.MS;
+            concealedNs += paused ? Math.max(0, lostNs - recoveredSinceLastNs) : madeUpSinceLastNs;
+        }
+        playedNs += Pcm.nsOf(pcm.samples - start);
+        delayNs = nowNs + Pcm.nsOf(start) - frame.captureNs();
+        last = frame;
+        madeUpSinceLastNs = 0;
+        recoveredSinceLastNs = 0;
+    }
+
+    /** Plays the copy that a frame has of the lost one before it, if that is due. */
+    private boolean recoverBefore(Frame frame, long earlyNs) {
+        if (last == null || recoveredSinceLastNs > 0 || !isSameTake(last, frame) || lostNs(last, frame) == 0) {
+            return false;
+        }
+        long copiedNs = Pcm.nsOf(Decoder.copiedSamples(frame.payload()));
+        if (copiedNs == 0
+                || earlyNs >= copiedNs + Stretch.TOLERANCE_NS + HALF_BLOCK_NS
+                || !decoder.decodeCopy(frame.payload())) {
+            return false;
+        }
+        recoveredSinceLastNs = copiedNs;
+        recoveredNs += copiedNs;
+        return true;
+    }
+
+    private static boolean isSameTake(Frame before, Frame frame) {
+        return frame.grant() == before.grant() && !frame.startsTake() && frame.mediaUs() >= before.mediaUs();
+    }
+
+    private static long gapNs(Frame before, Frame frame) {
+        return Math.max(0, frame.mediaUs() - before.mediaUs() - before.durationUs()) * 1000;
+    }
+
+    private static long lostNs(Frame before, Frame frame) {
+        return Math.min(gapNs(before, frame), (frame.sequence() - before.sequence() - 1) * frame.durationUs() * 1000);
+    }
+}

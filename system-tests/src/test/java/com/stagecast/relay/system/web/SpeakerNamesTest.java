@@ -1,0 +1,63 @@
+package com.stagecast.relay.system.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sim.SimProcess;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SpeakerNamesTest implements ListenerEvents {
+    private final Studio studio = new Studio(1);
+    private final SimProcess phone = studio.cluster.client();
+    private final Set<Long> grantsHeard = new LinkedHashSet<>();
+    private final List<String> named = new ArrayList<>();
+
+    SpeakerNamesTest() throws IOException {}
+
+    @Test
+    void eachGrantThatIsHeardIsNamedOnceThoughHalfOfTheQuestionsAreLost() {
+        var _ = studio.new App('A', SpeakerOptions.DEFAULT);
+        String token = studio.cluster.token("fan", "final", Claims.Access.LISTENER);
+        phone.run(new ListenerMachine(phone, studio.cluster.relay(), token, ListenerOptions.DEFAULT, this));
+        studio.run(2000);
+        Random random = new Random(1);
+        studio.lost = (from, _) -> from.equals(phone.address()) && random.nextBoolean();
+
+        for (int turn = 0; turn < 5; turn++) {
+            studio.cluster.ok(new Write.GrantFloor("final", "absent guest"));
+            studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+            studio.run(4000);
+        }
+
+        assertThat(named)
+                .hasSize(6)
+                .isEqualTo(grantsHeard.stream().map(grant -> grant + " cy").toList());
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+        grantsHeard.add(frame.grant());
+    }
+
+    @Override
+    public boolean wantsSpeakerNames() {
+        return true;
+    }
+
+    @Override
+    public void onSpeakerNamed(long grant, String participant) {
+        named.add(grant + " " + participant);
+    }
+}
