@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -44,6 +45,10 @@ public final class Standbys {
     private final Mesh mesh;
     private final Node self;
     private final Peers peers;
+
+    /** A large server that replaced all of a lost standby's places at once would hold up its frames, and swamp the others. */
+    private final Allowance replacements = new Allowance(Timing.SECOND / 8000, 64 * Timing.MS);
+
     private final Map<String, Reservation> byServer = new LinkedHashMap<>();
     private List<Reservation> candidates = List.of();
     private Predicate<String> isSuspect = _ -> false;
@@ -88,7 +93,7 @@ public final class Standbys {
         if (held != null && !held.lost) {
             return held.preferred ? null : evenOut(claim, held, "", nowNs);
         }
-        return peers.isBusy() ? null : assign(claim, "");
+        return peers.isBusy() || !replacements.trySpend(nowNs) ? null : assign(claim, "");
     }
 
     /**

@@ -8,6 +8,7 @@ import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,14 @@ class FailoverScenariosTest {
     @Slow
     void aCaseMeetsItsLimits(String name) throws IOException {
         assertPasses(read(name));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed-1", "paused-3", "deaf-3", "second-server", "new-addresses"})
+    @Slow
+    void aCaseMeetsItsLimitsOnServersWithThreeShards(String name) throws IOException {
+        String toml = Files.readString(Path.of("../scenarios/failover", name + ".toml"));
+        assertPasses(Scenario.parse(toml.replace("\nseats_per_server", "\nshards = 3\nseats_per_server")));
     }
 
     @ParameterizedTest

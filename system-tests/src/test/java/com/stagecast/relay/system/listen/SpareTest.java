@@ -2,6 +2,8 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -173,7 +175,13 @@ class SpareTest {
     @ParameterizedTest
     @ValueSource(ints = {4000, 4200, 4400, 4600, 4800, 5000, 5200, 5400, 5600})
     void aFarPhoneThatHasNotYetReachedItsRestartedStandbyLosesUnder500Ms(int cutOffMs) {
-        Show show = new Show(1, 2, 1);
+        for (int shards : List.of(1, 3)) {
+            loseServerBeforeStandbyIsReached(
+                    new Show(Scale.of(1, 2, 500).with(new Servers(List.of(), 0, 0, shards)), 1), cutOffMs);
+        }
+    }
+
+    private static void loseServerBeforeStandbyIsReached(Show show, int cutOffMs) {
         Phone phone = show.seat(1, 200).getFirst();
         SimNode standby = show.cluster.node(phone.machine.standby());
         Address address = standby.process().address();

@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.SequencedMap;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * A few listeners, drawn at random, who say at once when their audio is queued on its way. What two thirds of them share,
@@ -24,7 +26,7 @@ public final class Panel {
     /** No queue grows this many times as fast as time passes. A clock in microseconds seems to, ten times over. */
     private static final int IMPOSSIBLE_GROWTH = 100;
 
-    private final Random random;
+    private final RandomGenerator random;
     private final SequencedMap<Object, Member> members = new LinkedHashMap<>(); // the next to be replaced first
     private int[] byMember = {};
     private int[] byHost = {};
@@ -69,7 +71,7 @@ public final class Panel {
     }
 
     public Panel(Random random) {
-        this.random = random;
+        this.random = new SplittableRandom(random.nextLong()); // It draws for every seat, and the given one is costly.
     }
 
     /** Whether one of so many listeners who can report is drawn in this round. */

@@ -17,6 +17,9 @@ public final class Round {
     /** A second and a half, which is longer than a feed seems alive, or the registry in touch, after a cut. */
     private static final int ROUNDS_TO_KNOW_OF_REMOVALS = 4;
 
+    /** When a standby is lost. It takes a few milliseconds, and the rest have their turn within the round. */
+    private static final int MOST_VISITED_AT_ONCE = 20_000;
+
     private final Env env;
     private final Seats seats;
     private final Rules rules;
@@ -42,7 +45,10 @@ public final class Round {
     /** Visits the next few seats. It is called every {@link Pace#STEP_NS}. */
     public void step(long nowNs) {
         if (seats.standbys().step()) {
-            round.stream().filter(seat -> seat.state() == Seat.State.SEATED).forEach(seat -> seat.tend(nowNs));
+            round.stream()
+                    .limit(MOST_VISITED_AT_ONCE)
+                    .filter(seat -> seat.state() == Seat.State.SEATED)
+                    .forEach(seat -> seat.tend(nowNs));
         }
         if (round.isAtStart()) {
             roundsToCheckRemovals = Math.max(-1, roundsToCheckRemovals - 1);

@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * the methods that send.
  */
 public final class Shard implements Machine {
+    /** Requests that follow another this closely are read together. Waking this thread and the hub costs more than a ping. */
+    private static final long GATHER_NS = 2 * Timing.MS;
+
     /** For frames, absences and roll calls, which must not wait behind replies. */
     private final Mailbox audio;
 
@@ -94,6 +98,7 @@ public final class Shard implements Machine {
 
     @Override
     public void onDatagram(Address from, Reader datagram) {
+        env.gatherUntil(env.nowNs() + GATHER_NS);
         sender.pace.share.onReceived();
         receive(from, datagram);
     }

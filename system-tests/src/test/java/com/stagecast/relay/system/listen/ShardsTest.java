@@ -1,0 +1,106 @@
+package com.stagecast.relay.system.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sim.SimProcess;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Voice servers whose listeners are spread over several threads. */
+class ShardsTest {
+    private static final int SHARDS = 4;
+
+    private final Show show = new Show(Scale.of(1, 3, 500).with(new Servers(List.of(), 0, 0, SHARDS)), 1);
+
+    @Test
+    void aShardThatStandsStillFailsTheRollCallSoItsListenersNeedNotAskForCover() {
+        List<Phone> crowd = show.seat(120, 20);
+        SimNode server = show.serverOf(crowd.getFirst());
+
+        server.process().branches().getLast().pause();
+        show.loses = (from, _, _) -> show.byAddress.containsKey(from);
+        show.run(1500);
+
+        assertThat(show.worstGapMs()).isBetween(40L, 100L);
+        assertThat(show.mostMissed()).isZero();
+    }
+
+    @Test
+    void listenersWhoChangeTheirAddressesKeepTheirSessions() {
+        List<Phone> crowd = show.seat(60, 20);
+
+        crowd.forEach(Phone::rebind);
+        show.run(3000);
+
+        assertThat(show.count("address_changes_total")).isGreaterThanOrEqualTo(crowd.size());
+        assertThat(show.count("joins_total")).isEqualTo(crowd.size());
+        assertThat(show.moves()).isZero();
+        assertThat(show.worstGapMs()).isLessThan(250);
+    }
+
+    @Test
+    void aShardThatWakesAfterARemovalSendsTheRemovedListenerNothing() {
+        Phone phone = show.seat(1, 20).getFirst();
+        SimNode server = show.serverOf(phone);
+        server.process().branches().forEach(SimProcess::pause);
+        show.loses = (from, _, _) -> show.byAddress.containsKey(from);
+        show.cluster.ok(new Write.RemoveParticipant(Show.ROOM, "fan0"));
+        show.run(200);
+
+        phone.startCounting();
+        server.process().branches().forEach(SimProcess::resume);
+        show.run(1000);
+
+        assertThat(phone.receivedAudio).isZero();
+        assertThat(phone.machine.state()).isEqualTo(ListenerState.ENDED);
+    }
+
+    @Test
+    void aVoucherOpensASessionAtAnyShardOfTheSpare() {
+        List<Phone> crowd = show.seat(6, 20);
+        Phone phone = crowd.getFirst();
+
+        show.kill(show.cluster.node(phone.machine.standby()));
+        show.kill(show.serverOf(phone));
+        show.run(3000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(500);
+        assertThat(show.count("dropped_total:bad_cookie"))
+                .as("vouchers that a shard did not honour")
+                .isZero();
+    }
+
+    @Test
+    void listenersWhoComeAndGoHearEverythingAndLeaveNothingBehind() {
+        for (int round = 0; round < 4; round++) {
+            List<Phone> crowd = show.seat(5, 20);
+            show.run(1000);
+            assertThat(crowd).allMatch(phone -> phone.played >= 49 && phone.missed == 0);
+            crowd.forEach(Phone::leave);
+        }
+        show.run(3000);
+        long sent = show.count("audio_datagrams_total");
+        show.run(1000);
+
+        assertThat(show.count("audio_datagrams_total")).isEqualTo(sent);
+        assertThat(show.count("listeners") + show.count("standbys") + show.count("rooms"))
+                .isZero();
+    }
+
+    @Test
+    void listenersLearnThatTheirSpeakerIsLost() {
+        List<Phone> crowd = show.seat(12, 20);
+
+        show.casterProcess.kill();
+        show.run(SpeakerState.LOST_AFTER_NS / Timing.MS + 3000);
+
+        assertThat(crowd).allMatch(phone -> phone.speakers.getLast() == SpeakerState.LOST);
+    }
+}
