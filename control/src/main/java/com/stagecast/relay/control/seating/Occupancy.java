@@ -26,13 +26,16 @@ record Occupancy(List<SeatClaim> claims) {
                 all.add(claim);
             }
         }
-        for (SeatClaim.Kind kind : SeatClaim.Kind.STRONGEST_FIRST) {
-            SeatClaim reported = new SeatClaim(lease, kind, kind.in(report));
-            if (reported.generation() != 0 && !all.contains(reported)) {
-                all.add(reported);
-            }
-        }
+        addIfNew(all, lease, SeatClaim.Kind.SEATED, report.seated());
+        addIfNew(all, lease, SeatClaim.Kind.COVERED, report.covered());
+        addIfNew(all, lease, SeatClaim.Kind.JOINING, report.joining());
         return new Occupancy(all);
+    }
+
+    private static void addIfNew(List<SeatClaim> to, ServerLease lease, SeatClaim.Kind kind, long generation) {
+        if (generation != 0 && !to.contains(new SeatClaim(lease, kind, generation))) {
+            to.add(new SeatClaim(lease, kind, generation));
+        }
     }
 
     long highestSeated() {

@@ -1,7 +1,6 @@
 package com.stagecast.relay.control.seating;
 
 import com.stagecast.relay.core.directory.Seat;
-import java.util.List;
 
 /** One of the generations in a server's {@link Seat.Report}. */
 public record SeatClaim(ServerLease lease, Kind kind, long generation) {
@@ -10,8 +9,6 @@ public record SeatClaim(ServerLease lease, Kind kind, long generation) {
         JOINING,
         COVERED,
         SEATED;
-
-        static final List<Kind> STRONGEST_FIRST = List.of(SEATED, COVERED, JOINING);
 
         long in(Seat.Report report) {
             return switch (this) {

@@ -50,6 +50,7 @@ public final class Roster {
     private final NewDevices newDevices;
     private final Peers peers;
     private final Standbys standbys;
+    private final TakeUps takeUps = new TakeUps();
     private final ClaimTable claims = new ClaimTable();
     private final SequencedMap<Claim, Long> committingSinceNs = new LinkedHashMap<>();
     private final SequencedMap<Claim, Long> leftAtNs = new LinkedHashMap<>();
@@ -167,7 +168,7 @@ public final class Roster {
     public void takeUp(Claim claim) {
         if (claim.kind != Claim.Kind.SEATED && claim.state == Claim.State.HELD) {
             claim.kind = Claim.Kind.SEATED;
-            outbox.changed(claim.seat(), true);
+            takeUps.add(claim.seat(), env.nowNs());
         }
     }
 
@@ -226,6 +227,7 @@ public final class Roster {
             refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
         releaseLeftBefore(now - DirectoryMessage.MAX_LAG_NS);
+        takeUps.report(committingSinceNs.size() + signing, now, seat -> outbox.changed(seat, true));
         if (!toSign.isEmpty()) {
             sign();
         }
