@@ -139,14 +139,22 @@ public final class AdmissionQueue {
         boolean isDiverted = passage.get() == Passage.DIVERTED;
         if (isDiverted || nowNs >= sweepAtNs) {
             sweepAtNs = nowNs + DEADLINE_NS / 16;
+            // It took these at a rate that it has not kept up.
+            int inReach = isDiverted ? 0 : rate.joinsIn(DEADLINE_NS + LONGEST_WAIT_NS);
             for (FairQueue<Place> kind : List.of(displaced, newcomers)) {
-                for (Place lost : kind.removeOldest(place -> isDiverted || nowNs - place.sinceNs >= DEADLINE_NS)) {
-                    turnedAway.increment();
-                    lost.join.turnAway(ELSEWHERE);
+                sendOn(kind.removeOldest(place -> nowNs - place.sinceNs >= DEADLINE_NS));
+                if (kind.size() > inReach) {
+                    sendOn(kind.removeAllBut(inReach));
                 }
+                inReach -= kind.size();
             }
         }
         serve();
+    }
+
+    private void sendOn(List<Place> lost) {
+        turnedAway.add(lost.size());
+        lost.forEach(place -> place.join.turnAway(ELSEWHERE));
     }
 
     private int ahead(Address host, boolean isDisplaced) {

@@ -7,9 +7,9 @@ final class ServiceRate {
     private static final long MEMORY_NS = 200 * Timing.MS;
 
     /** It starts from a guess of 4,000 a second, which weighs as much as this much measuring. */
-    private static final long GUESS_NS = 5 * Timing.MS;
+    private static final long GUESS_NS = Timing.MS;
 
-    private static final int GUESSED_JOINS = 20;
+    private static final int GUESSED_JOINS = 4;
 
     private double joins;
     private double spentNs;
