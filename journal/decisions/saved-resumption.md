@@ -21,3 +21,8 @@ What remains: a speaker who was deposed after the last save is kept out by the s
 
 A change of room on one session would save one key exchange and one round trip. The new token's check and the directory's commit would remain, and seats, standbys and keys would all have to change room.
 So a change of room is a goodbye and a new join, which takes only the addresses from the old resumption. `scenarios/after-show.toml` measures it.
+
+With two servers of 5,000 listeners, all who moved heard within 0.63 s. With 40 servers, each a tenth of that size and six times as slow, it took 2.97 s.
+A door widened a room by one server for every 64 who had asked that door, but 40 doors were doing the same, so the room's first servers got most of the crowd before any report could tell of it.
+Counting each question as one at half of the doors, as was done for referred clients, gave 1.89 s. Counting it as one at every door gave 0.77 s.
+The price is that a small room whose listeners come together through few doors is spread over more servers than it needs.

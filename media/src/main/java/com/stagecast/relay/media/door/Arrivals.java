@@ -22,8 +22,8 @@ final class Arrivals {
         return current.get(room) + previous.get(room);
     }
 
-    /** Counts one more, after {@link #recent}. */
-    void add(long room) {
-        current.addTo(room, 1);
+    /** Counts more, after {@link #recent}. */
+    void add(long room, int count) {
+        current.addTo(room, count);
     }
 }

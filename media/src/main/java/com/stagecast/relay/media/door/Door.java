@@ -147,12 +147,12 @@ public final class Door {
         boolean hasTicket = hasTicket(locate);
         Placement placement = peers.placement(!hasTicket);
 
-        // A referred client asks two doors drawn from the whole cell, so each that we see stands for several more.
+        // Clients ask all over the cell, so each that we see stands for one at every door. They are counted in halves,
+        // since one that was referred asks two doors.
         long rush = (long) toThisCell.recent(room.id(), env.nowNs()) * placement.size() / 2;
-        if (referred) {
-            toThisCell.add(room.id());
-        } else if (!referrals.isEmpty() && referrals.getFirst().cell().equals(cell)) {
-            rush = Math.max(rush, fromOutside.recent(room.id(), env.nowNs()));
+        boolean isRightCell = referrals.isEmpty() || referrals.getFirst().cell().equals(cell);
+        if (isRightCell) {
+            toThisCell.add(room.id(), referred ? 1 : 2);
         }
         long listeners = Math.max(rush, peers.listeners(room.id()));
         List<Node> picked = placement.pick(room.id(), listeners, Route.MAX_SERVERS, random);
@@ -167,7 +167,6 @@ public final class Door {
             // A client that knows nothing of waits dials these, and is told the same by them.
             return new Route.Seats(cell, null, addresses(picked, client), referrals, peers.retryMs(picked, random));
         }
-        boolean isRightCell = referrals.isEmpty() || referrals.getFirst().cell().equals(cell);
         Node keeper = locate.isProbe() && isRightCell ? placement.ifAmongBest(self.name(), room.id(), listeners) : null;
         List<Node> servers = keeper != null && mayKeep(keeper) ? startingWith(keeper, welcoming) : welcoming;
         return new Route.Seats(cell, null, addresses(servers, client), referrals);
@@ -197,7 +196,7 @@ public final class Door {
     /** A room stays in its first cell until this door sees it outgrow one server, here or at the threshold. */
     private List<Route.Referral> refer(Room room, Locate locate, Address client) {
         int seen = Math.max(fromOutside.recent(room.id(), env.nowNs()), peers.listeners(room.id()));
-        fromOutside.add(room.id());
+        fromOutside.add(room.id(), 1);
         boolean scatter = seen >= Placement.LISTENERS_PER_SERVER || locate.step() == Locate.Step.AGAIN;
         return map().refer(room, locate.preferredCell(), scatter, deadCells.names(), random, client);
     }

@@ -174,9 +174,13 @@ class NearCapacityTest {
         Show show = new Show(Scale.of(1, 2, 100), 1);
         show.seat(100, 20);
         SimProcess server = show.serverOf(show.phones.getFirst()).process();
+        List<Address> itsListeners = show.phones.stream()
+                .filter(phone -> show.serverOf(phone).process().equals(server))
+                .map(phone -> phone.process.address())
+                .toList();
         List<Address> pinged = new ArrayList<>();
         show.loses = (from, to, _) -> {
-            if (show.byAddress.containsKey(from) && to.equals(server.address())) {
+            if (itsListeners.contains(from) && to.equals(server.address())) {
                 pinged.add(from);
             }
             return false;
@@ -184,7 +188,9 @@ class NearCapacityTest {
 
         server.pause();
         show.run(100); // until the standbys play, and the server's silence is past doubt
-        assertThat(Set.copyOf(pinged)).as("those whose routine ping fell due").hasSizeLessThan(15);
+        assertThat(Set.copyOf(pinged))
+                .as("those whose routine ping fell due")
+                .hasSizeLessThan(itsListeners.size() * 15 / 100);
         assertThat(pinged).as("that ping, and two repeats").allMatch(from -> Collections.frequency(pinged, from) <= 3);
         pinged.clear();
         show.run(560);

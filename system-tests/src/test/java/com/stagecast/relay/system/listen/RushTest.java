@@ -3,6 +3,7 @@ package com.stagecast.relay.system.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.testing.KnownIssue;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A crowd that comes at one moment to an empty room, and leaves 15% of the seats free. */
+/** A crowd that comes at one moment to an empty room. */
 class RushTest {
     @Test
     void findsEveryServerOfItsCell() {
@@ -20,6 +21,16 @@ class RushTest {
 
         assertThat(crowd).allMatch(phone -> phone.played > 0);
         assertThat(crowd).filteredOn(RushTest::wasRefused).hasSizeLessThan(crowd.size() / 4);
+    }
+
+    @Test
+    void isSpreadOverItsCellThoughEachDoorSeesLittleOfIt() {
+        Show show = new Show(Scale.of(1, 16, 1000), 1);
+        List<Phone> crowd = rush(show, 800, ListenerOptions.DEFAULT);
+        show.run(600);
+
+        assertThat(crowd).allMatch(phone -> phone.played > 0);
+        assertThat(show.nodes(Role.VOICE, 0)).allMatch(server -> server.counter("listeners") < 300);
     }
 
     @Test

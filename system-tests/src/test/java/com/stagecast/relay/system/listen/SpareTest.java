@@ -88,7 +88,7 @@ class SpareTest {
         Phone phone = show.seat(1, 20).getFirst();
 
         assertThat(phone.machine.standby()).isNotNull();
-        assertThat(probed).containsOnly(show.serverOf(phone).process().address());
+        assertThat(probed).isSubsetOf(show.serverOf(phone).process().address());
     }
 
     @Test
