@@ -12,12 +12,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** {@link DeafListener}s on a few threads, each at an IP address of its own. */
-final class DeafCrowd implements AutoCloseable {
-    /** For each of a server's cores. Joins are paced by the server, since a stampede is not what is being measured. */
-    static final int MAX_JOINING = 100;
+final class DeafCrowd implements DeafAudience {
 
     private static final int LISTENERS_PER_THREAD = 15_000;
-    private static final long STALLED_AFTER_NS = 15 * Timing.SECOND;
 
     /** For each listener that the measured server had: its requests to the others, and how many of them were made up. */
     record Requests(double all, double madeUp) {}
@@ -42,12 +39,11 @@ final class DeafCrowd implements AutoCloseable {
     }
 
     /**
-     * Adds listeners until every server has the trial's number, or no more are getting in.
-     *
-     * <p>The server that only supplies standbys has no cores to play to so many, so all but its last listeners give their
+     * The server that only supplies standbys has no cores to play to so many, so all but its last listeners give their
      * seats up again. Those fill it, or the measured server would hand it a part of its own.
      */
-    void fill() {
+    @Override
+    public void fill() {
         List<Node> servers = new ArrayList<>(testbed.servers());
         if (trial.standbys()) {
             Node other = servers.removeLast();

@@ -44,13 +44,14 @@ final class FanOutBench {
                         room -> testbed.token("caster", room, Claims.Access.SPEAKER));
                 Crowd crowd = RelayEntrance.crowd(testbed, "seated", trial.listenerThreads(), trial.socketEach());
                 Crowd wave = RelayEntrance.crowd(testbed, "wave", Math.min(1, trial.wave()), false);
-                DeafCrowd deaf = plan == null ? null : new DeafCrowd(trial, testbed)) {
+                DeafAudience deaf = plan == null ? null : deafAudience()) {
             casters.connect(trial.rooms(), true);
             System.err.println("Seating " + trial.allListeners() + " listeners...");
             if (trial.memory()) {
                 return measureMemory(crowd);
             }
             Process bystanders = trial.hasBystanders() ? testbed.startBystanders() : null;
+            String rushed = trial.rush() ? rush(crowd) : "";
             crowd.join(trial.allListeners(), trial.rooms(), trial.joinsPerSecond());
             if (bystanders != null && bystanders.inputReader().readLine() == null) {
                 throw new IOException("the process of the other server's listeners failed");
@@ -66,16 +67,32 @@ final class FanOutBench {
                         "the server does not send through AF_XDP. It needs a kernel that has it, and root or user namespaces");
             }
             Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
-            if (plan != null && deaf != null && plan.fault() != CrowdPlan.Fault.NONE) {
-                String report = new FailoverBench(trial, testbed, crowd, deaf).measure(plan);
+            if (plan != null && deaf instanceof DeafCrowd natives && plan.fault() != CrowdPlan.Fault.NONE) {
+                String report = new FailoverBench(trial, testbed, crowd, natives).measure(plan);
                 testbed.killServer(); // a paused one would not answer a request to stop
                 return report;
             }
             CompletableFuture<String> waved = CompletableFuture.supplyAsync(() -> joinInAWave(wave));
             String report = measure(crowd);
-            report = waved.join() + report;
+            report = rushed + waved.join() + report;
             return trial.sendOnly() ? measureSendingAlone(crowd) + report : report;
         }
+    }
+
+    private DeafAudience deafAudience() throws IOException {
+        return trial.client() == Trial.Client.WHEP ? new DeafPlayers(trial, testbed) : new DeafCrowd(trial, testbed);
+    }
+
+    private String rush(Crowd crowd) {
+        long cpuNs = testbed.cpuNs(Testbed.SERVER);
+        long startNs = System.nanoTime();
+        int hearing = crowd.stampede(trial.allListeners());
+        return String.format(
+                Locale.ROOT,
+                "rush_hearing=%d rush_s=%.1f rush_server_cpu_s=%.1f%n",
+                hearing,
+                (System.nanoTime() - startNs) / 1e9,
+                (testbed.cpuNs(Testbed.SERVER) - cpuNs) / 1e9);
     }
 
     /** The doors choose each real listener's server, so the measured one may have got less than its share. A few may leave it yet. */
@@ -136,7 +153,10 @@ final class FanOutBench {
     }
 
     /** A crowd's datagrams are counted where they are dropped, but only the server knows how many frames they held. */
-    private static double framesInEach(Scrape before, Scrape after) {
+    private double framesInEach(Scrape before, Scrape after) {
+        if (trial.client() == Trial.Client.WHEP) {
+            return framesPerDatagram(0, before, after);
+        }
         return perSecond("deliveries_total", before, after)
                 / (perSecond("audio_datagrams_total", before, after) + perSecond("beacons_total", before, after));
     }

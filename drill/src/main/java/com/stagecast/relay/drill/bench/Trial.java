@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param socketEach whether each listener has a socket, rather than only an address, of its own
  * @param sendOnly whether to measure once more, with the far end of the veth pair dropping everything
  * @param memory whether to measure what a listener adds to the server's heap, in place of the fan-out
+ * @param rush whether the listeners all come at once, and the time until all hear is measured too
  * @param peer what to measure in place of a voice server, or empty
  * @param serverOptions for the measured server's JVM
  * @param joins with no rates to measure the fan-out
@@ -36,6 +37,7 @@ public record Trial(
         boolean socketEach,
         boolean sendOnly,
         boolean memory,
+        boolean rush,
         String peer,
         List<String> serverOptions,
         Joins joins,
@@ -52,6 +54,7 @@ public record Trial(
                 server,
                 load,
                 VoiceTuning.AUTO,
+                false,
                 false,
                 false,
                 false,
@@ -78,7 +81,7 @@ public record Trial(
 
     /** Whether the other server's listeners are {@link Bystanders}. */
     boolean hasBystanders() {
-        return standbys && client == Client.WEBSOCKET && !memory;
+        return standbys && client == Client.WEBSOCKET && !memory && !rush;
     }
 
     /** The real ones of this process. */
@@ -93,7 +96,7 @@ public record Trial(
     int otherSeats() {
         return crowd == null
                 ? listeners + wave
-                : Math.min(listeners, crowd.sample() + 2 * DeafCrowd.MAX_JOINING * serverCpus.count());
+                : Math.min(listeners, crowd.sample() + 2 * DeafAudience.MAX_JOINING * serverCpus.count());
     }
 
     /** How many servers have cores of their own. */

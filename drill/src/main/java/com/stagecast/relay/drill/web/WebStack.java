@@ -14,10 +14,10 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -27,15 +27,17 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP, TLS and WebSockets that the simulated browsers of one process share. Any thread may use it. */
 public final class WebStack implements AutoCloseable {
@@ -43,7 +45,6 @@ public final class WebStack implements AutoCloseable {
     private static final long PROBE_NS = 20_000_000;
 
     final DtlsIdentity identity = new DtlsIdentity();
-    final HttpClient http;
 
     private final Function<Node, NodeConfig> configs;
     private final SslContext tls;
@@ -60,16 +61,12 @@ public final class WebStack implements AutoCloseable {
      */
     public WebStack(Path authority, Function<Node, NodeConfig> configs, int threads, boolean polls) throws IOException {
         this.configs = configs;
-        SslContextBuilder trusting = SslContextBuilder.forClient().trustManager(authority.toFile());
-        JdkSslContext forRequests =
-                (JdkSslContext) trusting.sslProvider(SslProvider.JDK).build();
         // As in a browser. The JDK's handshakes would take the cores that the listeners need.
-        tls = trusting.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+        tls = SslContextBuilder.forClient()
+                .trustManager(authority.toFile())
+                .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .build();
-        http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .sslContext(forRequests.context())
-                .build();
+
         sockets = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory("sockets", true),
@@ -103,6 +100,18 @@ public final class WebStack implements AutoCloseable {
         WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri("ws://" + server.getAuthority() + path)
                 .build();
+        return connect(server, new WebSocketClientProtocolHandler(config), reader);
+    }
+
+    /** Makes one request on a connection of its own, as each browser must. The answer is null if none came in time. */
+    CompletableFuture<HttpCall.@Nullable Answer> call(
+            URI url, HttpMethod method, Map<String, String> headers, String body) {
+        HttpCall call = new HttpCall(url, method, headers, body);
+        var _ = connect(url, call);
+        return call.answer;
+    }
+
+    private ChannelFuture connect(URI server, ChannelHandler... handlers) {
         return new Bootstrap()
                 .group(sockets)
                 .channel(NioSocketChannel.class)
@@ -115,11 +124,8 @@ public final class WebStack implements AutoCloseable {
                                     .addLast(tls.newHandler(channel.alloc(), server.getHost(), -1, handshakes));
                         }
                         channel.pipeline()
-                                .addLast(
-                                        new HttpClientCodec(),
-                                        new HttpObjectAggregator(4096),
-                                        new WebSocketClientProtocolHandler(config),
-                                        reader);
+                                .addLast(new HttpClientCodec(), new HttpObjectAggregator(4096))
+                                .addLast(handlers);
                     }
                 })
                 .connect(server.getHost(), server.getPort());
@@ -127,7 +133,6 @@ public final class WebStack implements AutoCloseable {
 
     @Override
     public void close() {
-        http.shutdownNow();
         var _ = sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         handshakes.shutdown();
     }

@@ -12,10 +12,9 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
+import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a goodbye may be lost
 public final class WhepListener extends WebListener {
-    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(8);
 
     /** A browser calls its connection lost after about this long without a datagram. */
     private static final long LOST_AFTER_NS = 6 * Timing.SECOND;
@@ -44,16 +42,17 @@ public final class WhepListener extends WebListener {
         super(env, setting, token, events);
     }
 
+    /** Whether it has shaken hands, and so is being sent audio. */
+    public boolean isSecured() {
+        return player != null && player.isSecured();
+    }
+
     @Override
     public void leave(boolean goodbye) {
         left = true;
         player = null;
         if (goodbye && session != null) {
-            HttpRequest delete = HttpRequest.newBuilder(session)
-                    .DELETE()
-                    .timeout(ANSWER_WITHIN)
-                    .build();
-            setting.stack().http.sendAsync(delete, HttpResponse.BodyHandlers.discarding());
+            setting.stack().call(session, HttpMethod.DELETE, Map.of(), "");
         }
     }
 
@@ -69,16 +68,11 @@ public final class WhepListener extends WebListener {
     void dial(Node called) {
         long id = env.random().nextLong();
         // "moved" asks for a refusal rather than a redirect, so that the balancer alone places listeners.
-        HttpRequest post = HttpRequest.newBuilder(setting.stack().urlOf(called).resolve("/v1/whep?moved"))
-                .header("Authorization", "Bearer " + token)
-                .header("Content-Type", "application/sdp")
-                .timeout(ANSWER_WITHIN)
-                .POST(HttpRequest.BodyPublishers.ofString(WhepPlayer.offer(setting.stack().identity, id)))
-                .build();
+        URI url = setting.stack().urlOf(called).resolve("/v1/whep?moved");
+        Map<String, String> headers = Map.of("Authorization", "Bearer " + token, "Content-Type", "application/sdp");
         setting.stack()
-                .http
-                .sendAsync(post, HttpResponse.BodyHandlers.ofString())
-                .whenComplete((response, _) -> env.post(() -> onAnswer(id, response)));
+                .call(url, HttpMethod.POST, headers, WhepPlayer.offer(setting.stack().identity, id))
+                .thenAccept(response -> env.post(() -> onAnswer(id, response)));
     }
 
     @Override
@@ -90,16 +84,13 @@ public final class WhepListener extends WebListener {
         return player == null ? Long.MAX_VALUE : Math.min(player.onTick(), heardNs + LOST_AFTER_NS);
     }
 
-    private void onAnswer(long id, @Nullable HttpResponse<String> response) {
+    private void onAnswer(long id, HttpCall.@Nullable Answer response) {
         if (response == null) {
             onFailed(Cause.UNREACHABLE, 0);
-        } else if (response.statusCode() != 201) {
-            onFailed(
-                    causeOf(response.body()),
-                    response.headers().firstValueAsLong("Retry-After").orElse(0) * Timing.SECOND);
+        } else if (response.status() != 201) {
+            onFailed(causeOf(response.body()), response.headers().getInt("Retry-After", 0) * Timing.SECOND);
         } else {
-            session = response.uri()
-                    .resolve(response.headers().firstValue("Location").orElseThrow());
+            session = response.url().resolve(response.headers().get("Location"));
             timestamp = null;
             heardNs = env.nowNs();
             player = start(id, response.body());

@@ -90,6 +90,11 @@ final class FanOutCommand implements Callable<Integer> {
     private boolean memory;
 
     @Option(
+            names = "--rush",
+            description = "The listeners all come at once. Also print how long it takes until all hear.")
+    private boolean rush;
+
+    @Option(
             names = "--peer",
             paramLabel = "mumble|PROGRAM",
             description = "Measure Mumble 1.3, or a build of tools/fanout/loop.c, in the voice server's place.")
@@ -123,6 +128,9 @@ final class FanOutCommand implements Callable<Integer> {
                 peer.isEmpty()
                         || !(crowd || standbys || sharedSockets || memory || sending.isXdp() || rooms > 1 || wave > 0),
                 "a peer has one room of listeners with a socket each, over UDP");
+        require(
+                !rush || (rooms == 1 && !memory && peer.isEmpty()),
+                "--rush is into one room: leave out --rooms, --memory and --peer");
         Cpus allowed = Cpus.allowed();
         Cpus server = serverCpus.isEmpty()
                 ? new Cpus(allowed.numbers().subList(0, Math.clamp(servers, 1, allowed.count())))
@@ -145,6 +153,7 @@ final class FanOutCommand implements Callable<Integer> {
                 !crowd && !sharedSockets && client != Trial.Client.WEBSOCKET,
                 sendOnly,
                 memory,
+                rush,
                 peer,
                 serverOptions,
                 Trial.Joins.NONE,
@@ -158,8 +167,11 @@ final class FanOutCommand implements Callable<Integer> {
             return null;
         }
         require(
-                client == Trial.Client.SDK && rooms == 1 && !sendOnly && !memory,
-                "--crowd is one room of native listeners: leave out --client, --rooms, --send-only and --memory");
+                client != Trial.Client.WEBSOCKET && rooms == 1 && !sendOnly && !memory && !rush,
+                "--crowd is one room of sdk or whep listeners: leave out --rooms, --send-only, --memory and --rush");
+        require(
+                client == Trial.Client.SDK || !(standbys || harms),
+                "a crowd of whep players takes no --fault, and gets its standbys from --servers 2, not --standbys");
         require(
                 servers >= 1 && servers <= serverCores.count(),
                 "--servers must be from 1 to the number of --server-cpus");
