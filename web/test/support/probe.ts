@@ -128,7 +128,7 @@ export class Probe {
   trapSocket(): void {
     const send = WebSocket.prototype.send;
     const note = (socket: WebSocket) => {
-      if (socket.url.endsWith("/listen")) this.listening = socket;
+      if (new URL(socket.url).pathname.endsWith("/listen")) this.listening = socket;
     };
     WebSocket.prototype.send = function (data) {
       note(this);

@@ -76,8 +76,8 @@ public final class Edge implements Signalling.Openers {
 
         Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
         webRtc = new WebRtcPort(webRtcSocket.env(), identity);
-        Transmitter own = new Transmitter(webRtcSocket.env(), new Courier(env, Runnable::run, voice.threadPace()));
-        playback = new Playback(context, voice, webRtc, List.of(own), timers, resources);
+        List<Transmitter> transmitters = Transmitter.on(env, webRtcSocket.env(), webRtcSocket.onShards(), voice.threadPace());
+playback = new Playback(context, voice, webRtc, transmitters, timers, resources);
         webRtcSocket.start().accept(new Machine() {
             @Override
             public void onDatagram(Address from, Reader datagram) {
@@ -127,8 +127,8 @@ public final class Edge implements Signalling.Openers {
     }
 
     @Override
-    public void play(String token, Description offer, Client client) {
-        playback.play(token, offer, client);
+    public void play(Address from, String token, Description offer, Client client) {
+        playback.play(from, token, offer, client);
     }
 
     @Override

@@ -1,5 +1,15 @@
 package com.stagecast.relay.edge.dtls;
 
+import java.security.GeneralSecurityException;
+import org.jspecify.annotations.Nullable;
+import org.bouncycastle.tls.crypto.TlsStreamSigner;
+import org.bouncycastle.tls.crypto.TlsSigner;
+import org.bouncycastle.tls.DefaultTlsCredentialedSigner;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import java.security.spec.ECGenParameterSpec;
+import java.security.KeyPairGenerator;
+import java.security.KeyPair;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.SecureRandom;
@@ -38,32 +48,28 @@ import org.bouncycastle.tls.crypto.impl.bc.BcTlsCrypto;
 public final class DtlsIdentity {
     private static final Duration VALIDITY = Duration.ofDays(3650);
 
-    private final BcTlsCrypto crypto = new LeanCrypto();
-    private final AsymmetricCipherKeyPair keys;
+    private final BcTlsCrypto crypto = new DtlsCrypto();
+private final TlsSigner signer;
     private final Certificate chain;
     private final byte[] fingerprint;
 
-    /** A session seals two or three records. The library's tables for GCM would be half of its memory, 20 KB. */
-    private static final class LeanCrypto extends BcTlsCrypto {
-        LeanCrypto() {
-            super(new SecureRandom());
-        }
+    private record Signer(Ecdsa key) implements TlsSigner {
+@Override
+public byte[] generateRawSignature(SignatureAndHashAlgorithm algorithm, byte[] hash) { return key.sign(hash); }
 
-        @Override
-        protected AEADBlockCipher createGCMMode(BlockCipher engine) {
-            return GCMBlockCipher.newInstance(engine, new BasicGCMMultiplier());
-        }
-    }
+@Override
+public @Nullable TlsStreamSigner getStreamSigner(SignatureAndHashAlgorithm algorithm) { return null; }
+}
 
-    public DtlsIdentity() {
-        ECKeyPairGenerator generator = new ECKeyPairGenerator();
-        generator.init(new ECKeyGenerationParameters(
-                ECNamedDomainParameters.lookup(SECObjectIdentifiers.secp256r1), crypto.getSecureRandom()));
-        keys = generator.generateKeyPair();
-        try {
+public DtlsIdentity() {
+try {
+KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+generator.initialize(new ECGenParameterSpec("secp256r1"));
+KeyPair keys = generator.generateKeyPair();
+signer = new Signer(new Ecdsa(keys.getPrivate()));
             chain = new Certificate(new TlsCertificate[] {crypto.createCertificate(selfSign(keys))});
             fingerprint = fingerprintOf(chain);
-        } catch (IOException | OperatorCreationException e) {
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot make a DTLS certificate", e);
         }
     }
@@ -77,10 +83,9 @@ public final class DtlsIdentity {
     }
 
     TlsCredentials signer(TlsContext context) {
-        return new BcDefaultTlsCredentialedSigner(
+        return new DefaultTlsCredentialedSigner(
                 new TlsCryptoParameters(context),
-                crypto,
-                keys.getPrivate(),
+                signer,
                 chain,
                 SignatureAndHashAlgorithm.getInstance(HashAlgorithm.sha256, SignatureAlgorithm.ecdsa));
     }
@@ -94,18 +99,18 @@ public final class DtlsIdentity {
         return hash;
     }
 
-    private static byte[] selfSign(AsymmetricCipherKeyPair keys) throws IOException, OperatorCreationException {
+    private static byte[] selfSign(KeyPair keys) throws IOException, OperatorCreationException {
         X500Name name = new X500Name("CN=stagecast");
         Instant now = Instant.now();
-        AlgorithmIdentifier ecdsa = new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256);
-        return new BcX509v3CertificateBuilder(
+        
+        return new JcaX509v3CertificateBuilder(
                         name,
                         BigInteger.valueOf(now.toEpochMilli()),
                         Date.from(now.minus(VALIDITY)),
                         Date.from(now.plus(VALIDITY)),
                         name,
                         keys.getPublic())
-                .build(new BcECContentSignerBuilder(ecdsa, new DefaultDigestAlgorithmIdentifierFinder().find(ecdsa))
+                .build(new JcaContentSignerBuilder("SHA256withECDSA")
                         .build(keys.getPrivate()))
                 .getEncoded();
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class DtlsSession {
     private static final int SEND_BYTES = 1200;
     private static final int RECEIVE_BYTES = 2048;
-    private static final int QUEUED_DATAGRAMS = 16;
+    
     private static final int DTLS_1_2 = 0xfefd;
 
     /** What the record of a first hello may say. */
@@ -34,9 +34,9 @@ public final class DtlsSession {
 
     private final Executor machine;
     private final Events events;
-    private final BlockingQueue<byte[]> inbox = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
-    private @Nullable Thread handshake;
-    private volatile @Nullable DTLSTransport established;
+    private final Inbox inbox = new Inbox();
+private @Nullable Aftermath aftermath;
+private boolean started;
     private volatile boolean peerHasFinished;
     private volatile boolean closed;
 
@@ -59,8 +59,7 @@ public final class DtlsSession {
 
     /** Does nothing if it was called before. */
     public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
-        if (handshake == null) {
-            handshake =
+        if (!started) { started = true;
                     Thread.startVirtualThread(() -> negotiate(new Negotiation(identity, peerFingerprint), asClient));
         }
     }
@@ -68,12 +67,11 @@ public final class DtlsSession {
     /** Returns false if the datagram was dropped, because it is not DTLS or the handshake is too far behind. */
     public boolean onDatagram(byte[] datagram) {
         boolean queued = holdsOnlyRecords(datagram) && inbox.offer(datagram);
-        DTLSTransport transport = established;
-        if (transport != null) {
-            readRecords(transport);
-        }
-        return queued;
-    }
+        if (aftermath != null) { readRecords(aftermath); }
+return queued; }
+
+/** For any thread: waits until the handshake has dealt with all that has come, and says whether it did so in time. */
+public boolean awaitAnswer() { return inbox.awaitIdle(); }
 
     /** A packet has opened under the likely keys, so the peer needs nothing repeated. */
     public void onPeerFinished() {
@@ -82,17 +80,9 @@ public final class DtlsSession {
 
     /** Stops. A peer that is not told may carry on with another server that holds the same keys. */
     public void close(boolean tellPeer) {
-        DTLSTransport transport = established;
-        if (transport == null && handshake != null) {
-            handshake.interrupt();
-        } else if (transport != null && tellPeer && !closed) {
-            try {
-                transport.close();
-            } catch (IOException e) {
-                throw new AssertionError("our transport never fails to send", e);
-            }
-        }
-        closed = true;
+        if (aftermath != null && tellPeer && !closed) { events.send(aftermath.goodbye); }
+closed = true;
+inbox.close();
     }
 
     /** The library ends the session for a reserved version number, which anybody can write into a record's header. */
@@ -118,33 +108,27 @@ public final class DtlsSession {
         Pipe pipe = new Pipe(negotiation);
         try {
             DTLSTransport transport = negotiation.run(asClient, pipe);
-            pipe.flush();
-            machine.execute(() -> {
-                if (!closed) {
-                    established = transport;
+            byte[] lastFlight = asClient ? new byte[0] : pipe.flight.toByteArray();
+pipe.flush();
+transport.close();
+Aftermath left = new Aftermath(lastFlight, pipe.flight.toByteArray(), negotiation.peersKeyAndSalt());
+machine.execute(() -> { if (!closed) { aftermath = left;
                     events.onKeys(negotiation.keys());
                 }
             });
         } catch (IOException e) {
             pipe.flush();
-            machine.execute(this::onPeerGone);
-        }
+            machine.execute(this::onPeerGone); } finally { inbox.close(); }
     }
 
-    /** After the handshake only two things arrive: a repeat of the peer's last flight, and an alert. */
-    private void readRecords(DTLSTransport transport) {
-        try {
-            while (!inbox.isEmpty() && !closed) {
-                transport.receive(new byte[RECEIVE_BYTES], 0, RECEIVE_BYTES, 1);
-            }
-        } catch (InterruptedIOException nothingMore) {
-            inbox.clear();
-        } catch (IOException e) {
-            onPeerGone();
-        }
-    }
+    private void readRecords(Aftermath left) {
+for (byte[] datagram = inbox.poll(); datagram != null && !closed; datagram = inbox.poll()) {
+Aftermath.News news = left.read(datagram);
+if (news == Aftermath.News.GOODBYE) { events.send(left.goodbye); onPeerGone(); }
+else if (news == Aftermath.News.REPEAT && left.lastFlight.length > 0) { events.send(left.lastFlight); }
+} }
 
-    private void onPeerGone() {
+private void onPeerGone() {
         if (!closed) {
             closed = true;
             events.onClosed();
@@ -153,7 +137,7 @@ public final class DtlsSession {
 
     /**
      * Sends the records of a flight in one datagram. With several, a peer may finish in the middle of a repeat, and ffmpeg
-     * stops sending when the rest arrives. One thread uses it at a time: the handshake's, and then the machine's.
+     * stops sending when the rest arrives. It belongs to the handshake's thread.
      */
     private final class Pipe implements DatagramTransport {
         private final ByteArrayOutputStream flight = new ByteArrayOutputStream();
@@ -169,11 +153,8 @@ public final class DtlsSession {
         @Override
         public int receive(byte[] buffer, int offset, int length, int waitMs) throws IOException {
             flush();
-            byte[] datagram = established == null ? await(waitMs) : inbox.poll();
-            if (datagram == null && established != null) {
-                // The one way to leave the library's loop at once that it does not take for a failure.
-                throw new InterruptedIOException();
-            } else if (datagram == null) {
+            byte[] datagram = inbox.take(waitMs);
+if (datagram == null) {
                 return -1;
             }
             int count = Math.min(length, datagram.length);
@@ -181,13 +162,7 @@ public final class DtlsSession {
             return count;
         }
 
-        private byte @Nullable [] await(int waitMs) throws IOException {
-            try {
-                return inbox.poll(waitMs, TimeUnit.MILLISECONDS);
-            } catch (InterruptedException e) {
-                throw new IOException("the session was closed", e);
-            }
-        }
+        
 
         @Override
         public void send(byte[] buffer, int offset, int length) {
@@ -234,9 +209,6 @@ public final class DtlsSession {
         }
 
         @Override
-        public void close() {
-            flush();
-            machine.execute(DtlsSession.this::onPeerGone);
-        }
+        public void close() {}
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.http;
 
+import com.stagecast.relay.protocol.env.Address;
 import static com.stagecast.relay.edge.http.MediaTypes.SDP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,7 +29,7 @@ public final class Signalling {
     /** What turns a request into a session. */
     public interface Openers {
         /** WHEP. */
-        void play(String token, Description offer, Client client);
+        void play(Address from, String token, Description offer, Client client);
 
         /** WHIP. */
         void publish(String token, Description offer, Declaration declared, Client client);
@@ -91,7 +92,7 @@ public final class Signalling {
                         .now();
             }
             return listens
-                    ? open(request, true, offer.iceFragment(), (token, client) -> openers.play(token, offer, client))
+                    ? open(request, true, offer.iceFragment(), (token, client) -> openers.play(Address.of(request.remote()), token, offer, client))
                     : publish(request, offer);
         } catch (SdpException e) {
             return Response.text(400, e.getMessage() + "\n").now();
@@ -132,14 +133,14 @@ public final class Signalling {
     }
 
     private CompletionStage<Response> open(
-            Request request, boolean redirects, String iceFragment, BiConsumer<String, Client> opener) {
+            Request request, boolean listens, String iceFragment, BiConsumer<String, Client> opener) {
         String token = tokenOf(request);
         if (token == null) {
             return Refusals.of(Reason.BAD_TOKEN, 0).now();
         }
-        Redirect redirect = redirects && request.query("moved") == null ? new Redirect(token, request.body()) : null;
+        Redirect redirect = listens && request.query("moved") == null ? new Redirect(token, request.body()) : null;
         Call call = new Call(redirect, iceFragment, sessionsFrom(request));
-        Runnable knock = () -> doorman.admit(request.remote(), call, admitted -> opener.accept(token, admitted));
+        Runnable knock = listens ? () -> opener.accept(token, call) : () -> doorman.admit(request.remote(), call, admitted -> opener.accept(token, admitted));
         var _ = CompletableFuture.runAsync(knock, loop).exceptionally(bug -> {
             call.response.completeExceptionally(bug);
             return null;

@@ -21,7 +21,7 @@ public final class GcmCiphers {
         ciphers = next;
     }
 
-    static Cipher get() {
+    public static Cipher get() {
         return ciphers.get();
     }
 

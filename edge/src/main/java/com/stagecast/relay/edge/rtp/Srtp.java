@@ -25,7 +25,10 @@ public final class Srtp {
     private static final int REPORT_HEADER_BYTES = 8;
     private static final int ENCRYPTED = 1 << 31;
 
-    private final SecretKeySpec key;
+    /** Finding a cipher costs many times what deriving a key with it does. */
+private static final ThreadLocal<Cipher> DERIVATION = ThreadLocal.withInitial(Srtp::counterMode);
+
+private final SecretKeySpec key;
     private final byte[] salt;
     private final byte[] nonce;
     private final Transform transform;
@@ -161,12 +164,15 @@ public final class Srtp {
     private static byte[] derive(SrtpKey master, int label, int length) throws GeneralSecurityException {
         byte[] counter = Arrays.copyOf(master.salt(), 16);
         counter[7] ^= (byte) label;
-        Cipher stream = Cipher.getInstance("AES/CTR/NoPadding");
+        Cipher stream = DERIVATION.get();
         stream.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(master.key(), "AES"), new IvParameterSpec(counter));
         return stream.doFinal(new byte[length]);
     }
 
-    /** RFC 7714. */
+    private static Cipher counterMode() {
+try { return Cipher.getInstance("AES/CTR/NoPadding"); } catch (GeneralSecurityException e) { throw new IllegalStateException("every JDK has AES", e); } }
+
+/** RFC 7714. */
     private final class Gcm implements Transform {
         @Override
         public int tagBytes() {
@@ -193,7 +199,7 @@ public final class Srtp {
 
     /** RFC 3711. */
     private final class CounterMode implements Transform {
-        private final Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+        private final Cipher cipher = counterMode();
         private final Mac hmac = Mac.getInstance("HmacSHA1");
 
         CounterMode(byte[] authKey) throws GeneralSecurityException {

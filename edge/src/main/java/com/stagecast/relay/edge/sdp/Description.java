@@ -22,7 +22,9 @@ public final class Description {
     private static final Pattern RED = Pattern.compile("(?i)\\d{1,3} red/48000(/[12])?");
     private static final Pattern MAX_PTIME = Pattern.compile("[ ;]maxptime=(\\d+)");
     private static final Pattern SHA_256 = Pattern.compile("(?i)sha-256 [0-9a-f]{2}(:[0-9a-f]{2}){31}");
-    private static final String ICE_TEXT = "[A-Za-z0-9+/=_-]{4,256}";
+    private static final Pattern ICE_TEXT = Pattern.compile("[A-Za-z0-9+/=_-]{4,256}");
+private static final Pattern MID = Pattern.compile("[\\w.-]{1,32}");
+private static final Pattern PORT_ZERO = Pattern.compile("0+(/.*)?");
 
     private final List<Section> sections;
     private final Section audio;
@@ -43,7 +45,7 @@ public final class Description {
         payloadType = opusType(audio).orElseThrow();
         for (Section section : sections) {
             if (!section.disabled() || section.value("mid").isPresent()) {
-                section.require("mid", "[\\w.-]{1,32}");
+                section.require("mid", MID);
             }
         }
         // Everything is bundled onto the transport of the first section that is in use.
@@ -157,7 +159,7 @@ public final class Description {
             }
             List<String> attributes =
                     Stream.concat(attributesOf(parts[i]), ofSession.stream()).toList();
-            boolean disabled = fields.get(1).matches("0+(/.*)?") && !attributes.contains("bundle-only");
+            boolean disabled = PORT_ZERO.matcher(fields.get(1)).matches() && !attributes.contains("bundle-only");
             sections.add(new Section(fields.get(0), disabled, fields.get(2), fields.get(3), attributes));
         }
         return sections;

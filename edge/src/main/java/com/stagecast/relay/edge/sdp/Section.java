@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.sdp;
 
+import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,8 +30,8 @@ record Section(String kind, boolean disabled, String protocol, String firstForma
 
     /** The values of every {@code a=name:value} line. */
     Stream<String> values(String name) {
-        return attributes.stream()
-                .filter(line -> line.startsWith(name + ":"))
+        String prefix = name + ":";
+return attributes.stream().filter(line -> line.startsWith(prefix))
                 .map(line -> line.substring(name.length() + 1));
     }
 
@@ -38,9 +39,9 @@ record Section(String kind, boolean disabled, String protocol, String firstForma
         return values(name).findFirst();
     }
 
-    String require(String name, String pattern) throws SdpException {
+    String require(String name, Pattern pattern) throws SdpException {
         return value(name)
-                .filter(value -> value.matches(pattern))
+                .filter(pattern.asMatchPredicate())
                 .orElseThrow(() -> new SdpException("the description has no valid a=" + name));
     }
 }

@@ -8,7 +8,10 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a host that shows bad tokens from taking the turns of others. Call it on the voice server's thread. */
+/**
+ * Keeps a host that shows bad speakers' tokens from taking the turns of others. Speakers stay out of the listeners' admission
+ * queue, which stands still when the seats are gone. Call it on the voice server's thread.
+ */
 public final class Doorman {
     private static final int RETRY_MS = 1000;
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Courier;
 import com.stagecast.relay.edge.session.Credential;
@@ -26,10 +27,10 @@ final class SocketListeners {
         this.sockets = sockets;
     }
 
-    void seat(String shown, boolean withPlaces, Channel channel, Client client) {
+    void seat(Address from, String shown, boolean withPlaces, Channel channel, Client client) {
         Credential credential = Credential.parse(shown);
         new SocketListener(this, channel, client, "", withPlaces)
-                .apply(events -> sockets.voice.local().seat(credential.token(), credential.receipt(), events));
+                .apply(events -> sockets.voice.local().seat(from, credential.token(), credential.receipt(), events));
     }
 
     void standBy(String shown, boolean withPlaces, Channel channel, Client client) {

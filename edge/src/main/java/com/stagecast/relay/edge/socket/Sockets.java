@@ -53,15 +53,10 @@ public final class Sockets {
         SocketListeners listeners = new SocketListeners(this);
         routes.webSocket(
                 "/v1/listen",
-                request -> showingAToken(
-                        doorman,
-                        request,
-                        (token, channel, client) -> listeners.seat(token, wantsPlaces(request), channel, client)));
+                request -> listening(listeners, request));
         routes.webSocket(
                 "/v1/standby",
-                request -> new BrowserSocket(
-                        this,
-                        (ticket, channel, client) -> listeners.standBy(ticket, wantsPlaces(request), channel, client)));
+                request -> standingBy(listeners, wantsPlaces(request)));
         routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
@@ -79,16 +74,17 @@ public final class Sockets {
 
     private BrowserSocket speaking(Doorman doorman, Speaking speaker, Request request) {
         Declaration declared = Declaration.of(request);
-        return showingAToken(doorman, request, (token, _, client) -> speaker.open(token, declared, client));
-    }
-
-    private BrowserSocket showingAToken(Doorman doorman, Request request, BrowserSocket.Opener opener) {
         InetSocketAddress remote = request.remote();
-        return new BrowserSocket(
-                this,
-                (token, channel, client) ->
-                        doorman.admit(remote, client, admitted -> opener.open(token, channel, admitted)));
-    }
+return new BrowserSocket(this, (token, _, client) -> doorman.admit(remote, client, admitted -> speaker.open(token, declared, admitted))); }
+
+/** The socket must not keep the request, which may be large. */
+private BrowserSocket listening(SocketListeners listeners, Request request) {
+Address from = Address.of(request.remote());
+boolean withPlaces = wantsPlaces(request);
+return new BrowserSocket(this, (token, channel, client) -> listeners.seat(from, token, withPlaces, channel, client)); }
+
+private BrowserSocket standingBy(SocketListeners listeners, boolean withPlaces) {
+return new BrowserSocket(this, (ticket, channel, client) -> listeners.standBy(ticket, withPlaces, channel, client)); }
 
     Seconds secondsOn(EventExecutor thread) {
         return seconds.computeIfAbsent(thread, _ -> new Seconds(thread, env));

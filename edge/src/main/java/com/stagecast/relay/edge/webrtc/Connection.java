@@ -111,18 +111,10 @@ public final class Connection {
                 env, keys.sending(), keys.receiving(), share, ice.credentials().localFragment());
     }
 
-    /** Returns false while the client has not proved any address. */
-    public boolean send(Writer packet) {
-        return sendBy(Long.MAX_VALUE, packet);
-    }
-
-    /** The same for a packet that is dropped if it has not left by the deadline. */
-    public boolean sendBy(long deadlineNs, Writer packet) {
-        Address path = ice.path();
-        if (path != null) {
-            env.sendBy(deadlineNs, path, packet.array(), packet.length());
-        }
-        return path != null;
+    /** It is dropped while the client has not proved any address. */
+public void send(Writer packet) {
+Address path = ice.path();
+if (path != null) { env.send(path, packet.array(), packet.length()); }
     }
 
     /** A client that is not told keeps listening to the standby. */
@@ -153,8 +145,7 @@ public final class Connection {
         ice.earn(datagram.length);
         if (handshake == null || !handshake.session.onDatagram(datagram)) {
             env.counters().dropped("unwanted_dtls").increment();
-        } else {
-            handshake.startWith(from);
+        } else { handshake.startWith(from); handshake.occupyWorker();
         }
     }
 
@@ -183,6 +174,7 @@ public final class Connection {
         private final DtlsIdentity identity;
         private final byte[] peerFingerprint;
         private @Nullable Address peer;
+private boolean occupiesWorker;
 
         Handshake(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
             this.identity = identity;
@@ -195,8 +187,17 @@ public final class Connection {
             session.start(identity, peerFingerprint, asClient);
         }
 
-        @Override
-        public void send(byte[] datagram) {
+        /**
+ * The handshake runs on a thread of its own, but takes its place among the host's costly work all the same. New joins
+ * wait behind that, so they are let in only as fast as their handshakes get done.
+ */
+void occupyWorker() {
+if (!occupiesWorker && !secured) {
+occupiesWorker = true;
+env.offload(session::awaitAnswer, false, _ -> occupiesWorker = false);
+} }
+
+@Override public void send(byte[] datagram) {
             if (peer != null) {
                 ice.send(peer, datagram, datagram.length);
             }

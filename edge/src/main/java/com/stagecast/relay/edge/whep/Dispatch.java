@@ -49,8 +49,8 @@ final class Dispatch {
         }
     }
 
-    void send(long deadlineNs, Address to, Writer datagram) {
-        port.sendBy(deadlineNs, to, datagram.array(), datagram.length());
+    void send(Way to, Writer datagram) {
+        port.sendCopies(to.carrying(datagram));
     }
 
     void count(Counters counters) {

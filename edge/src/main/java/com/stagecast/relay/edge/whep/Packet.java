@@ -14,11 +14,6 @@ record Packet(long index, Timeline place, byte[] payload, int frames, long expir
 
     /** A stock player cannot tell a frame's age, so this is asked before each send. */
     boolean isInTime(long nowNs) {
-        return nowNs < deadlineNs();
-    }
-
-    /** It goes with each datagram, since a sender thread may fall behind by any amount. */
-    long deadlineNs() {
-        return expiresNs - ON_ITS_WAY_OUT_NS;
+        return nowNs < expiresNs - ON_ITS_WAY_OUT_NS;
     }
 }

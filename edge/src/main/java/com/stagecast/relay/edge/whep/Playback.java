@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** WHEP on one voice server: the players that called it, and those that it stands by for. */
 public final class Playback {
-    private static final int BUSY_RETRY_MS = 1000;
+    
     private static final long TEND_INTERVAL_NS = 500 * Timing.MS;
 
     final Env env;
@@ -44,7 +45,7 @@ public final class Playback {
     private final VoiceServer voice;
     private final Marks marks;
     private final Standby standby;
-    private final JoinPace pace;
+    
     private final List<Transmitter> transmitters;
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
@@ -69,21 +70,16 @@ public final class Playback {
         this.port = port;
         this.timers = timers;
         outbox = new Outbox(env, voice.mesh(), timers);
-        pace = new JoinPace(env, Runtime.getRuntime().availableProcessors());
+        
         this.transmitters = transmitters;
         marks = new Marks(voice.mesh());
         standby = new Standby(this, self.name(), voice);
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
     }
 
-    /** Asks the voice server for a seat, and answers the offer once it has one and its turn has come. */
-    public void play(String token, Description offer, Client client) {
-        long waitNs = pace.waitNs();
-        if (waitNs == JoinPace.NO_TURN) {
-            client.onEnded(Reason.OVERLOADED, BUSY_RETRY_MS);
-        } else {
-            new Application(offer, client, env.nowNs() + waitNs).submit(Credential.parse(token));
-        }
+    /** Asks the voice server for a seat, and answers the offer once it has one. */
+public void play(Address from, String token, Description offer, Client client) {
+new Application(offer, client).submit(from, Credential.parse(token));
     }
 
     public long onTick(long nowNs) {
@@ -276,35 +272,27 @@ public final class Playback {
 
     private final class Application implements SeatEvents {
         private final Client client;
-        private final long turnNs;
+        
 
         /** Up to 64 KiB of the client's choosing, which must not last as long as its seat does. */
         private @Nullable Description unanswered;
 
         private LocalListeners.Handle seat = () -> {};
         private @Nullable Player player;
-        private boolean refused;
+        
 
-        Application(Description offer, Client client, long turnNs) {
-            this.turnNs = turnNs;
+        Application(Description offer, Client client) {
             unanswered = offer;
             this.client = client;
         }
 
-        void submit(Credential credential) {
-            seat = voice.local().seat(credential.token(), credential.receipt(), this);
+        void submit(Address from, Credential credential) {
+            seat = voice.local().seat(from, credential.token(), credential.receipt(), this);
         }
 
         @Override
         public void onSeated(long room, String participant, byte[] pass) {
-            timers.after(turnNs - env.nowNs(), () -> {
-                if (!refused) {
-                    answer(new Player.Admission(seat, room, participant, pass));
-                }
-            });
-        }
-
-        private void answer(Player.Admission admission) {
+            Player.Admission admission = new Player.Admission(seat, room, participant, pass);
             Description offer = Objects.requireNonNull(unanswered);
             unanswered = null;
             OwnedCohort cohort = cohortFor(admission.room(), offer);
@@ -316,8 +304,7 @@ public final class Playback {
         @Override
         public void onEnded(Reason reason, int retryMs) {
             if (player == null) {
-                refused = true;
-                pace.giveBack();
+                
                 client.onEnded(reason, retryMs);
             } else {
                 player.onSeatEnded(reason);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.sdp.Description;
@@ -26,7 +27,7 @@ final class Player implements Session, Connection.Events {
     private static final long WAIT_FOR_STANDBY_NS = 400 * Timing.MS;
 
     /** A client that reconnects while it still hears audio needs the old connection until the new one plays. */
-    private static final long LINGER_NS = JoinPace.LONGEST_WAIT_NS + 2 * Timing.SECOND;
+    private static final long LINGER_NS = AdmissionQueue.DEADLINE_NS + 2 * Timing.SECOND;
 
     /** How often a standby that lacks the keys is asked to look for the player. */
     static final long ENLIST_AGAIN_NS = 5 * Timing.SECOND;

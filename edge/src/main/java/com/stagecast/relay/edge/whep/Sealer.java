@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Sealer {
     private final Format format;
     private final Srtp srtp;
-    private @Nullable Address path;
+    private @Nullable Way path;
     private long lossyUntilNs = Long.MIN_VALUE;
     private @Nullable Packet last;
     private @Nullable Writer copyOfLast;
@@ -26,7 +26,7 @@ final class Sealer {
 
     /** The path is null while the player has proved no address. */
     void aim(@Nullable Address newPath, long repairUntilNs) {
-        path = newPath;
+        path = newPath == null ? null : new Way(newPath);
         lossyUntilNs = repairUntilNs;
     }
 
@@ -39,7 +39,7 @@ final class Sealer {
         Packet earlier = repairs && last != null && last.isInTime(nowNs) ? last : null;
         if (earlier != null && copyOfLast != null) {
             dispatch.copies++;
-            dispatch.send(earlier.deadlineNs(), path, copyOfLast);
+            dispatch.send(path, copyOfLast);
         }
         byte[] red = earlier == null ? null : withEarlier(earlier, packet);
         int type = red == null ? format.payloadType() : format.redType().orElseThrow();
@@ -49,9 +49,7 @@ final class Sealer {
         new RtpHeader(false, place.afterSilence(), type, (int) index, place.timestamp(), Track.SSRC).write(out);
         srtp.seal(out, red == null ? packet.payload() : red, index);
         dispatch.send(
-                Math.min(packet.deadlineNs(), earlier == null || red == null ? Long.MAX_VALUE : earlier.deadlineNs()),
-                path,
-                out);
+                path, out);
         dispatch.redundant += red == null ? 0 : 1;
         dispatch.frames += packet.frames();
         dispatch.datagrams++;

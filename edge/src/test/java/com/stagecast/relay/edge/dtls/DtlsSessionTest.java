@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge.dtls;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.testing.KnownIssue;
@@ -27,6 +29,7 @@ class DtlsSessionTest {
         End peer;
         boolean secured;
         boolean losesLastFlight;
+boolean toldGoodbye;
         SrtpKeys likely;
         SrtpKeys agreed;
 
@@ -51,7 +54,8 @@ class DtlsSessionTest {
 
         @Override
         public void onClosed() {
-            throw new AssertionError("the handshake failed");
+            assertThat(secured).as("the handshake succeeded").isTrue();
+toldGoodbye = true;
         }
     }
 
@@ -131,7 +135,41 @@ class DtlsSessionTest {
                 .isZero();
     }
 
-    private void start() {
+    @Test
+@Timeout(60)
+void aServerRepeatsItsLostLastFlightWhenTheClientsComesAgain() throws InterruptedException {
+server.losesLastFlight = true;
+start();
+while (!server.secured) { machine.take().run(); }
+server.losesLastFlight = false;
+while (!client.secured) { machine.take().run(); }
+
+assertThat(client.agreed.receiving()).usingRecursiveComparison().isEqualTo(server.agreed.sending());
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {true, false})
+@Timeout(60)
+void aGoodbyeEndsTheSessionUnlessItWasAltered(boolean byClient) throws InterruptedException {
+start();
+while (!client.secured || !server.secured) { machine.take().run(); }
+End leaver = byClient ? client : server;
+leaver.losesLastFlight = true;
+leaver.session.close(true);
+byte[] goodbye = leaver.sent.getLast();
+
+for (int i = 0; i < goodbye.length; i++) {
+byte[] altered = goodbye.clone();
+altered[i] ^= 1;
+leaver.peer.session.onDatagram(altered);
+}
+assertThat(leaver.peer.toldGoodbye).isFalse();
+
+leaver.peer.session.onDatagram(goodbye);
+assertThat(leaver.peer.toldGoodbye).isTrue();
+}
+
+private void start() {
         client.peer = server;
         server.peer = client;
         server.session.start(server.identity, client.identity.fingerprint(), false);

@@ -1,5 +1,7 @@
 package com.stagecast.relay.host.http;
 
+import com.stagecast.relay.host.linux.Priority;
+import java.util.concurrent.ThreadFactory;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.FairQueue;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -16,13 +18,14 @@ final class Handshakes {
 
     Handshakes(int threads, Stack stack) {
         mostWaiting = threads * stack.mostWaitingHandshakes();
-        pool = new ThreadPoolExecutor(
+        ThreadFactory named = new DefaultThreadFactory("tls", true);
+pool = new ThreadPoolExecutor(
                 threads,
                 threads,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory("tls", true));
+                work -> named.newThread(() -> { Priority.NEWCOMERS.take(); work.run(); }));
         pool.allowCoreThreadTimeOut(true);
     }
 

@@ -26,10 +26,7 @@ public interface Env {
         }
     }
 
-    /** The same for a datagram that must not leave late. A host that queues datagrams drops it at the deadline. */
-    default void sendBy(long deadlineNs, Address to, byte[] datagram, int length) {
-        send(to, datagram, length);
-    }
+    
 
     /** Runs a task on the machine's thread, after the current call has returned. */
     void post(Runnable task);

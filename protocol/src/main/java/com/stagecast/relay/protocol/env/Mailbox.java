@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mailbox {
     /** For two parts that share a thread: a task runs at once. */
-    public static final Mailbox DIRECT = new Mailbox(null);
+    public static final Mailbox DIRECT = new Mailbox(null, 0);
 
     /** As many as the datagrams that a host reads in a turn. */
     private static final int TASKS_PER_TURN = 256;
@@ -20,16 +20,20 @@ public final class Mailbox {
     private static final int MAX_OFFERED = 65_536;
 
     private final @Nullable Env receiver;
-    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final int tasksPerTurn;
+private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger size = new AtomicInteger();
 
-    private Mailbox(@Nullable Env receiver) {
+    private Mailbox(@Nullable Env receiver, int tasksPerTurn) {
+this.tasksPerTurn = tasksPerTurn;
         this.receiver = receiver;
     }
 
     public static Mailbox to(Env receiver) {
-        return new Mailbox(receiver);
-    }
+        return to(receiver, TASKS_PER_TURN); }
+
+/** For tasks that take much longer than a datagram. */
+public static Mailbox to(Env receiver, int tasksPerTurn) { return new Mailbox(receiver, tasksPerTurn); }
 
     public boolean isDirect() {
         return receiver == null;
@@ -61,7 +65,7 @@ public final class Mailbox {
     }
 
     private void drain(Env env) {
-        int batch = Math.min(size.get(), TASKS_PER_TURN);
+        int batch = Math.min(size.get(), tasksPerTurn);
         int taken = 0;
         try {
             while (taken < batch) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import java.util.List;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
@@ -41,7 +42,7 @@ final class Edges {
             if (number != 0) { // encoders send to these
                 port.stampArrivals();
             }
-            return new Ports.Opened(port, port::start, port::close);
+            return new Ports.Opened(port, port::start, port::close, fansOut ? loop.onBranches(port) : List.of());
         };
         // Made here, since the voice thread is already dialling its cell.
         DtlsIdentity identity = new DtlsIdentity();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
@@ -48,7 +49,7 @@ public final class SimSockets {
         SocketListeners edge = edgeOf(cluster.node(server));
         return new Line(
                 server,
-                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.seat(text, false, channel, client)),
+                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.seat(Address.ipv4(0x0b000001, 1), text, false, channel, client)),
                 token,
                 events);
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.protocol.env.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -122,7 +123,7 @@ class SocketListenerTest {
         boolean asked;
 
         Unmoved(int number) {
-            cluster.node(server).machine(VoiceServer.class).local().seat(token("fan " + number), new byte[0], this);
+            cluster.node(server).machine(VoiceServer.class).local().seat(Address.ipv4(0x0b000001, 1), token("fan " + number), new byte[0], this);
             run(2);
         }
 

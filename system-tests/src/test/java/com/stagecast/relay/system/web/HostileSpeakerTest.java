@@ -111,7 +111,7 @@ class HostileSpeakerTest {
     private List<Frame> listenToTheSide() throws Exception {
         Outcome outcome = new Outcome();
         String token = show.cluster.token("player", SIDE, Access.LISTENER);
-        show.edges.on(show.owner).play(token, new Description(WhepPlayer.offer(IDENTITY, 2)), outcome);
+        show.edges.on(show.owner).play(Show.CALLER, token, new Description(WhepPlayer.offer(IDENTITY, 2)), outcome);
         show.run(500);
         SimProcess browser = show.cluster.client();
         WhepPlayer player = browser.run(

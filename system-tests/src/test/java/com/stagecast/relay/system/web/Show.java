@@ -42,7 +42,9 @@ import java.util.stream.Collectors;
 final class Show implements Client {
     static final String ROOM = "final";
 
-    private static final int OPUS_TOC = 0x78;
+    static final Address CALLER = Address.ipv4(0x0b000001, 1);
+
+private static final int OPUS_TOC = 0x78;
     private static final int RED_TYPE = 63;
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();
 
@@ -120,7 +122,7 @@ final class Show implements Client {
     void call(String participant, long seed) throws Exception {
         answer = null;
         String token = cluster.token(participant, ROOM, Claims.Access.LISTENER);
-        edges.on(owner).play(token, new Description(WhepPlayer.offer(IDENTITY, seed) + offerLines), this);
+        edges.on(owner).play(CALLER, token, new Description(WhepPlayer.offer(IDENTITY, seed) + offerLines), this);
         assertThat(cluster.world().runUntil(() -> answer != null, Timing.SECOND))
                 .isTrue();
     }

@@ -110,7 +110,7 @@ final class SimEdges {
         SimProcess socket = cluster.world().spawn(node.node().address().withPort(port == 0 ? ++lastPort : port));
         sockets.get(node.node().name()).add(socket);
         return new Ports.Opened(
-                new SharedThread(node.process(), socket), machine -> socket.run(ticked(machine, socket)), socket::kill);
+                new SharedThread(node.process(), socket), machine -> socket.run(ticked(machine, socket)), socket::kill, List.of(new SendingThread(node.process(), socket)));
     }
 
     /** A real loop ticks all of its machines in every turn, whichever of them had work. */
@@ -144,8 +144,16 @@ final class SimEdges {
         }
     }
 
-    /** A socket that lives on the clock of another process. */
-    private final class SharedThread implements Env {
+    /** A shard that sends from the socket. */
+private final class SendingThread extends SharedThread {
+SendingThread(SimProcess owner, SimProcess socket) { super(owner, socket); }
+
+@Override public void post(Runnable task) {
+if (sendQueueNs == 0) { task.run(); } else { cluster.world().after(sendQueueNs, task); }
+} }
+
+/** A socket that lives on the clock of another process. */
+    private class SharedThread implements Env {
         private final SimProcess owner;
         private final SimProcess socket;
 
@@ -171,17 +179,7 @@ final class SimEdges {
 
         @Override
         public void send(Address to, byte[] datagram, int length) {
-            sendBy(Long.MAX_VALUE, to, datagram, length);
-        }
-
-        @Override
-        public void sendBy(long deadlineNs, Address to, byte[] datagram, int length) {
-            if (sendQueueNs == 0) {
-                socket.send(to, datagram, length);
-            } else if (nowNs() + sendQueueNs < deadlineNs) {
-                byte[] copy = Arrays.copyOf(datagram, length);
-                cluster.world().after(sendQueueNs, () -> socket.send(to, copy, length));
-            }
+            socket.send(to, datagram, length);
         }
 
         @Override

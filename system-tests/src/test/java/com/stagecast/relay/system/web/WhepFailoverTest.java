@@ -201,7 +201,7 @@ class WhepFailoverTest {
         Description offer = new Description(WhepPlayer.offer(new DtlsIdentity(), 1));
         for (int i = 0; i < 3000; i++) {
             for (int each = 0; each < 8; each++) {
-                show.edges.on(show.owner).play("forged", offer, show);
+                show.edges.on(show.owner).play(Address.ipv4(0x0c000001, 1), "forged", offer, show);
             }
             show.run(1);
         }

@@ -85,12 +85,11 @@ public final class LocalListeners {
         audiences = seats.audiences;
     }
 
-    /** Joins with a token, and a receipt unless that is empty. The seat gets no frames by itself: {@link #subscribe} to its room. */
-    public PairedHandle seat(String token, byte[] receipt, SeatEvents events) {
-        return seat(Address.ipv4(0, 0), token, receipt, events);
-    }
-
-    /** The same for a client whose address is known, so that it waits only behind its own host. One with a receipt goes first. */
+    /**
+     * Joins with a token, and a receipt unless that is empty. It waits in the admission queue behind its own host's
+     * joins, and goes first if it has a receipt. The seat gets no frames by itself: {@link #subscribe} to its room.
+     */
+    
     public PairedHandle seat(Address from, String token, byte[] receipt, SeatEvents events) {
         Application application = new Application(events);
         QueuedJoin join = new QueuedJoin(admission, new JoinRequest(token, receipt), env.nowNs(), application, events);
