@@ -1,3 +1,5 @@
+import { isFor, type Resumption } from "./resumption.js";
+
 export type TokenSource = string | (() => string | Promise<string>);
 
 /** The token that let a client in, and the newest receipt for it. All of a client's links share it. */
@@ -6,15 +8,33 @@ export class Admission {
   #isAdmitted = false;
   #receipt: string | undefined;
 
-  constructor(private readonly source: TokenSource) {}
+  constructor(
+    private readonly source: TokenSource,
+    private restored?: Resumption,
+  ) {}
+
+  /** The newest that the relay has given this client. */
+  get receipt(): string | undefined {
+    return this.#receipt;
+  }
 
   /** What one attempt shows, and how it reports what came of that. */
   credential(): Credential {
     this.#token ??= (async () => (typeof this.source === "string" ? this.source : this.source()))();
     const token = this.#token;
-    const receipt = this.#receipt;
+    const own = this.#receipt;
+    const { restored } = this;
+    let showsRestored = false;
     return {
-      text: token.then((text) => (receipt ? `${text}~${receipt}` : text)),
+      text: token.then((text) => {
+        showsRestored = !own && restored !== undefined && isFor(restored, text);
+        const receipt = showsRestored ? restored?.receipt : own;
+        return receipt ? `${text}~${receipt}` : text;
+      }),
+      dropsRestored: () => {
+        if (showsRestored) this.restored = undefined;
+        return showsRestored;
+      },
       onAdmitted: (newer) => {
         if (token !== this.#token && this.#isAdmitted) return;
         this.#token = token;
@@ -39,6 +59,8 @@ export class Admission {
 export interface Credential {
   text: Promise<string>;
   onAdmitted(receipt: string | undefined): void;
+  /** Takes a final refusal, and says whether a restored receipt may have caused it. The token is then shown alone. */
+  dropsRestored(): boolean;
   /** A token that has let nobody in yet is asked for anew, since it may expire meanwhile. */
   onFailed(): void;
   /** Takes the relay's refusal of the token, and says whether another is worth trying. */

@@ -27,6 +27,9 @@ export class Gate {
   #sequence = 0n;
   readonly #twins = new TwinProgress();
 
+  /** Nothing passes that may have been captured before this local time: an earlier listener may have played it. */
+  constructor(private readonly fromMs = -Infinity) {}
+
   admit(message: ArrayBuffer, clock: ServerClock): Frame | undefined {
     if (message.byteLength <= HEADER_BYTES) return undefined;
     const header = new DataView(message);
@@ -42,7 +45,8 @@ export class Gate {
       payload: new Uint8Array(message, headerBytes),
     };
     const isNew = frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence);
-    if (!isNew || clock.ageMs(frame.captureMs) >= MAX_AGE_MS) return undefined;
+    const ageMs = clock.ageMs(frame.captureMs);
+    if (!isNew || ageMs >= MAX_AGE_MS || performance.now() - ageMs < this.fromMs) return undefined;
     this.#grant = frame.grant;
     this.#sequence = frame.sequence;
     return this.#twins.advancesTo(frame) ? frame : undefined;

@@ -39,13 +39,14 @@ export abstract class Keeper {
   #cause: RelayError | undefined;
   #current: Link | undefined;
   #next: Link | undefined;
+  #isClosed = false;
 
   protected constructor(
-    private readonly admission: Admission,
+    protected admission: Admission,
     private readonly policy: Policy,
-    private readonly events: Events,
+    private events: Events,
   ) {
-    queueMicrotask(() => void this.#run());
+    queueMicrotask(() => void this.#run(admission));
   }
 
   get state(): ConnectionState {
@@ -58,11 +59,26 @@ export abstract class Keeper {
   }
 
   close(): void {
+    this.#isClosed = true;
     this.#end();
   }
 
   protected get link(): Link | undefined {
     return this.#current;
+  }
+
+  /** Ends the present session and its events, and begins another. Says whether it has, which it does not once closed. */
+  protected beginAgain(admission: Admission, events: Events): boolean {
+    const former = this.admission;
+    this.#end();
+    // The old events have just been called, and may themselves have closed this client or begun again.
+    if (this.#isClosed || this.admission !== former) return false;
+    this.admission = admission;
+    this.events = events;
+    this.#state = "connecting";
+    this.#cause = undefined;
+    queueMicrotask(() => void this.#run(admission));
+    return true;
   }
 
   /** Starts over with a new attempt. The current link plays on meanwhile. */
@@ -89,28 +105,32 @@ export abstract class Keeper {
   /** Called when the current link stops playing. */
   protected onLost(_link: Link, _cause: RelayError): void {}
 
-  async #run(): Promise<void> {
+  async #run(admission: Admission): Promise<void> {
+    const isOver = () => this.#isEnded() || admission !== this.admission;
     let failures = 0;
     let elsewhere: string | undefined;
-    while (!this.#isEnded()) {
-      const credential = this.admission.credential();
+    while (!isOver()) {
+      const credential = admission.credential();
       const link = new Link(this.nextTransport(), {
         onStatus: (from, status) => this.#report(from, status),
         onReceipt: credential.onAdmitted,
         onLost: (from, cause) => this.#onLost(from, cause),
       });
       const refusal = await this.#attempt(link, elsewhere ?? this.nextUrl(), credential);
-      if (refusal) link.close();
+      if (refusal || isOver()) link.close();
       else this.#adopt(link);
       const trouble = refusal ?? (await link.trouble);
+      if (isOver()) return;
+      if (refusal?.isFinal && credential.dropsRestored()) continue;
       if (trouble.blamesToken && credential.renews()) continue;
       credential.onFailed();
       // A standby needs no token to play on, however long no new connection could be made.
       if (trouble.blamesToken && this.#current?.plays) await this.#current.silent;
+      if (isOver()) return;
       // A room that was made a moment ago may not have reached this server yet.
       const isFinal = trouble.isFinal || (trouble.reason === "no_such_room" && failures >= 3);
       const next = refusal ? this.onRefused(refusal, isFinal) : isFinal ? "end" : "retry";
-      if (next === "end" || this.#isEnded()) return this.#end(trouble);
+      if (next === "end") return this.#end(trouble);
 
       failures = refusal ? failures + 1 : 0;
       elsewhere = elsewhere ? undefined : trouble.elsewhere;
@@ -138,12 +158,12 @@ export abstract class Keeper {
   }
 
   #adopt(link: Link): void {
-    if (this.#isEnded()) return;
     const former = this.#current;
     this.#current = link;
     former?.close();
     this.onLink(link);
-    this.#setState("connected");
+    // The application may have closed it, or changed rooms, when it was given the stream.
+    if (link === this.#current) this.#setState("connected");
     if (link.status) this.#report(link, link.status);
   }
 

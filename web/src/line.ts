@@ -29,6 +29,8 @@ export interface Status {
   speakerState: "connected" | "lost" | "none" | "unknown";
   /** How old the room's last frame was when it left the server. */
   ageMs: number;
+  /** For a WebRTC listener: how many packets this server has sent it. */
+  packets?: number;
   /** Whether another server would carry on unasked if this one died. */
   standby: boolean;
   /** Whether to connect again, because the server is being drained or reaches no broker, or to get a standby. */

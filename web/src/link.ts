@@ -27,6 +27,9 @@ export class Link {
   stream: MediaStream | undefined;
   latencyMs: () => Promise<number | undefined> = async () => undefined;
 
+  /** Is shown each status. */
+  watcher: (status: Status) => void = () => {};
+
   readonly #cleanups: (() => void)[] = [];
   #told: { status: Status; atMs: number } | undefined;
   #plays = true;
@@ -106,6 +109,7 @@ export class Link {
 
   report(status: Status): void {
     this.#told = { status, atMs: performance.now() };
+    this.watcher(status);
     if (status.move) this.move();
     this.events.onStatus?.(this, status);
   }

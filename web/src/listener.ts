@@ -1,17 +1,19 @@
-import { Admission } from "./admission.js";
+import { Admission, type TokenSource } from "./admission.js";
 import { Gate } from "./gate.js";
-import { Keeper, type Options } from "./keeper.js";
+import { type Events, Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
 import { watchPulse } from "./pulse.js";
 import { RelayError } from "./relay-error.js";
+import { readResumption, writeResumption } from "./resumption.js";
 import type { ServerClock } from "./server-clock.js";
 import { SocketPair } from "./socket-pair.js";
 import { SocketPlayer } from "./socket-player.js";
 import { type Transport, Transports } from "./transports.js";
+import { watchUdp } from "./udp-watch.js";
 import { baseUrls } from "./urls.js";
-import { delayMeter, negotiate, peerConnection } from "./webrtc.js";
+import { delayMeter, negotiate, packetsReceived, peerConnection } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
 const SPREAD_MS = 3000;
@@ -22,30 +24,65 @@ const UNFED_MS = 1500;
 /** A standby that was not reached at the start never is. Each new try waits twice as long, since it may stay out of reach. */
 const FIRST_STANDBY_WAIT_MS = 4000;
 
-export interface ListenerOptions extends Options {
+export interface ListenerEvents extends Events {
   /** Called with the room's audio after each connection, for a level meter or a recorder. */
   onStream?(stream: MediaStream): void;
+}
+
+export interface ListenerOptions extends Options, ListenerEvents {
+  /** What `resumption()` of an earlier listener gave. One that is of no use, or empty, is ignored. */
+  restoring?: string;
 }
 
 /** Plays the room that a token names. Make it in a click handler, or the browser will not let it be heard. */
 export class Listener extends Keeper {
   /** The element that plays, for its `volume`, `muted` and `setSinkId`. */
   readonly audio = Object.assign(new Audio(), { autoplay: true });
-  readonly #gate = new Gate();
-  readonly #onStream: ListenerOptions["onStream"];
+  #gate: Gate;
+  #onStream: ListenerEvents["onStream"];
   readonly #urls: string[];
   readonly #transports: Transports;
-  #turn = 0;
+  #turn: number;
+  /** Where it last got in, and as whom. */
+  #seat: { url: string; room: string; participant: string } | undefined;
+  #dialled = "";
+  #entered = "";
   #unfedSinceMs: number | undefined;
   #standbyWaitMs = FIRST_STANDBY_WAIT_MS;
   #standbyDueMs = Infinity;
 
   constructor(options: ListenerOptions) {
     const urls = baseUrls(options.url);
-    super(new Admission(options.token), { spreadMs: SPREAD_MS, quietAttempts: urls.length }, options);
+    const restored = readResumption(options.restoring ?? "");
+    super(new Admission(options.token, restored), { spreadMs: SPREAD_MS, quietAttempts: urls.length }, options);
     this.#onStream = options.onStream;
     this.#urls = urls;
     this.#transports = new Transports(options.transport, urls.length);
+    if (restored?.udpBlocked) this.#transports.beginBySocket();
+    // The token goes only to URLs that the application has given now.
+    this.#turn = Math.max(0, urls.indexOf(restored?.url ?? ""));
+    this.#gate = new Gate(restored ? performance.now() : undefined);
+  }
+
+  /**
+   * A text for the option `restoring`. It is good for at least three minutes, so save it with a status now and then, and
+   * when the page is hidden. Keep it as secret as the token. It is empty before the first join.
+   */
+  resumption(): string {
+    const { receipt } = this.admission;
+    return receipt && this.#seat ? writeResumption({ ...this.#seat, receipt, udpBlocked: this.udpBlocked }) : "";
+  }
+
+  /**
+   * Leaves the present room, whose events end, and joins the one that the token names. It keeps its `audio`, its URL and its
+   * transport, and needs no new click. It also works after the room has ended, but does nothing after `close()`.
+   */
+  changeRoom(token: TokenSource, events: ListenerEvents): void {
+    if (!this.beginAgain(new Admission(token), events)) return;
+    this.#onStream = events.onStream;
+    this.#turn = Math.max(0, this.#urls.indexOf(this.#entered));
+    this.#seat = undefined;
+    this.#gate = new Gate(performance.now());
   }
 
   get transport(): Transport {
@@ -63,7 +100,8 @@ export class Listener extends Keeper {
   }
 
   protected override nextUrl(): string {
-    return this.#urls[this.#turn++ % this.#urls.length] ?? "";
+    this.#dialled = this.#urls[this.#turn++ % this.#urls.length] ?? "";
+    return this.#dialled;
   }
 
   protected override nextTransport(): Transport {
@@ -92,6 +130,7 @@ export class Listener extends Keeper {
         () => receiver.getSynchronizationSources()[0]?.rtpTimestamp,
         () => [link.line],
       );
+      watchUdp(link, () => packetsReceived(peer));
       link.latencyMs = async () => {
         const here = await delayMs();
         return here === undefined ? undefined : here + (link.status?.ageMs ?? 0);
@@ -110,6 +149,7 @@ export class Listener extends Keeper {
   }
 
   protected override onStatus(link: Link, status: Status): void {
+    this.#seat = { url: this.#entered, room: status.room, participant: status.participant };
     this.#watchStandby(link, status, performance.now());
     this.#watchFeed(link, status, performance.now());
   }
@@ -137,6 +177,7 @@ export class Listener extends Keeper {
   protected override onLink(link: Link | undefined): void {
     this.#unfedSinceMs = undefined;
     this.#standbyDueMs = link?.standbyOffered ? performance.now() + this.#standbyWaitMs : Infinity;
+    if (link) this.#entered = this.#dialled;
     if (link) this.#transports.onConnected(link.transport);
     if (link && link.transport !== this.#transports.next) link.move();
     const stream = link?.stream;

@@ -22,6 +22,11 @@ export class Transports {
     return this.#udpBlocked;
   }
 
+  /** For a network on which UDP was lately blocked. WebRTC is tried once the socket plays. */
+  beginBySocket(): void {
+    this.#socketAttempts = this.urls;
+  }
+
   onConnected(by: Transport): void {
     this.#webRtcHasWorked ||= by === "webrtc";
     this.#udpBlocked &&= by === "websocket";

@@ -53,6 +53,10 @@ export function delayMeter(peer: RTCPeerConnection): () => Promise<number | unde
   };
 }
 
+export async function packetsReceived(peer: RTCPeerConnection): Promise<number> {
+  return [...(await peer.getStats()).values()].find((report) => report.type === "inbound-rtp")?.packetsReceived ?? 0;
+}
+
 /** Chromium mixes what it receives down to mono, unless its own offer says otherwise. */
 function askForStereo({ type, sdp = "" }: RTCSessionDescriptionInit): RTCSessionDescriptionInit {
   const opus = /a=rtpmap:(\d+) opus\//i.exec(sdp)?.[1];

@@ -97,3 +97,10 @@ test("a clip that RTP twins are sent again later passes", () => {
   pass(1500);
   assert.equal(admitsOfTwins(2 ** 25, 9), true);
 });
+
+test("a restored listener plays nothing that was captured before it began", (t) => {
+  t.mock.method(performance, "now", () => localMs);
+  gate = new Gate(performance.now());
+  roundTrip(0, 0);
+  assert.deepEqual([admits(1, 1, 390), admits(1, 2, 0)], [false, true]);
+});

@@ -56,6 +56,9 @@ test("a listener and a speaker whose network starts to block UDP turn to WebSock
   await eventually("WebRTC", async () => (await transports()) === "webrtc,webrtc");
 
   gate.blocks = () => true;
+  const blockedMs = performance.now();
+  await eventually("the listener's WebSocket", async () => (await transports()).startsWith("websocket"), 40_000);
+  t.diagnostic(`the listener was on WebSocket after ${Math.round(performance.now() - blockedMs)} ms`);
   await eventually("WebSockets", async () => (await transports()) === "websocket,websocket", 40_000);
   await studio.hears(page, "ben");
 });

@@ -1,5 +1,12 @@
 /** Runs in the browser, on a page of another origin than the relay's, and is called by the tests. */
-import { Listener, type Options, Speaker, type SpeakerOptions } from "../../src/index.js";
+import {
+  Listener,
+  type ListenerEvents,
+  type ListenerOptions,
+  type Options,
+  Speaker,
+  type SpeakerOptions,
+} from "../../src/index.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
   power = 0;
@@ -84,15 +91,22 @@ export class Probe {
     return { concealedMs: audio.concealedSamples / 48, bufferMs };
   }
 
-  listen(options: Options): void {
-    this.listener = new Listener({
-      ...options,
+  listen(options: ListenerOptions): void {
+    this.listener = new Listener({ ...options, ...this.#events() });
+  }
+
+  changeRoom(token: string): void {
+    this.listener?.changeRoom(token, this.#events());
+  }
+
+  #events(): ListenerEvents {
+    return {
       onState: (state, cause) => this.states.push(state === "ended" ? `ended: ${cause?.reason}` : state),
       onStream: (stream) => {
         this.#stream = stream;
         this.#onStream();
       },
-    });
+    };
   }
 
   /** Listens with callbacks that all throw, once they have noted what they were told of the speaker and the state. */

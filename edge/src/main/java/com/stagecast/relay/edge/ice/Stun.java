@@ -76,10 +76,10 @@ public record Stun(
         if (!isRequest) {
             return ByteBuffer.wrap(transaction).getLong();
         }
-        if (username.indexOf(':') != 16 || !username.chars().limit(16).allMatch(HexFormat::isHexDigit)) {
-            throw new MalformedException("the STUN username is none of ours");
-        }
-        return HexFormat.fromHexDigitsToLong(username, 0, 16);
+        boolean isOurs = username.indexOf(':') == 16;
+for (int i = 0; isOurs && i < 16; i++) { isOurs = HexFormat.isHexDigit(username.charAt(i)); }
+if (!isOurs) { throw new MalformedException("the STUN username is none of ours"); }
+return HexFormat.fromHexDigitsToLong(username, 0, 16);
     }
 
     public boolean isSignedWith(String password) {

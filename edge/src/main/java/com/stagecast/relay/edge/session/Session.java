@@ -41,6 +41,7 @@ public interface Session {
      * @param late whether its audio comes so late that listeners may not hear it
      * @param ready whether its audio arrives in time and this server reaches a broker, so that it could go on air
      * @param boundTo the only grant under which it may be heard, or 0 if that is any, or is not yet known
+     * @param packets how many RTP packets this server has sent a WebRTC listener
      */
     record Status(
             long room,
@@ -53,9 +54,9 @@ public interface Session {
             boolean yielding,
             boolean late,
             boolean ready,
-            long boundTo) {
-        public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move) {
-            return new Status(room, participant, false, ageNs, standby, move, false, false, false, false, 0);
+            long boundTo, int packets) {
+public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move, int packets) {
+return new Status(room, participant, false, ageNs, standby, move, false, false, false, false, 0, packets);
         }
 
         public static Status ofSpeaker(
@@ -67,7 +68,7 @@ public interface Session {
                 boolean late,
                 boolean ready,
                 long boundTo) {
-            return new Status(room, participant, true, 0, false, move, onAir, yielding, late, ready, boundTo);
+            return new Status(room, participant, true, 0, false, move, onAir, yielding, late, ready, boundTo, 0);
         }
     }
 }

@@ -158,7 +158,7 @@ final class SocketListener implements SeatEvents, Session {
     public Status status() {
         SocketListeners.Crowd crowd = place == null ? null : place.crowd();
         return Status.ofListener(
-                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs(), false, mustMove);
+                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs(), false, mustMove, 0);
     }
 
     @Override

@@ -61,7 +61,9 @@ final class Track {
         return !opened.isEmpty();
     }
 
-    boolean isStrained() {
+    int packets() { return cohort.sent().packets() - before.packets(); }
+
+boolean isStrained() {
         return losses.isStrained();
     }
 
@@ -76,7 +78,7 @@ final class Track {
     /** The stream's clock is tied to the time of capture, so a player can work out how far behind the speaker it is. */
     void report(boolean isLast) {
         Sent all = cohort.sent();
-        int packets = all.packets() - before.packets();
+        int packets = packets();
         Rtcp.Sent sent = packets == 0
                 ? null
                 : new Rtcp.Sent(
