@@ -33,6 +33,8 @@ export class Way extends Keeper {
   /** Attempts that have failed since it was last up. */
   #failures = 0;
   #longShots = 0;
+  /** Whether its UDP has been found blocked since it was last up. */
+  #isBlocked = false;
   readonly #tried = new Set<string>();
   #move = { dueMs: 0, waitMs: FIRST_MOVE_WAIT_MS };
 
@@ -95,13 +97,14 @@ export class Way extends Keeper {
 
   /**
    * A machine that a lost node had named, which saves a speaker whose whole cell is gone. It may be out of reach and
-   * take seconds to fail, so only the main way tries one, between rounds.
+   * take seconds to fail, so only the main way tries one, between rounds, unless its UDP is blocked.
    */
   #longShot(known: string[]): string | undefined {
     const named = [...new Set(this.caster.ways().flatMap((way) => way.#neighbours))].filter(
       (url) => !known.includes(url),
     );
-    return this.role === "main" ? named[this.#longShots++ % named.length] : undefined;
+    const tries = this.role === "main" || this.caster.ways().some((way) => way.#isBlocked);
+    return tries ? named[this.#longShots++ % named.length] : undefined;
   }
 
   protected override onStatus(_link: Link, { otherMachines = [] }: Status): void {
@@ -111,6 +114,7 @@ export class Way extends Keeper {
   /** One node may be behind with keys or rooms. While another way is up, it is for that way's node to end the speaker. */
   protected override onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" {
     this.setback = refusal;
+    this.#isBlocked ||= refusal.reason === "udp_blocked";
     this.#failures++;
     const isVouchedFor = this.caster.ways().some((way) => way !== this && way.isUp);
     return refusal.reason === "unsupported_browser" || (isFinal && !isVouchedFor) ? "end" : "retry";
@@ -119,12 +123,14 @@ export class Way extends Keeper {
   protected override onLink(link: Link | undefined): void {
     if (!link) return;
     this.setback = undefined;
+    this.#isBlocked = false;
     this.#failures = 0;
     this.caster.urls.add(this.#url);
   }
 
   protected override onLost(link: Link, cause: RelayError): void {
     this.setback = cause;
+    this.#isBlocked ||= cause.reason === "udp_blocked";
     this.#tried.clear();
     this.#tried.add(this.#url);
     if (cause.reason === "udp_blocked") link.close();

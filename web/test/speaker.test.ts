@@ -177,3 +177,17 @@ test("a browser with neither WebRTC nor an encoder ends as unsupported", async (
   const [state, cause] = onState.mock.calls.at(-1)?.arguments ?? [];
   assert.deepEqual([state, cause?.reason], ["ended", "unsupported_browser"]);
 });
+
+test("a caster with one URL and no UDP turns to another cell by WebSocket when its own is lost", async (t) => {
+  await cast(t, { url: "http://one", transport: undefined });
+  await accept(0, "one", { otherMachines: ["http://near", "http://far"] });
+  await pass(t, 100);
+  await accept(1, "near", { otherMachines: ["http://one", "http://far"] });
+  assert.deepEqual(hosts(), ["one", "near"]);
+
+  for (let passedMs = 0; passedMs < 10_000; passedMs += 100) {
+    for (const socket of Socket.opened) socket.onclose?.();
+    await pass(t, 100);
+  }
+  assert.ok(hosts().includes("far"));
+});
