@@ -17,7 +17,6 @@ import com.stagecast.relay.edge.ingest.RtpPort;
 import com.stagecast.relay.edge.ingest.Whip;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;
-import com.stagecast.relay.edge.session.Courier;
 import com.stagecast.relay.edge.session.Doorman;
 import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.SessionRequests;
@@ -76,8 +75,10 @@ public final class Edge implements Signalling.Openers {
 
         Ports.Opened webRtcSocket = ports.open(config.bound().port() + WebRtcPort.OFFSET);
         webRtc = new WebRtcPort(webRtcSocket.env(), identity);
-        List<Transmitter> transmitters = Transmitter.on(env, webRtcSocket.env(), webRtcSocket.onShards(), voice.threadPace());
-playback = new Playback(context, voice, webRtc, transmitters, timers, resources);
+        List<Transmitter> transmitters =
+                Transmitter.on(env, webRtcSocket.env(), webRtcSocket.onShards(), voice.threadPace());
+        voice.threadPace().setThreads(transmitters.size());
+        playback = new Playback(context, voice, webRtc, transmitters, timers, resources);
         webRtcSocket.start().accept(new Machine() {
             @Override
             public void onDatagram(Address from, Reader datagram) {

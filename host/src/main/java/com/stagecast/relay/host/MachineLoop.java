@@ -228,7 +228,9 @@ public final class MachineLoop extends Loop implements Env {
 
     /** The same port on each of this loop's branches, only to send from. Their threads end before it is closed. */
     public List<Env> onBranches(Port port) {
-        return branches.stream().<Env>map(each -> new Port(each, port.socket(), each.main.outlet(), false)).toList();
+        return branches.stream()
+                .<Env>map(each -> new Port(each, port.socket(), each.main.outlet(), false))
+                .toList();
     }
 
     private Port add(Port port) {

@@ -1,13 +1,14 @@
 package com.stagecast.relay.edge.dtls;
 
 import com.stagecast.relay.edge.rtp.GcmCiphers;
-import javax.crypto.Cipher;
-import java.security.GeneralSecurityException;
 import com.stagecast.relay.protocol.wire.Reader;
-import javax.crypto.spec.SecretKeySpec;
 import com.stagecast.relay.protocol.wire.Writer;
-import javax.crypto.spec.GCMParameterSpec;
+import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
 /**
  * What is left to do once a handshake is over. Audio does not pass through DTLS, so only a repeat of the peer's last flight and
  * its goodbye can come. This answers them in 400 bytes, where the library's connection would keep 8 KB for each player.
@@ -29,7 +30,7 @@ final class Aftermath {
     final byte[] goodbye;
 
     private final byte[] peersKeyAndSalt;
-private long newest;
+    private long newest;
 
     enum News {
         NONE,
@@ -51,10 +52,11 @@ private long newest;
             int version = in.u16();
             long epochAndSequence = in.u64();
             byte[] sealed = in.raw(in.u16());
-            if (epochAndSequence >>> 48 == 1 && epochAndSequence > newest) { // one is enough, which bounds what a forged datagram costs
+            if (epochAndSequence >>> 48 == 1
+                    && epochAndSequence > newest) { // one is enough, which bounds what a forged datagram costs
                 byte[] plain = open(type, version, epochAndSequence, sealed);
                 newest = plain.length > 0 ? epochAndSequence : newest;
-boolean ends = type == ALERT && plain.length == 2 && (plain[0] == FATAL || plain[1] == CLOSE_NOTIFY);
+                boolean ends = type == ALERT && plain.length == 2 && (plain[0] == FATAL || plain[1] == CLOSE_NOTIFY);
                 return ends ? News.GOODBYE : type == HANDSHAKE && plain.length > 0 ? News.REPEAT : News.NONE;
             }
         }
@@ -67,11 +69,22 @@ boolean ends = type == ALERT && plain.length == 2 && (plain[0] == FATAL || plain
         if (length <= 0) {
             return new byte[0];
         }
-        byte[] nonce = new Writer().raw(peersKeyAndSalt, KEY_BYTES, SALT_BYTES).raw(sealed, 0, Long.BYTES).toBytes();
+        byte[] nonce = new Writer()
+                .raw(peersKeyAndSalt, KEY_BYTES, SALT_BYTES)
+                .raw(sealed, 0, Long.BYTES)
+                .toBytes();
         try {
             Cipher cipher = GcmCiphers.get();
-            cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(peersKeyAndSalt, 0, KEY_BYTES, "AES"), new GCMParameterSpec(8 * TAG_BYTES, nonce));
-            cipher.updateAAD(new Writer().u64(epochAndSequence).u8(type).u16(version).u16(length).toBytes());
+            cipher.init(
+                    Cipher.DECRYPT_MODE,
+                    new SecretKeySpec(peersKeyAndSalt, 0, KEY_BYTES, "AES"),
+                    new GCMParameterSpec(8 * TAG_BYTES, nonce));
+            cipher.updateAAD(new Writer()
+                    .u64(epochAndSequence)
+                    .u8(type)
+                    .u16(version)
+                    .u16(length)
+                    .toBytes());
             return cipher.doFinal(sealed, Long.BYTES, sealed.length - Long.BYTES);
         } catch (AEADBadTagException forged) {
             return new byte[0];

@@ -1,10 +1,13 @@
 package com.stagecast.relay.edge.dtls;
 
 import com.stagecast.relay.protocol.secure.Curves;
-import java.io.IOException;
 import com.stagecast.relay.protocol.secure.Keys;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import java.security.SecureRandom;
+import org.bouncycastle.crypto.BlockCipher;
+import org.bouncycastle.crypto.modes.AEADBlockCipher;
+import org.bouncycastle.crypto.modes.GCMBlockCipher;
+import org.bouncycastle.crypto.modes.gcm.BasicGCMMultiplier;
 import org.bouncycastle.tls.AlertDescription;
 import org.bouncycastle.tls.DigitallySigned;
 import org.bouncycastle.tls.NamedGroup;
@@ -20,10 +23,7 @@ import org.bouncycastle.tls.crypto.TlsStreamVerifier;
 import org.bouncycastle.tls.crypto.TlsVerifier;
 import org.bouncycastle.tls.crypto.impl.bc.BcTlsCertificate;
 import org.bouncycastle.tls.crypto.impl.bc.BcTlsCrypto;
-import org.bouncycastle.crypto.BlockCipher;
-import org.bouncycastle.crypto.modes.AEADBlockCipher;
-import org.bouncycastle.crypto.modes.GCMBlockCipher;
-import org.bouncycastle.crypto.modes.gcm.BasicGCMMultiplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The library's cryptography, with the curves done by BoringSSL where a server has that. In Java they are half of a handshake,

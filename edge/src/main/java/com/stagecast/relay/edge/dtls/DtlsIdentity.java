@@ -1,39 +1,21 @@
 package com.stagecast.relay.edge.dtls;
 
-import java.security.GeneralSecurityException;
-import org.jspecify.annotations.Nullable;
-import org.bouncycastle.tls.crypto.TlsStreamSigner;
-import org.bouncycastle.tls.crypto.TlsSigner;
-import org.bouncycastle.tls.DefaultTlsCredentialedSigner;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import java.security.spec.ECGenParameterSpec;
-import java.security.KeyPairGenerator;
-import java.security.KeyPair;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.security.SecureRandom;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
-import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
-import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
-import org.bouncycastle.cert.bc.BcX509v3CertificateBuilder;
-import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
-import org.bouncycastle.crypto.BlockCipher;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.crypto.digests.SHA256Digest;
-import org.bouncycastle.crypto.generators.ECKeyPairGenerator;
-import org.bouncycastle.crypto.modes.AEADBlockCipher;
-import org.bouncycastle.crypto.modes.GCMBlockCipher;
-import org.bouncycastle.crypto.modes.gcm.BasicGCMMultiplier;
-import org.bouncycastle.crypto.params.ECKeyGenerationParameters;
-import org.bouncycastle.crypto.params.ECNamedDomainParameters;
-import org.bouncycastle.operator.DefaultDigestAlgorithmIdentifierFinder;
 import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.tls.Certificate;
+import org.bouncycastle.tls.DefaultTlsCredentialedSigner;
 import org.bouncycastle.tls.HashAlgorithm;
 import org.bouncycastle.tls.SignatureAlgorithm;
 import org.bouncycastle.tls.SignatureAndHashAlgorithm;
@@ -41,32 +23,38 @@ import org.bouncycastle.tls.TlsContext;
 import org.bouncycastle.tls.TlsCredentials;
 import org.bouncycastle.tls.crypto.TlsCertificate;
 import org.bouncycastle.tls.crypto.TlsCryptoParameters;
-import org.bouncycastle.tls.crypto.impl.bc.BcDefaultTlsCredentialedSigner;
+import org.bouncycastle.tls.crypto.TlsSigner;
+import org.bouncycastle.tls.crypto.TlsStreamSigner;
 import org.bouncycastle.tls.crypto.impl.bc.BcTlsCrypto;
+import org.jspecify.annotations.Nullable;
 
 /** A fresh self-signed certificate. WebRTC peers trust it for its fingerprint in the answer, and for nothing else. */
 public final class DtlsIdentity {
     private static final Duration VALIDITY = Duration.ofDays(3650);
 
     private final BcTlsCrypto crypto = new DtlsCrypto();
-private final TlsSigner signer;
+    private final TlsSigner signer;
     private final Certificate chain;
     private final byte[] fingerprint;
 
     private record Signer(Ecdsa key) implements TlsSigner {
-@Override
-public byte[] generateRawSignature(SignatureAndHashAlgorithm algorithm, byte[] hash) { return key.sign(hash); }
+        @Override
+        public byte[] generateRawSignature(SignatureAndHashAlgorithm algorithm, byte[] hash) {
+            return key.sign(hash);
+        }
 
-@Override
-public @Nullable TlsStreamSigner getStreamSigner(SignatureAndHashAlgorithm algorithm) { return null; }
-}
+        @Override
+        public @Nullable TlsStreamSigner getStreamSigner(SignatureAndHashAlgorithm algorithm) {
+            return null;
+        }
+    }
 
-public DtlsIdentity() {
-try {
-KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-generator.initialize(new ECGenParameterSpec("secp256r1"));
-KeyPair keys = generator.generateKeyPair();
-signer = new Signer(new Ecdsa(keys.getPrivate()));
+    public DtlsIdentity() {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            KeyPair keys = generator.generateKeyPair();
+            signer = new Signer(new Ecdsa(keys.getPrivate()));
             chain = new Certificate(new TlsCertificate[] {crypto.createCertificate(selfSign(keys))});
             fingerprint = fingerprintOf(chain);
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
@@ -102,7 +90,7 @@ signer = new Signer(new Ecdsa(keys.getPrivate()));
     private static byte[] selfSign(KeyPair keys) throws IOException, OperatorCreationException {
         X500Name name = new X500Name("CN=stagecast");
         Instant now = Instant.now();
-        
+
         return new JcaX509v3CertificateBuilder(
                         name,
                         BigInteger.valueOf(now.toEpochMilli()),
@@ -110,8 +98,7 @@ signer = new Signer(new Ecdsa(keys.getPrivate()));
                         Date.from(now.plus(VALIDITY)),
                         name,
                         keys.getPublic())
-                .build(new JcaContentSignerBuilder("SHA256withECDSA")
-                        .build(keys.getPrivate()))
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
                 .getEncoded();
     }
 }

@@ -5,11 +5,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.bouncycastle.tls.DTLSTransport;
 import org.bouncycastle.tls.DatagramTransport;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class DtlsSession {
     private static final int SEND_BYTES = 1200;
     private static final int RECEIVE_BYTES = 2048;
-    
+
     private static final int DTLS_1_2 = 0xfefd;
 
     /** What the record of a first hello may say. */
@@ -35,8 +31,8 @@ public final class DtlsSession {
     private final Executor machine;
     private final Events events;
     private final Inbox inbox = new Inbox();
-private @Nullable Aftermath aftermath;
-private boolean started;
+    private @Nullable Aftermath aftermath;
+    private boolean started;
     private volatile boolean peerHasFinished;
     private volatile boolean closed;
 
@@ -59,19 +55,25 @@ private boolean started;
 
     /** Does nothing if it was called before. */
     public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
-        if (!started) { started = true;
-                    Thread.startVirtualThread(() -> negotiate(new Negotiation(identity, peerFingerprint), asClient));
+        if (!started) {
+            started = true;
+            Thread.startVirtualThread(() -> negotiate(new Negotiation(identity, peerFingerprint), asClient));
         }
     }
 
     /** Returns false if the datagram was dropped, because it is not DTLS or the handshake is too far behind. */
     public boolean onDatagram(byte[] datagram) {
         boolean queued = holdsOnlyRecords(datagram) && inbox.offer(datagram);
-        if (aftermath != null) { readRecords(aftermath); }
-return queued; }
+        if (aftermath != null) {
+            readRecords(aftermath);
+        }
+        return queued;
+    }
 
-/** For any thread: waits until the handshake has dealt with all that has come, and says whether it did so in time. */
-public boolean awaitAnswer() { return inbox.awaitIdle(); }
+    /** For any thread: waits until the handshake has dealt with all that has come, and says whether it did so in time. */
+    public boolean awaitAnswer() {
+        return inbox.awaitIdle();
+    }
 
     /** A packet has opened under the likely keys, so the peer needs nothing repeated. */
     public void onPeerFinished() {
@@ -80,9 +82,11 @@ public boolean awaitAnswer() { return inbox.awaitIdle(); }
 
     /** Stops. A peer that is not told may carry on with another server that holds the same keys. */
     public void close(boolean tellPeer) {
-        if (aftermath != null && tellPeer && !closed) { events.send(aftermath.goodbye); }
-closed = true;
-inbox.close();
+        if (aftermath != null && tellPeer && !closed) {
+            events.send(aftermath.goodbye);
+        }
+        closed = true;
+        inbox.close();
     }
 
     /** The library ends the session for a reserved version number, which anybody can write into a record's header. */
@@ -109,26 +113,36 @@ inbox.close();
         try {
             DTLSTransport transport = negotiation.run(asClient, pipe);
             byte[] lastFlight = asClient ? new byte[0] : pipe.flight.toByteArray();
-pipe.flush();
-transport.close();
-Aftermath left = new Aftermath(lastFlight, pipe.flight.toByteArray(), negotiation.peersKeyAndSalt());
-machine.execute(() -> { if (!closed) { aftermath = left;
+            pipe.flush();
+            transport.close();
+            Aftermath left = new Aftermath(lastFlight, pipe.flight.toByteArray(), negotiation.peersKeyAndSalt());
+            machine.execute(() -> {
+                if (!closed) {
+                    aftermath = left;
                     events.onKeys(negotiation.keys());
                 }
             });
         } catch (IOException e) {
             pipe.flush();
-            machine.execute(this::onPeerGone); } finally { inbox.close(); }
+            machine.execute(this::onPeerGone);
+        } finally {
+            inbox.close();
+        }
     }
 
     private void readRecords(Aftermath left) {
-for (byte[] datagram = inbox.poll(); datagram != null && !closed; datagram = inbox.poll()) {
-Aftermath.News news = left.read(datagram);
-if (news == Aftermath.News.GOODBYE) { events.send(left.goodbye); onPeerGone(); }
-else if (news == Aftermath.News.REPEAT && left.lastFlight.length > 0) { events.send(left.lastFlight); }
-} }
+        for (byte[] datagram = inbox.poll(); datagram != null && !closed; datagram = inbox.poll()) {
+            Aftermath.News news = left.read(datagram);
+            if (news == Aftermath.News.GOODBYE) {
+                events.send(left.goodbye);
+                onPeerGone();
+            } else if (news == Aftermath.News.REPEAT && left.lastFlight.length > 0) {
+                events.send(left.lastFlight);
+            }
+        }
+    }
 
-private void onPeerGone() {
+    private void onPeerGone() {
         if (!closed) {
             closed = true;
             events.onClosed();
@@ -154,15 +168,13 @@ private void onPeerGone() {
         public int receive(byte[] buffer, int offset, int length, int waitMs) throws IOException {
             flush();
             byte[] datagram = inbox.take(waitMs);
-if (datagram == null) {
+            if (datagram == null) {
                 return -1;
             }
             int count = Math.min(length, datagram.length);
             System.arraycopy(datagram, 0, buffer, offset, count);
             return count;
         }
-
-        
 
         @Override
         public void send(byte[] buffer, int offset, int length) {

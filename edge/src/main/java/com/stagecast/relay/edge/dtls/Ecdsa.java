@@ -1,14 +1,14 @@
 package com.stagecast.relay.edge.dtls;
 
 import java.security.GeneralSecurityException;
-import org.jspecify.annotations.Nullable;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.Provider;
 import java.security.Security;
 import java.security.Signature;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** The signature and the check of a DTLS handshake. A server puts BoringSSL in the JDK's place, at any moment. */
 public final class Ecdsa {

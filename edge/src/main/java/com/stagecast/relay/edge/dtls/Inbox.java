@@ -1,12 +1,13 @@
 package com.stagecast.relay.edge.dtls;
 
-import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import com.stagecast.relay.protocol.wire.Timing;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** The datagrams that wait for a handshake's thread, and whether that is at work. Any thread may use it. */
 final class Inbox {
     private static final int MAX_WAITING = 16;

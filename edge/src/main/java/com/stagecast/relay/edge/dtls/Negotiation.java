@@ -47,7 +47,7 @@ final class Negotiation {
     private Profile profile = Profile.AES_128_GCM;
     private @Nullable TlsContext clientsContext;
     private @Nullable SrtpKeys keys;
-private byte[] peersKeyAndSalt = {};
+    private byte[] peersKeyAndSalt = {};
 
     Negotiation(DtlsIdentity identity, byte[] peerFingerprint) {
         this.identity = identity;
@@ -66,10 +66,12 @@ private byte[] peersKeyAndSalt = {};
     }
 
     /** What the peer seals its DTLS records with. Valid once {@link #run} has returned. */
-byte[] peersKeyAndSalt() { return peersKeyAndSalt; }
+    byte[] peersKeyAndSalt() {
+        return peersKeyAndSalt;
+    }
 
-/**
- * A client knows the keys once it has written its last flight, as in RFC 7918. The server has signed its share of
+    /**
+     * A client knows the keys once it has written its last flight, as in RFC 7918. The server has signed its share of
      * them by then, so a packet that opens under them does for its last word. Null before that, and for a server.
      */
     @Nullable
@@ -114,15 +116,23 @@ byte[] peersKeyAndSalt() { return peersKeyAndSalt; }
     /** The library forgets the master secret as soon as the handshake's last callback returns. */
     private void exportKeys(TlsContext context) {
         keys = split(context.exportKeyingMaterial(ExporterLabel.dtls_srtp, null, materialBytes()), context.isServer());
-SecurityParameters agreed = context.getSecurityParametersConnection();
-byte[] randoms = new Writer().raw(agreed.getServerRandom()).raw(agreed.getClientRandom()).toBytes();
-int key = Aftermath.KEY_BYTES;
-int salt = Aftermath.SALT_BYTES;
-// RFC 5246, 6.3: the client's key, the server's key, and then their salts.
-byte[] block = TlsUtils.PRF(agreed, agreed.getMasterSecret(), ExporterLabel.key_expansion, randoms, 2 * (key + salt)).extract();
-int peer = context.isServer() ? 0 : 1;
-peersKeyAndSalt = new Writer().raw(block, peer * key, key).raw(block, 2 * key + peer * salt, salt).toBytes();
-}
+        SecurityParameters agreed = context.getSecurityParametersConnection();
+        byte[] randoms = new Writer()
+                .raw(agreed.getServerRandom())
+                .raw(agreed.getClientRandom())
+                .toBytes();
+        int key = Aftermath.KEY_BYTES;
+        int salt = Aftermath.SALT_BYTES;
+        // RFC 5246, 6.3: the client's key, the server's key, and then their salts.
+        byte[] block = TlsUtils.PRF(
+                        agreed, agreed.getMasterSecret(), ExporterLabel.key_expansion, randoms, 2 * (key + salt))
+                .extract();
+        int peer = context.isServer() ? 0 : 1;
+        peersKeyAndSalt = new Writer()
+                .raw(block, peer * key, key)
+                .raw(block, 2 * key + peer * salt, salt)
+                .toBytes();
+    }
 
     private int materialBytes() {
         return 2 * (SrtpKey.KEY_BYTES + profile.saltBytes);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.http;
 
-import com.stagecast.relay.protocol.env.Address;
 import static com.stagecast.relay.edge.http.MediaTypes.SDP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +14,7 @@ import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Request;
 import com.stagecast.relay.host.http.Response;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reason;
 import java.net.URI;
 import java.security.SecureRandom;
@@ -92,7 +92,11 @@ public final class Signalling {
                         .now();
             }
             return listens
-                    ? open(request, true, offer.iceFragment(), (token, client) -> openers.play(Address.of(request.remote()), token, offer, client))
+                    ? open(
+                            request,
+                            true,
+                            offer.iceFragment(),
+                            (token, client) -> openers.play(Address.of(request.remote()), token, offer, client))
                     : publish(request, offer);
         } catch (SdpException e) {
             return Response.text(400, e.getMessage() + "\n").now();
@@ -140,7 +144,9 @@ public final class Signalling {
         }
         Redirect redirect = listens && request.query("moved") == null ? new Redirect(token, request.body()) : null;
         Call call = new Call(redirect, iceFragment, sessionsFrom(request));
-        Runnable knock = listens ? () -> opener.accept(token, call) : () -> doorman.admit(request.remote(), call, admitted -> opener.accept(token, admitted));
+        Runnable knock = listens
+                ? () -> opener.accept(token, call)
+                : () -> doorman.admit(request.remote(), call, admitted -> opener.accept(token, admitted));
         var _ = CompletableFuture.runAsync(knock, loop).exceptionally(bug -> {
             call.response.completeExceptionally(bug);
             return null;

@@ -77,9 +77,13 @@ public record Stun(
             return ByteBuffer.wrap(transaction).getLong();
         }
         boolean isOurs = username.indexOf(':') == 16;
-for (int i = 0; isOurs && i < 16; i++) { isOurs = HexFormat.isHexDigit(username.charAt(i)); }
-if (!isOurs) { throw new MalformedException("the STUN username is none of ours"); }
-return HexFormat.fromHexDigitsToLong(username, 0, 16);
+        for (int i = 0; isOurs && i < 16; i++) {
+            isOurs = HexFormat.isHexDigit(username.charAt(i));
+        }
+        if (!isOurs) {
+            throw new MalformedException("the STUN username is none of ours");
+        }
+        return HexFormat.fromHexDigitsToLong(username, 0, 16);
     }
 
     public boolean isSignedWith(String password) {

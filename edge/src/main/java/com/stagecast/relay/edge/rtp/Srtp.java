@@ -26,9 +26,9 @@ public final class Srtp {
     private static final int ENCRYPTED = 1 << 31;
 
     /** Finding a cipher costs many times what deriving a key with it does. */
-private static final ThreadLocal<Cipher> DERIVATION = ThreadLocal.withInitial(Srtp::counterMode);
+    private static final ThreadLocal<Cipher> DERIVATION = ThreadLocal.withInitial(Srtp::counterMode);
 
-private final SecretKeySpec key;
+    private final SecretKeySpec key;
     private final byte[] salt;
     private final byte[] nonce;
     private final Transform transform;
@@ -170,9 +170,14 @@ private final SecretKeySpec key;
     }
 
     private static Cipher counterMode() {
-try { return Cipher.getInstance("AES/CTR/NoPadding"); } catch (GeneralSecurityException e) { throw new IllegalStateException("every JDK has AES", e); } }
+        try {
+            return Cipher.getInstance("AES/CTR/NoPadding");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has AES", e);
+        }
+    }
 
-/** RFC 7714. */
+    /** RFC 7714. */
     private final class Gcm implements Transform {
         @Override
         public int tagBytes() {

@@ -23,8 +23,8 @@ public final class Description {
     private static final Pattern MAX_PTIME = Pattern.compile("[ ;]maxptime=(\\d+)");
     private static final Pattern SHA_256 = Pattern.compile("(?i)sha-256 [0-9a-f]{2}(:[0-9a-f]{2}){31}");
     private static final Pattern ICE_TEXT = Pattern.compile("[A-Za-z0-9+/=_-]{4,256}");
-private static final Pattern MID = Pattern.compile("[\\w.-]{1,32}");
-private static final Pattern PORT_ZERO = Pattern.compile("0+(/.*)?");
+    private static final Pattern MID = Pattern.compile("[\\w.-]{1,32}");
+    private static final Pattern PORT_ZERO = Pattern.compile("0+(/.*)?");
 
     private final List<Section> sections;
     private final Section audio;

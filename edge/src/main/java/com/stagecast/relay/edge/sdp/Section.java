@@ -1,9 +1,9 @@
 package com.stagecast.relay.edge.sdp;
 
-import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +31,8 @@ record Section(String kind, boolean disabled, String protocol, String firstForma
     /** The values of every {@code a=name:value} line. */
     Stream<String> values(String name) {
         String prefix = name + ":";
-return attributes.stream().filter(line -> line.startsWith(prefix))
+        return attributes.stream()
+                .filter(line -> line.startsWith(prefix))
                 .map(line -> line.substring(name.length() + 1));
     }
 

@@ -54,9 +54,11 @@ public interface Session {
             boolean yielding,
             boolean late,
             boolean ready,
-            long boundTo, int packets) {
-public static Status ofListener(long room, String participant, long ageNs, boolean standby, boolean move, int packets) {
-return new Status(room, participant, false, ageNs, standby, move, false, false, false, false, 0, packets);
+            long boundTo,
+            int packets) {
+        public static Status ofListener(
+                long room, String participant, long ageNs, boolean standby, boolean move, int packets) {
+            return new Status(room, participant, false, ageNs, standby, move, false, false, false, false, 0, packets);
         }
 
         public static Status ofSpeaker(

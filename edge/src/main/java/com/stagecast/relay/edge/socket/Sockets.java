@@ -51,12 +51,8 @@ public final class Sockets {
 
     public void addTo(Routes routes, Doorman doorman, Speaking speaker, Resources resources, Address ownVoice) {
         SocketListeners listeners = new SocketListeners(this);
-        routes.webSocket(
-                "/v1/listen",
-                request -> listening(listeners, request));
-        routes.webSocket(
-                "/v1/standby",
-                request -> standingBy(listeners, wantsPlaces(request)));
+        routes.webSocket("/v1/listen", request -> listening(listeners, request));
+        routes.webSocket("/v1/standby", request -> standingBy(listeners, wantsPlaces(request)));
         routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
@@ -75,16 +71,24 @@ public final class Sockets {
     private BrowserSocket speaking(Doorman doorman, Speaking speaker, Request request) {
         Declaration declared = Declaration.of(request);
         InetSocketAddress remote = request.remote();
-return new BrowserSocket(this, (token, _, client) -> doorman.admit(remote, client, admitted -> speaker.open(token, declared, admitted))); }
+        return new BrowserSocket(
+                this,
+                (token, _, client) ->
+                        doorman.admit(remote, client, admitted -> speaker.open(token, declared, admitted)));
+    }
 
-/** The socket must not keep the request, which may be large. */
-private BrowserSocket listening(SocketListeners listeners, Request request) {
-Address from = Address.of(request.remote());
-boolean withPlaces = wantsPlaces(request);
-return new BrowserSocket(this, (token, channel, client) -> listeners.seat(from, token, withPlaces, channel, client)); }
+    /** The socket must not keep the request, which may be large. */
+    private BrowserSocket listening(SocketListeners listeners, Request request) {
+        Address from = Address.of(request.remote());
+        boolean withPlaces = wantsPlaces(request);
+        return new BrowserSocket(
+                this, (token, channel, client) -> listeners.seat(from, token, withPlaces, channel, client));
+    }
 
-private BrowserSocket standingBy(SocketListeners listeners, boolean withPlaces) {
-return new BrowserSocket(this, (ticket, channel, client) -> listeners.standBy(ticket, withPlaces, channel, client)); }
+    private BrowserSocket standingBy(SocketListeners listeners, boolean withPlaces) {
+        return new BrowserSocket(
+                this, (ticket, channel, client) -> listeners.standBy(ticket, withPlaces, channel, client));
+    }
 
     Seconds secondsOn(EventExecutor thread) {
         return seconds.computeIfAbsent(thread, _ -> new Seconds(thread, env));

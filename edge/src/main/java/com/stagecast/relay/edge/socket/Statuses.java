@@ -54,8 +54,10 @@ final class Statuses {
                 json.writeStringField("speaker", room.floor().speaker());
                 json.writeEndObject();
             }
-            if (status.packets() > 0) { json.writeNumberField("packets", status.packets()); }
-if (status.speaks()) {
+            if (status.packets() > 0) {
+                json.writeNumberField("packets", status.packets());
+            }
+            if (status.speaks()) {
                 json.writeBooleanField("ready", status.ready());
                 json.writeNumberField("boundTo", status.boundTo());
                 json.writeStringField("machine", sockets.self.machine());

@@ -112,9 +112,11 @@ public final class Connection {
     }
 
     /** It is dropped while the client has not proved any address. */
-public void send(Writer packet) {
-Address path = ice.path();
-if (path != null) { env.send(path, packet.array(), packet.length()); }
+    public void send(Writer packet) {
+        Address path = ice.path();
+        if (path != null) {
+            env.send(path, packet.array(), packet.length());
+        }
     }
 
     /** A client that is not told keeps listening to the standby. */
@@ -145,7 +147,9 @@ if (path != null) { env.send(path, packet.array(), packet.length()); }
         ice.earn(datagram.length);
         if (handshake == null || !handshake.session.onDatagram(datagram)) {
             env.counters().dropped("unwanted_dtls").increment();
-        } else { handshake.startWith(from); handshake.occupyWorker();
+        } else {
+            handshake.startWith(from);
+            handshake.occupyWorker();
         }
     }
 
@@ -174,7 +178,7 @@ if (path != null) { env.send(path, packet.array(), packet.length()); }
         private final DtlsIdentity identity;
         private final byte[] peerFingerprint;
         private @Nullable Address peer;
-private boolean occupiesWorker;
+        private boolean occupiesWorker;
 
         Handshake(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
             this.identity = identity;
@@ -188,16 +192,18 @@ private boolean occupiesWorker;
         }
 
         /**
- * The handshake runs on a thread of its own, but takes its place among the host's costly work all the same. New joins
- * wait behind that, so they are let in only as fast as their handshakes get done.
- */
-void occupyWorker() {
-if (!occupiesWorker && !secured) {
-occupiesWorker = true;
-env.offload(session::awaitAnswer, false, _ -> occupiesWorker = false);
-} }
+         * The handshake runs on a thread of its own, but takes its place among the host's costly work all the same. New joins
+         * wait behind that, so they are let in only as fast as their handshakes get done.
+         */
+        void occupyWorker() {
+            if (!occupiesWorker && !secured) {
+                occupiesWorker = true;
+                env.offload(session::awaitAnswer, false, _ -> occupiesWorker = false);
+            }
+        }
 
-@Override public void send(byte[] datagram) {
+        @Override
+        public void send(byte[] datagram) {
             if (peer != null) {
                 ice.send(peer, datagram, datagram.length);
             }

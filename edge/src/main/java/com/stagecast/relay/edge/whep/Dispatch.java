@@ -1,7 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.media.voice.load.Pace;
-import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Writer;

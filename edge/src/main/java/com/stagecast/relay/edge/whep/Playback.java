@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.whep;
 
-import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
@@ -15,6 +14,7 @@ import com.stagecast.relay.media.roster.Reservation;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.media.voice.local.SeatEvents;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** WHEP on one voice server: the players that called it, and those that it stands by for. */
 public final class Playback {
-    
+
     private static final long TEND_INTERVAL_NS = 500 * Timing.MS;
 
     final Env env;
@@ -45,7 +45,7 @@ public final class Playback {
     private final VoiceServer voice;
     private final Marks marks;
     private final Standby standby;
-    
+
     private final List<Transmitter> transmitters;
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
@@ -70,7 +70,7 @@ public final class Playback {
         this.port = port;
         this.timers = timers;
         outbox = new Outbox(env, voice.mesh(), timers);
-        
+
         this.transmitters = transmitters;
         marks = new Marks(voice.mesh());
         standby = new Standby(this, self.name(), voice);
@@ -78,8 +78,8 @@ public final class Playback {
     }
 
     /** Asks the voice server for a seat, and answers the offer once it has one. */
-public void play(Address from, String token, Description offer, Client client) {
-new Application(offer, client).submit(from, Credential.parse(token));
+    public void play(Address from, String token, Description offer, Client client) {
+        new Application(offer, client).submit(from, Credential.parse(token));
     }
 
     public long onTick(long nowNs) {
@@ -272,14 +272,12 @@ new Application(offer, client).submit(from, Credential.parse(token));
 
     private final class Application implements SeatEvents {
         private final Client client;
-        
 
         /** Up to 64 KiB of the client's choosing, which must not last as long as its seat does. */
         private @Nullable Description unanswered;
 
         private LocalListeners.Handle seat = () -> {};
         private @Nullable Player player;
-        
 
         Application(Description offer, Client client) {
             unanswered = offer;
@@ -292,6 +290,7 @@ new Application(offer, client).submit(from, Credential.parse(token));
 
         @Override
         public void onSeated(long room, String participant, byte[] pass) {
+            voice.threadPace().onJoin(env.nowNs());
             Player.Admission admission = new Player.Admission(seat, room, participant, pass);
             Description offer = Objects.requireNonNull(unanswered);
             unanswered = null;
@@ -304,7 +303,7 @@ new Application(offer, client).submit(from, Credential.parse(token));
         @Override
         public void onEnded(Reason reason, int retryMs) {
             if (player == null) {
-                
+
                 client.onEnded(reason, retryMs);
             } else {
                 player.onSeatEnded(reason);

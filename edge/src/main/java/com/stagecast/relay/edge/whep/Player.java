@@ -197,7 +197,13 @@ final class Player implements Session, Connection.Events {
         boolean hasStandby = standbyHasKeys && cohort.hasLiveStandby();
         // A connection cannot be given another standby, even if its own was dead before it had the keys.
         boolean move = mustMove || cohort.needsAnotherStandby() || cohort.couldHaveBetterStandby();
-        return Status.ofListener(admission.room(), admission.participant(), cohort.ageNs(), hasStandby, move, track == null ? 0 : track.packets());
+        return Status.ofListener(
+                admission.room(),
+                admission.participant(),
+                cohort.ageNs(),
+                hasStandby,
+                move,
+                track == null ? 0 : track.packets());
     }
 
     @Override

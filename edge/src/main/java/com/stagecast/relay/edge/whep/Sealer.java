@@ -48,8 +48,7 @@ final class Sealer {
         Writer out = dispatch.scratch.clear();
         new RtpHeader(false, place.afterSilence(), type, (int) index, place.timestamp(), Track.SSRC).write(out);
         srtp.seal(out, red == null ? packet.payload() : red, index);
-        dispatch.send(
-                path, out);
+        dispatch.send(path, out);
         dispatch.redundant += red == null ? 0 : 1;
         dispatch.frames += packet.frames();
         dispatch.datagrams++;

@@ -61,9 +61,11 @@ final class Track {
         return !opened.isEmpty();
     }
 
-    int packets() { return cohort.sent().packets() - before.packets(); }
+    int packets() {
+        return cohort.sent().packets() - before.packets();
+    }
 
-boolean isStrained() {
+    boolean isStrained() {
         return losses.isStrained();
     }
 

@@ -1,7 +1,5 @@
 package com.stagecast.relay.edge.dtls;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.testing.KnownIssue;
@@ -13,6 +11,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @RealTime
 class DtlsSessionTest {
@@ -29,7 +29,7 @@ class DtlsSessionTest {
         End peer;
         boolean secured;
         boolean losesLastFlight;
-boolean toldGoodbye;
+        boolean toldGoodbye;
         SrtpKeys likely;
         SrtpKeys agreed;
 
@@ -55,7 +55,7 @@ boolean toldGoodbye;
         @Override
         public void onClosed() {
             assertThat(secured).as("the handshake succeeded").isTrue();
-toldGoodbye = true;
+            toldGoodbye = true;
         }
     }
 
@@ -136,40 +136,46 @@ toldGoodbye = true;
     }
 
     @Test
-@Timeout(60)
-void aServerRepeatsItsLostLastFlightWhenTheClientsComesAgain() throws InterruptedException {
-server.losesLastFlight = true;
-start();
-while (!server.secured) { machine.take().run(); }
-server.losesLastFlight = false;
-while (!client.secured) { machine.take().run(); }
+    @Timeout(60)
+    void aServerRepeatsItsLostLastFlightWhenTheClientsComesAgain() throws InterruptedException {
+        server.losesLastFlight = true;
+        start();
+        while (!server.secured) {
+            machine.take().run();
+        }
+        server.losesLastFlight = false;
+        while (!client.secured) {
+            machine.take().run();
+        }
 
-assertThat(client.agreed.receiving()).usingRecursiveComparison().isEqualTo(server.agreed.sending());
-}
+        assertThat(client.agreed.receiving()).usingRecursiveComparison().isEqualTo(server.agreed.sending());
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-@Timeout(60)
-void aGoodbyeEndsTheSessionUnlessItWasAltered(boolean byClient) throws InterruptedException {
-start();
-while (!client.secured || !server.secured) { machine.take().run(); }
-End leaver = byClient ? client : server;
-leaver.losesLastFlight = true;
-leaver.session.close(true);
-byte[] goodbye = leaver.sent.getLast();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @Timeout(60)
+    void aGoodbyeEndsTheSessionUnlessItWasAltered(boolean byClient) throws InterruptedException {
+        start();
+        while (!client.secured || !server.secured) {
+            machine.take().run();
+        }
+        End leaver = byClient ? client : server;
+        leaver.losesLastFlight = true;
+        leaver.session.close(true);
+        byte[] goodbye = leaver.sent.getLast();
 
-for (int i = 0; i < goodbye.length; i++) {
-byte[] altered = goodbye.clone();
-altered[i] ^= 1;
-leaver.peer.session.onDatagram(altered);
-}
-assertThat(leaver.peer.toldGoodbye).isFalse();
+        for (int i = 0; i < goodbye.length; i++) {
+            byte[] altered = goodbye.clone();
+            altered[i] ^= 1;
+            leaver.peer.session.onDatagram(altered);
+        }
+        assertThat(leaver.peer.toldGoodbye).isFalse();
 
-leaver.peer.session.onDatagram(goodbye);
-assertThat(leaver.peer.toldGoodbye).isTrue();
-}
+        leaver.peer.session.onDatagram(goodbye);
+        assertThat(leaver.peer.toldGoodbye).isTrue();
+    }
 
-private void start() {
+    private void start() {
         client.peer = server;
         server.peer = client;
         server.session.start(server.identity, client.identity.fingerprint(), false);

@@ -1,12 +1,12 @@
 package com.stagecast.relay.host.http;
 
 import com.stagecast.relay.host.linux.Priority;
-import java.util.concurrent.ThreadFactory;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.FairQueue;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -19,13 +19,16 @@ final class Handshakes {
     Handshakes(int threads, Stack stack) {
         mostWaiting = threads * stack.mostWaitingHandshakes();
         ThreadFactory named = new DefaultThreadFactory("tls", true);
-pool = new ThreadPoolExecutor(
+        pool = new ThreadPoolExecutor(
                 threads,
                 threads,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                work -> named.newThread(() -> { Priority.NEWCOMERS.take(); work.run(); }));
+                work -> named.newThread(() -> {
+                    Priority.NEWCOMERS.take();
+                    work.run();
+                }));
         pool.allowCoreThreadTimeOut(true);
     }
 

@@ -12,8 +12,8 @@ public enum Priority {
     /** For a thread that carries audio but also shakes hands: ahead of ordinary threads, and well behind audio. */
     MIXED(-7),
 
-/** For the first step of a join. It gets a sixth of an ordinary thread's share, so joins that have begun are finished first. */
-NEWCOMERS(8);
+    /** For the first step of a join. It gets a sixth of an ordinary thread's share, so joins that have begun are finished first. */
+    NEWCOMERS(8);
 
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int FLAGS = 8;

@@ -26,8 +26,6 @@ public interface Env {
         }
     }
 
-    
-
     /** Runs a task on the machine's thread, after the current call has returned. */
     void post(Runnable task);
 

@@ -21,19 +21,22 @@ public final class Mailbox {
 
     private final @Nullable Env receiver;
     private final int tasksPerTurn;
-private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger size = new AtomicInteger();
 
     private Mailbox(@Nullable Env receiver, int tasksPerTurn) {
-this.tasksPerTurn = tasksPerTurn;
+        this.tasksPerTurn = tasksPerTurn;
         this.receiver = receiver;
     }
 
     public static Mailbox to(Env receiver) {
-        return to(receiver, TASKS_PER_TURN); }
+        return to(receiver, TASKS_PER_TURN);
+    }
 
-/** For tasks that take much longer than a datagram. */
-public static Mailbox to(Env receiver, int tasksPerTurn) { return new Mailbox(receiver, tasksPerTurn); }
+    /** For tasks that take much longer than a datagram. */
+    public static Mailbox to(Env receiver, int tasksPerTurn) {
+        return new Mailbox(receiver, tasksPerTurn);
+    }
 
     public boolean isDirect() {
         return receiver == null;

@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import java.util.List;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
@@ -17,6 +16,7 @@ import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Puts the edges on a voice server's thread. */
 final class Edges {

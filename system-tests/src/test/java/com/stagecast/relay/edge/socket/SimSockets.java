@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.socket;
 
-import com.stagecast.relay.protocol.env.Address;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
@@ -9,6 +8,7 @@ import com.stagecast.relay.edge.EdgeConfig;
 import com.stagecast.relay.edge.http.Signposts;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBufUtil;
@@ -49,7 +49,10 @@ public final class SimSockets {
         SocketListeners edge = edgeOf(cluster.node(server));
         return new Line(
                 server,
-                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.seat(Address.ipv4(0x0b000001, 1), text, false, channel, client)),
+                new BrowserSocket(
+                        edge.sockets,
+                        (text, channel, client) ->
+                                edge.seat(Address.ipv4(0x0b000001, 1), text, false, channel, client)),
                 token,
                 events);
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.socket;
 
-import com.stagecast.relay.protocol.env.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +11,7 @@ import com.stagecast.relay.edge.socket.SimSockets.Line;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.door.Renewal;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -123,7 +123,10 @@ class SocketListenerTest {
         boolean asked;
 
         Unmoved(int number) {
-            cluster.node(server).machine(VoiceServer.class).local().seat(Address.ipv4(0x0b000001, 1), token("fan " + number), new byte[0], this);
+            cluster.node(server)
+                    .machine(VoiceServer.class)
+                    .local()
+                    .seat(Address.ipv4(0x0b000001, 1), token("fan " + number), new byte[0], this);
             run(2);
         }
 

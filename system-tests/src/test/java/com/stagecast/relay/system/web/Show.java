@@ -44,7 +44,7 @@ final class Show implements Client {
 
     static final Address CALLER = Address.ipv4(0x0b000001, 1);
 
-private static final int OPUS_TOC = 0x78;
+    private static final int OPUS_TOC = 0x78;
     private static final int RED_TYPE = 63;
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();
 

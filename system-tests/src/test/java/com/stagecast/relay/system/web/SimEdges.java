@@ -19,7 +19,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +109,10 @@ final class SimEdges {
         SimProcess socket = cluster.world().spawn(node.node().address().withPort(port == 0 ? ++lastPort : port));
         sockets.get(node.node().name()).add(socket);
         return new Ports.Opened(
-                new SharedThread(node.process(), socket), machine -> socket.run(ticked(machine, socket)), socket::kill, List.of(new SendingThread(node.process(), socket)));
+                new SharedThread(node.process(), socket),
+                machine -> socket.run(ticked(machine, socket)),
+                socket::kill,
+                List.of(new SendingThread(node.process(), socket)));
     }
 
     /** A real loop ticks all of its machines in every turn, whichever of them had work. */
@@ -145,14 +147,22 @@ final class SimEdges {
     }
 
     /** A shard that sends from the socket. */
-private final class SendingThread extends SharedThread {
-SendingThread(SimProcess owner, SimProcess socket) { super(owner, socket); }
+    private final class SendingThread extends SharedThread {
+        SendingThread(SimProcess owner, SimProcess socket) {
+            super(owner, socket);
+        }
 
-@Override public void post(Runnable task) {
-if (sendQueueNs == 0) { task.run(); } else { cluster.world().after(sendQueueNs, task); }
-} }
+        @Override
+        public void post(Runnable task) {
+            if (sendQueueNs == 0) {
+                task.run();
+            } else {
+                cluster.world().after(sendQueueNs, task);
+            }
+        }
+    }
 
-/** A socket that lives on the clock of another process. */
+    /** A socket that lives on the clock of another process. */
     private class SharedThread implements Env {
         private final SimProcess owner;
         private final SimProcess socket;

@@ -36,6 +36,10 @@ public final class Pace {
 
     private static final double TIGHT_LOAD = 0.7;
     private static final double EASY_LOAD = 0.55;
+
+    /** Below this, a larger bundle would free too little to be worth its delay. */
+    private static final double SLIGHT_LOAD = 0.25;
+
     private static final double FULL_LOAD = 0.95;
 
     /** Above this, a backlog hardly drains. */
@@ -58,6 +62,7 @@ public final class Pace {
     private int overrunStep;
     private long datagramsSent;
     private boolean rush;
+    private long edgeRushUntilNs = Long.MIN_VALUE;
     private long waitNs;
     private long lastWaitNs;
     private long lastQueueNs;
@@ -187,6 +192,11 @@ public final class Pace {
         rush = true;
     }
 
+    /** The same for browsers. Other threads shake their hands, so this one may look idle on a core that is full. */
+    void onEdgeRush() {
+        edgeRushUntilNs = nowNs + Timing.SECOND;
+    }
+
     /**
      * Call it every {@link #STEP_NS}.
      *
@@ -255,7 +265,8 @@ public final class Pace {
         boolean isStuck = step >= USUAL_FRAMES && estimate.load() > FULL_LOAD && waitNs >= lastWaitNs && lagNs() > 0;
         boolean isShort = isStuck
                 || (step < usualStep && estimate.cpu() > TIGHT_LOAD)
-                || (usualStep >= USUAL_FRAMES && rush && estimate.cpu() > EASY_LOAD);
+                || (usualStep >= USUAL_FRAMES && rush && estimate.cpu() > EASY_LOAD)
+                || (usualStep >= USUAL_FRAMES && nowNs < edgeRushUntilNs && estimate.cpu() > SLIGHT_LOAD);
         return isShort ? step + 1 : step;
     }
 
@@ -265,7 +276,9 @@ public final class Pace {
 
     /** The distance between this bound and the one for rising stops the step from flapping. */
     private boolean wouldFitOneLower() {
-        double bound = step <= usualStep ? EASY_LOAD : sheds() ? 1 : FULL_LOAD;
+        double bound = nowNs < edgeRushUntilNs && !sheds()
+                ? SLIGHT_LOAD
+                : step <= usualStep ? EASY_LOAD : sheds() ? 1 : FULL_LOAD;
         return step > leastStep && estimate.load() * estimate.cost(step - 1) < bound * estimate.cost(step);
     }
 

@@ -89,7 +89,6 @@ public final class LocalListeners {
      * Joins with a token, and a receipt unless that is empty. It waits in the admission queue behind its own host's
      * joins, and goes first if it has a receipt. The seat gets no frames by itself: {@link #subscribe} to its room.
      */
-    
     public PairedHandle seat(Address from, String token, byte[] receipt, SeatEvents events) {
         Application application = new Application(events);
         QueuedJoin join = new QueuedJoin(admission, new JoinRequest(token, receipt), env.nowNs(), application, events);

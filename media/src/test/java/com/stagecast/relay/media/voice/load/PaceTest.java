@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PaceTest {
     private final Pace pace = new Pace(new Counters(), 1);
@@ -75,6 +77,29 @@ class PaceTest {
         queue(2000, 0);
 
         assertThat(pace.sheds()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 1, 0.4, true", "1, 1, 0.4, false", "4, 8, 0.4, false", "4, 1, 0.1, false"})
+    void aRushOfBrowsersRaisesTheBundleWhileItLastsIfThatFreesAnyTime(
+            int joinsPerStep, int threads, double cpu, boolean raises) {
+        Pace automatic = new Pace(new Counters(), 0);
+        ThreadPace edge = new ThreadPace(automatic);
+        edge.setThreads(threads);
+        for (int step = 0; step < 100; step++) {
+            nowNs += 20 * Timing.MS;
+            for (int join = 0; join < joinsPerStep; join++) {
+                edge.onJoin(nowNs);
+            }
+            automatic.adapt(cpu, 0, nowNs);
+        }
+        assertThat(automatic.cycle()).isEqualTo(raises ? Pace.MOST_FRAMES : 1);
+
+        for (int step = 0; step < 600; step++) {
+            nowNs += 20 * Timing.MS;
+            automatic.adapt(0.1, 0, nowNs);
+        }
+        assertThat(automatic.cycle()).isOne();
     }
 
     private void queue(int forMs, int queueMs) {
