@@ -239,6 +239,9 @@ final class Handshakes {
 
         /** A client of 0.3.0 leaves after its second wait, so that one lasts as long as the place does. */
         void onRepeat() {
+            if (role == Role.BROKER) {
+                return; // A speaker has nowhere else to go, and would take any such word for a refusal.
+            }
             long nowNs = env.nowNs();
             if (toldUntilNs - nowNs < QUEUED_SLACK_NS / 4) {
                 toldUntilNs =

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.Suspects;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -26,6 +27,7 @@ final class Authentication {
     private final Statuses statuses;
     private final LongTokens longTokens;
     private final Admitter admitter;
+    private final Suspects forgers = new Suspects();
     private int checking;
 
     /** Takes a speaker whose hello has passed. */
@@ -45,20 +47,27 @@ final class Authentication {
         this.admitter = admitter;
     }
 
-    /** Whether a hello would have to wait, behind this many that are still being opened. */
-    boolean hasQueue(int opening) {
-        return opening + checking >= MAX_CHECKING;
-    }
-
     void onHello(Acceptor.Hello opened, Consumer<Boolean> onChecked) {
         SpeakMessage.Hello hello = SpeakMessage.Hello.read(new Reader(opened.body()));
         if (hello.tokenBytes() == 0) {
             check(opened.session(), hello, onChecked);
         } else if (hello.tokenBytes() <= SpeakMessage.MAX_TOKEN_BYTES) {
-            longTokens.await(opened.session(), hello, whole -> check(opened.session(), whole, onChecked));
+            onChecked.accept(true); // its turn in the queue must not last for as long as a stranger likes
+            awaitToken(opened.session(), hello);
         } else {
             onChecked.accept(false);
             statuses.refuse(opened.session(), Reason.BAD_TOKEN);
+        }
+    }
+
+    private void awaitToken(Session session, SpeakMessage.Hello hello) {
+        if (forgers.admits(session.peer(), env.nowNs())) {
+            longTokens.await(
+                    session,
+                    hello,
+                    whole -> check(session, whole, passed -> forgers.onChecked(session.peer(), passed)));
+        } else {
+            statuses.refuse(session, Reason.OVERLOADED);
         }
     }
 

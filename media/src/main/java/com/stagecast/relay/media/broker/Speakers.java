@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.WallClocks;
@@ -27,6 +28,7 @@ final class Speakers implements Guests {
     private static final long BUSY_FOR_NS = 250 * Timing.MS;
     private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
     private static final long SWEEP_INTERVAL_NS = Timing.SECOND;
+    private static final long QUEUE_STEP_NS = 20 * Timing.MS;
     private static final SpeakMessage[] MESSAGES = SpeakMessage.values();
 
     private final Env env;
@@ -40,7 +42,8 @@ final class Speakers implements Guests {
     private final Statuses statuses;
     private final Authentication authentication;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectLinkedOpenHashMap<>();
-    private boolean turnedAway;
+    private final AdmissionQueue queue;
+    private long stepAtNs;
     private long sweepAtNs;
 
     Speakers(
@@ -60,6 +63,7 @@ final class Speakers implements Guests {
         this.flows = flows;
         this.witness = witness;
         this.homecoming = homecoming;
+        queue = new AdmissionQueue(env, () -> AdmissionQueue.Passage.OPEN);
         uplinks = new Uplinks(env, gate);
         longTokens = new LongTokens(env);
         statuses =
@@ -70,9 +74,12 @@ final class Speakers implements Guests {
 
     @Override
     public long busyForNs(Caller caller, int opening) {
-        boolean hasQueue = authentication.hasQueue(opening);
-        turnedAway |= hasQueue;
-        return hasQueue || bySession.size() >= MAX_CONNECTIONS ? BUSY_FOR_NS : 0;
+        return bySession.size() >= MAX_CONNECTIONS ? BUSY_FOR_NS : 0;
+    }
+
+    @Override
+    public AdmissionQueue queue() {
+        return queue;
     }
 
     @Override
@@ -155,6 +162,10 @@ final class Speakers implements Guests {
 
     long onTick() {
         long now = env.nowNs();
+        if (now >= stepAtNs) {
+            stepAtNs = now + QUEUE_STEP_NS;
+            queue.step(now);
+        }
         if (now >= sweepAtNs) {
             sweepAtNs = now + SWEEP_INTERVAL_NS;
             bySession.values().stream()
@@ -164,7 +175,7 @@ final class Speakers implements Guests {
             microphones.forgetUnused();
             env.counters().get("speakers").set(bySession.size());
         }
-        return Math.min(sweepAtNs, statuses.onTick(now));
+        return Math.min(queue.size() > 0 ? stepAtNs : sweepAtNs, statuses.onTick(now));
     }
 
     /** Brings the records of speakers up to date with what the forwarders have heard. */
@@ -193,8 +204,8 @@ final class Speakers implements Guests {
         microphone.add(connection, env.nowNs());
         bySession.put(session.id(), connection);
         flows.add(connection);
-        if (turnedAway) { // not at the refusal itself, or strangers could keep a broker from being ready
-            turnedAway = false;
+        if (queue.size() > 0) { // only for a genuine speaker, or strangers could keep a broker from being ready
+
             homecoming.onMoreToCome(env.nowNs());
         }
         statuses.claim(connection, session.peer());

@@ -11,6 +11,10 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A voice server's supply of frames: both lanes of each room that it wants, from its cell's bridges. */
@@ -24,6 +28,8 @@ public final class CellFeed {
     private final DeposedLane deposed;
     private final Subscriber laneA;
     private final Subscriber laneB;
+    private final Map<Lane, List<Link>> bridgesByLane = new EnumMap<>(Lane.class);
+    private List<Link> sortedBridges = List.of();
 
     public CellFeed(Env env, Mesh mesh, FrameSink sink) {
         this.mesh = mesh;
@@ -32,6 +38,7 @@ public final class CellFeed {
                 env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), deposed);
         laneB = new Subscriber(
                 env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), deposed);
+        mesh.feed().watch(change -> sortedBridges = change.touchesNodes() ? List.of() : sortedBridges);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() != Role.BRIDGE) {
                 throw new MalformedException("frames come from bridges");
@@ -73,15 +80,28 @@ public final class CellFeed {
     private @Nullable Link bridge(Room room, Lane lane) {
         Link best = null;
         long bestRank = Long.MIN_VALUE;
-        for (Link link : mesh.links(Role.BRIDGE)) {
+        for (Link link : bridges(lane)) {
             long score = HashCommon.murmurHash3(room.id() ^ ((long) link.node().hashCode() << 32)) >>> 1;
             long rank = link.isUp() ? score : ~score;
-            if (rank >= bestRank && isIn(link, lane)) {
+            if (rank >= bestRank) {
                 best = link;
                 bestRank = rank;
             }
         }
         return best;
+    }
+
+    /** Each silent room asks many times a second, so the catalog is consulted only when the links or the nodes change. */
+    private List<Link> bridges(Lane lane) {
+        if (!sortedBridges.equals(mesh.links(Role.BRIDGE))) {
+            sortedBridges = mesh.links(Role.BRIDGE);
+            for (Lane each : Lane.values()) {
+                bridgesByLane.put(
+                        each,
+                        sortedBridges.stream().filter(link -> isIn(link, each)).toList());
+            }
+        }
+        return sortedBridges.isEmpty() ? List.of() : Objects.requireNonNull(bridgesByLane.get(lane));
     }
 
     private boolean isIn(Link bridge, Lane lane) {

@@ -25,7 +25,7 @@ public final class Homecoming {
         settled = env.counters().get(GAUGE);
     }
 
-    /** Speakers come faster than they can be let in, so those who were turned away get their time afresh. */
+    /** Speakers come faster than they can be let in, so those who wait get their time afresh. */
     public void onMoreToCome(long nowNs) {
         if (nowNs < settledAtNs && settledAtNs != Long.MAX_VALUE) {
             settledAtNs = nowNs + TAKES_NS;

@@ -98,6 +98,21 @@ class BusyBrokerTest {
     }
 
     @Test
+    @Slow
+    void aSpareHasLetInThousandsOfSpeakersByTheTimeThatItGetsTheSlot() {
+        List<Stage.Caster> guests = seatGuests(3000);
+        stage.cluster.nodes(Role.BROKER).forEach(broker -> broker.process().setWorkNs(100_000));
+        Node dead = stage.broker(Lane.A);
+        Address spare = stage.cluster.node("broker-a2").process().address();
+        stage.delayNs = (from, to) -> from.equals(spare) || to.equals(spare) ? 10 * MS : MS;
+
+        stage.cluster.fleet().kill(dead);
+        stage.run(2 * SECOND);
+
+        assertThat(guests.stream().filter(guest -> guest.lanes < 2).count()).isZero();
+    }
+
+    @Test
     void aHandOffIsNoNewsToTheRoomsOtherSpeakers() {
         List<Stage.Caster> guests = seatGuests(300);
         Set<Address> bystanders =
