@@ -36,7 +36,7 @@ public record AudioHead(
     private static final SpeakerState[] SPEAKER_STATES = SpeakerState.values();
 
     /** No server is waited for longer than this, whatever it says. */
-    private static final int MOST_MS = 400;
+    static final int MOST_MS = 400;
 
     public void write(Writer out) {
         write(
@@ -56,6 +56,19 @@ public record AudioHead(
                 | (tight ? TIGHT : 0)
                 | (unasked ? UNASKED : 0)
                 | (lull ? LULL : 0);
+    }
+
+    /** Whether the flags show a connected speaker who is talking, a live feed and a server that is not busy. */
+    static boolean isOfCalmSpeech(int flags) {
+        return (flags & ~(TIGHT | UNASKED)) == flags(true, SpeakerState.CONNECTED, false, false, false, false);
+    }
+
+    static boolean isTight(int flags) {
+        return (flags & TIGHT) != 0;
+    }
+
+    static boolean isUnasked(int flags) {
+        return (flags & UNASKED) != 0;
     }
 
     /** Writes a head without making one. */

@@ -13,7 +13,7 @@ import com.stagecast.relay.protocol.wire.Writer;
  *
  * <pre>flags | [step | [grant | sequence]] | [media] | [duration] | [epoch] | [life] | age | [length] | payload</pre>
  */
-public final class FramePacker {
+public final class FramePacker implements FrameReader {
     /** What a frame adds to a bundle beside its payload, unless it is the first or follows a jump. */
     public static final int USUAL_HEADER_BYTES = 6;
 
@@ -26,7 +26,7 @@ public final class FramePacker {
     private static final int EPOCH = 64;
     private static final int TO_THE_END = 128;
     private static final int USUAL_DURATION_US = 20_000;
-    private static final long AGE_UNIT_NS = 250_000;
+    static final int AGE_UNIT_US = 250;
 
     private long stampUs;
     private long grant;
@@ -46,7 +46,7 @@ public final class FramePacker {
         return this;
     }
 
-    /** The age is rounded up, so a frame never seems younger than it is. Nothing follows a last. */
+    /** Nothing follows a last. */
     public void write(FrameBuffer frame, boolean isLast, Writer out) {
         long difference = frame.sequence() - sequence;
         int step = frame.grant() == grant && difference == (byte) difference ? (int) difference : 0;
@@ -74,12 +74,12 @@ public final class FramePacker {
         writeIf(flags & DURATION, durationUs, out);
         writeIf(flags & EPOCH, epoch, out);
         writeIf(flags & LIFE, frame.lifeUs(), out);
-        out.varint((Math.max(0, stampUs * 1000 - frame.captureNs()) + AGE_UNIT_NS - 1) / AGE_UNIT_NS);
+        out.varint(age(frame, stampUs));
         writeIf(~flags & TO_THE_END, frame.payloadBytes(), out);
         frame.writePayload(out);
     }
 
-    /** Reads a frame and restates its capture time. While the server's clock is unknown, the frame is too old. */
+    @Override
     public Frame read(Reader in, PeerClock server, long nowNs) {
         int flags = in.u8();
         int step = (flags & STEP) != 0 ? (byte) in.u8() : 1;
@@ -89,13 +89,19 @@ public final class FramePacker {
         durationUs = (flags & DURATION) != 0 ? in.count() : durationUs;
         epoch = (flags & EPOCH) != 0 ? in.varint() : epoch;
         int lifeUs = (flags & LIFE) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
-        long captureNs = server.earliestLocalNs(stampUs - in.count() * (AGE_UNIT_NS / 1000), nowNs);
+        long captureNs = server.earliestLocalNs(stampUs - (long) in.count() * AGE_UNIT_US, nowNs);
         int length = (flags & TO_THE_END) != 0 ? in.remaining() : in.count();
         Frame.checkRead(sequence, mediaUs, durationUs, length);
         Lane lane = (flags & LANE_B) != 0 ? Lane.B : Lane.A;
         boolean startsTake = (flags & STARTS_TAKE) != 0;
         return new Frame(
                 grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, lane, epoch, in.raw(length));
+    }
+
+    /** In units that are rounded up, so that a frame never seems younger than it is. */
+    static long age(FrameBuffer frame, long stampUs) {
+        long unitNs = AGE_UNIT_US * 1000L;
+        return (Math.max(0, stampUs * 1000 - frame.captureNs()) + unitNs - 1) / unitNs;
     }
 
     private static void writeIf(int flag, long value, Writer out) {

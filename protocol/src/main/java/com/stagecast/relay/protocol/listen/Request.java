@@ -22,6 +22,9 @@ public sealed interface Request {
     /** Beside a ping's repeats: the listener is so far away that its standby is to send it one frame of each hand-off. */
     int FAR = 1 << LONGEST_LAG;
 
+    /** Beside a ping's repeats: the listener can read a {@link CompactBody}. */
+    int COMPACT = FAR << 1;
+
     /** The most that a listener reports in a {@link Ping} for loss without a queue. */
     int MOST_STRAIN_FROM_LOSS_MS = 70;
 
@@ -30,7 +33,7 @@ public sealed interface Request {
      *
      * @param askedNs the listener's clock, which the server echoes, and by which it times a panel member's reports
      * @param wantsSeat whether this is to be its server, rather than its standby
-     * @param repeats if bit n is set, each frame is to be sent again with the frame n + 1 after it; and {@link #FAR}
+     * @param repeats if bit n is set, each frame is to be sent again with the frame n + 1 after it; {@link #FAR} and {@link #COMPACT}
      * @param other the name of its other server: to its server the standby, and to its standby the server. Empty for none
      * @param avoid the name of a server that has just failed it, or empty
      * @param strainMs how much longer than the quickest its last audio took, or as much for the share that was lost;
@@ -155,7 +158,7 @@ public sealed interface Request {
                 new Ping(
                         in.varint(),
                         in.bool(),
-                        in.u8() & (FAR | (FAR - 1)),
+                        in.u8(),
                         in.text(),
                         in.text(),
                         in.remaining() == 0 ? 0 : in.count(),

@@ -1,5 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.FrameReader;
+import com.stagecast.relay.protocol.listen.CompactBody;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Gate {
     private static final ThreadLocal<AudioCipher> CIPHER = ThreadLocal.withInitial(AudioCipher::new);
     private static final ThreadLocal<FramePacker> PACKER = ThreadLocal.withInitial(FramePacker::new);
+    private static final ThreadLocal<CompactBody> COMPACT = ThreadLocal.withInitial(CompactBody::new);
 
     /** A hole that cannot be repaired in time may still be a datagram that was overtaken. */
     private static final long REORDER_NS = 30 * Timing.MS;
@@ -108,9 +111,10 @@ final class Gate {
         if (body == null) {
             return false;
         }
-        AudioHead head = AudioHead.read(body);
-        Reception heard = from.heard;
         long stampUs = cipher.stampUs();
+        CompactBody compact = CompactBody.isAt(body) ? COMPACT.get() : null;
+        AudioHead head = compact == null ? AudioHead.read(body) : compact.readHead(body, stampUs);
+        Reception heard = from.heard;
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
         // Before a pong, a slow handshake makes any audio look slow, but not ever slower.
@@ -130,11 +134,11 @@ final class Gate {
         if (body.remaining() > 0) {
             datagrams++;
             repairWaitNs = repairWaitNs(heard, stampUs, sentNs, nowNs);
-            FramePacker packer = PACKER.get()
+            FrameReader frames = compact != null ? compact : PACKER.get()
                     .start(stampUs, head.previous().grant(), head.previous().sequence());
             Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
             while (body.remaining() > 0) {
-                Frame frame = packer.read(body, from.clock, nowNs);
+                Frame frame = frames.read(body, from.clock, nowNs);
                 if (frame.isAfter(head.previous().grant(), head.previous().sequence())) {
                     previous = offer(from, head, frame, previous, fresh++ == 0, otherByNs, nowNs);
                     inTime = !previous.equals(Mark.NONE);

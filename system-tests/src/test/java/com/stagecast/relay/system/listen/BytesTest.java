@@ -25,12 +25,12 @@ class BytesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 141", "3, 103"})
+    @CsvSource({"1, 135", "3, 99"})
     void aFrameCostsLittleMoreThanItsPayloadAndTheNetworksHeaders(int bundle, double mostBytes) {
         show.fixBundle(bundle);
         show.seat(5, 20);
 
-        assertThat(bytesPerFrame(6)).isBetween(100.0, mostBytes);
+        assertThat(bytesPerFrame(6)).isBetween(92.0, mostBytes);
     }
 
     @ParameterizedTest

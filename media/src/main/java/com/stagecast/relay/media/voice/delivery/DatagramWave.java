@@ -12,6 +12,9 @@ final class DatagramWave extends MemberWave<Recipient> {
     /** See {@link Request#FAR}. */
     final boolean isFar;
 
+    /** See {@link Request#COMPACT}. */
+    final boolean readsCompact;
+
     /** In the order of the members. Standbys are sent to too seldom to be worth a copy. */
     final @Nullable Recipients recipients;
 
@@ -37,7 +40,8 @@ final class DatagramWave extends MemberWave<Recipient> {
     DatagramWave(Schedule schedule, Author author, int form, String behind) {
         super(schedule, form, behind);
         this.author = author;
-        repeats = form & ~Request.FAR;
+        repeats = form & ~(Request.FAR | Request.COMPACT);
+        readsCompact = (form & Request.COMPACT) != 0;
         isFar = (form & Request.FAR) != 0;
         recipients = standsBy() ? null : new Recipients();
     }

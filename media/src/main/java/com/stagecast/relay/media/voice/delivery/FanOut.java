@@ -1,5 +1,8 @@
 package com.stagecast.relay.media.voice.delivery;
 
+import java.util.ArrayList;
+import java.util.List;
+import com.stagecast.relay.protocol.listen.CompactBody;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
@@ -28,7 +31,16 @@ public final class FanOut {
     private final Counter datagrams;
     private final Counter beacons;
     private final Recipients gathered = new Recipients();
+    private final CompactBody compact = new CompactBody();
+    private final List<FrameBuffer> bundle = new ArrayList<>();
     private long stampUs;
+
+    // The head of the next body.
+    private int flags;
+    private int nextMs;
+    private int holdMs;
+    private long previousGrant;
+    private long previousSequence;
 
     public FanOut(Env env, Pace pace) {
         this.env = env;
@@ -43,6 +55,11 @@ public final class FanOut {
 
     /** Starts the body of the next {@link #send} with its {@link AudioHead}. */
     void startBody(int flags, int nextMs, int holdMs, long previousGrant, long previousSequence) {
+        this.flags = flags;
+        this.nextMs = nextMs;
+        this.holdMs = holdMs;
+        this.previousGrant = previousGrant;
+        this.previousSequence = previousSequence;
         stampUs = Math.max(stampUs + 1, env.nowNs() / 1000);
         AudioHead.write(body.clear(), flags, nextMs, holdMs, previousGrant, previousSequence);
         packer.start(stampUs, previousGrant, previousSequence);
@@ -51,20 +68,19 @@ public final class FanOut {
     /** Good until the next call. */
     Recipients only(Recipient member) {
         gathered.standbys = member.isStandby() ? 1 : 0;
+        gathered.readCompact = false;
         return member.copyTo(gathered, 0);
     }
 
     /** Good until the next call. */
     Recipients all(DatagramWave wave) {
-        if (wave.recipients != null) {
-            wave.recipients.standbys = wave.standbys;
-            return wave.recipients;
-        }
-        for (int i = 0; i < wave.members.size(); i++) {
+        Recipients all = wave.recipients == null ? gathered : wave.recipients;
+        for (int i = 0; wave.recipients == null && i < wave.members.size(); i++) {
             wave.members.get(i).copyTo(gathered, i);
         }
-        gathered.standbys = wave.standbys;
-        return gathered;
+        all.standbys = wave.standbys;
+        all.readCompact = wave.readsCompact;
+        return all;
     }
 
     /**
@@ -76,7 +92,7 @@ public final class FanOut {
      */
     long send(Recipients recipients, int count, byte[] roomKey, Backlog backlog, long from, long to, int repeats) {
         int copies = copiesDue(repeats, to - from, from - backlog.start());
-        long next = from;
+        long next = recipients.readCompact && copies == 0 && writeCompact(backlog, from, to) ? to : from;
         while (next < to && add(backlog.get(next), next + 1 == to && copies == 0)) {
             next++;
         }
@@ -97,6 +113,15 @@ public final class FanOut {
         byStandby.add(frames * recipients.standbys);
         (frames == 0 ? beacons : datagrams).add(count);
         return next;
+    }
+
+    /** Says whether the frames fitted that form. */
+    private boolean writeCompact(Backlog backlog, long from, long to) {
+        bundle.clear();
+        for (long index = from; index < to; index++) {
+            bundle.add(backlog.get(index));
+        }
+        return compact.write(flags, nextMs, holdMs, previousGrant, previousSequence, bundle, stampUs, body);
     }
 
     /** Bit n is the frame n + 1 before the fresh ones. A beacon stands for all that a silence keeps from coming. */

@@ -22,6 +22,8 @@ final class Recipients implements Copies {
     /** How many of them have their seat on another server. */
     int standbys;
 
+    boolean readCompact;
+
     private long[] words = new long[WORDS];
     private long[] routeNotes = new long[1];
     private Address[] peers = new Address[1];

@@ -155,7 +155,7 @@ final class Playback extends Recipient {
     }
 
     private void place(String waitingFor, long nowNs) {
-        boolean moved = broadcast().place(this, repeats, waitingFor, nowNs);
+        boolean moved = broadcast().place(this, Byte.toUnsignedInt(repeats), waitingFor, nowNs);
         recount();
         if (moved) {
             audio.wake(nowNs);
