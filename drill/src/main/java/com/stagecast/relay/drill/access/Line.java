@@ -54,6 +54,11 @@ final class Line implements Wire {
         });
     }
 
+    @Override
+    public long receivedUpToNs() {
+        return down.readUpToNs();
+    }
+
     private Address server(int host, int serverPort) {
         int key = host << Character.SIZE | serverPort;
         Address known = servers.get(key);

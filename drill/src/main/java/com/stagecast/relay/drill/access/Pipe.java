@@ -1,7 +1,10 @@
 package com.stagecast.relay.drill.access;
 
+import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.host.linux.Memory;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 
@@ -16,6 +19,14 @@ final class Pipe {
     private final AtomicLong consumed = new AtomicLong();
     private final AtomicLong drops = new AtomicLong();
     private long written;
+
+    /** How much had been published at a time. */
+    private record Look(long end, long timeNs) {}
+
+    /** The reader's looks whose end it has not reached. */
+    private final Queue<Look> looks = new ArrayDeque<>();
+
+    private long readUpToNs;
 
     /** The capacity is a power of two. */
     Pipe(int capacity) {
@@ -41,14 +52,24 @@ final class Pipe {
 
     /** Tells the reader where each of the next parcels lies, and returns whether those were all. */
     boolean drain(int most, IntConsumer reader) {
+        long nowNs = BootClock.nowNs();
         long end = published.getAcquire();
+        looks.add(new Look(end, nowNs));
         long read = consumed.getPlain();
         for (int left = most; left > 0 && read < end; left--) {
             reader.accept(offset(read));
             read = after(read, Parcel.bytes(bytes, offset(read)));
         }
         consumed.setRelease(read);
+        while (!looks.isEmpty() && looks.element().end() <= read) {
+            readUpToNs = looks.remove().timeNs();
+        }
         return read == end;
+    }
+
+    /** For the reader: it has read all that was published by this time. */
+    long readUpToNs() {
+        return readUpToNs;
     }
 
     long drops() {

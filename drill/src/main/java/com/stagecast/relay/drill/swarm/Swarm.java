@@ -59,6 +59,7 @@ public final class Swarm extends Loop {
     private long arrivedNs;
 
     private long drainedNs = nowNs();
+    private long timersRanNs = drainedNs;
 
     /** All that had arrived by this time has been read; 0 if this turn could not read it all. */
     private long emptyNs;
@@ -170,11 +171,13 @@ public final class Swarm extends Loop {
     @Override
     protected long turn() {
         long startNs = nowNs();
+        long waitingSinceNs = Math.max(drainedNs, wire.receivedUpToNs());
         boolean drained = wire.receive(receiver);
         emptyNs = drained ? startNs : 0;
         runPosted();
         // Timers give way briefly, so that silence is not judged while its end is waiting in the socket.
-        if (drained || startNs - drainedNs > TIMERS_YIELD_NS) {
+        boolean runsTimers = drained || startNs - drainedNs > TIMERS_YIELD_NS;
+        if (runsTimers) {
             timers.expire(nowNs(), onTimer);
         }
         if (drained) {
@@ -182,7 +185,8 @@ public final class Swarm extends Loop {
         }
         refused.add(wire.flush());
         long endNs = nowNs();
-        worstLagNs.accumulateAndGet(endNs - drainedNs, Math::max);
+        worstLagNs.accumulateAndGet(endNs - Math.min(waitingSinceNs, timersRanNs), Math::max);
+        timersRanNs = runsTimers ? startNs : timersRanNs;
         if (!drained) {
             return endNs;
         }

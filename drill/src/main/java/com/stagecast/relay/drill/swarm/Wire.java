@@ -30,6 +30,11 @@ public interface Wire extends AutoCloseable {
     /** Hands over a bounded part of what has arrived, and returns whether that was all. */
     boolean receive(Receiver receiver);
 
+    /** While {@link #receive} leaves some behind: a time, if one is known, such that all that had arrived by then is handed over. */
+    default long receivedUpToNs() {
+        return 0;
+    }
+
     /** Hands over what has arrived for one client, and returns true, if that can be had apart from the others'. */
     default boolean receiveFor(Place place, Receiver receiver) {
         return false;

@@ -2,7 +2,9 @@ package com.stagecast.relay.drill.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.testing.RealTime;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -10,6 +12,29 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PipeTest {
+    @Test
+    @RealTime
+    void aReaderWhoNeverEmptiesItStillLearnsHowFarItHasGot() {
+        Pipe pipe = new Pipe(4096);
+        publish(pipe, 3);
+        long beforeFirstNs = BootClock.nowNs();
+        pipe.drain(2, _ -> {});
+        long afterFirstNs = BootClock.nowNs();
+        assertThat(pipe.readUpToNs()).isZero();
+        publish(pipe, 2);
+
+        assertThat(pipe.drain(2, _ -> {})).isFalse();
+
+        assertThat(pipe.readUpToNs()).isBetween(beforeFirstNs, afterFirstNs);
+    }
+
+    private static void publish(Pipe pipe, int parcels) {
+        for (int i = 0; i < parcels; i++) {
+            Parcel.write(pipe.bytes, pipe.claim(Parcel.HEAD_BYTES), false, 0, 0, 0, new byte[0], 0);
+        }
+        pipe.publish();
+    }
+
     @Test
     void keepsEveryParcelThatItTookWholeAndInOrderThroughManyLaps() {
         SplittableRandom random = new SplittableRandom(1);

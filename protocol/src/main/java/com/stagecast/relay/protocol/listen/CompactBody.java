@@ -59,11 +59,21 @@ public final class CompactBody implements FrameReader {
      * Replaces what {@code out} holds with these frames and the head that {@link AudioHead#write} takes. Returns false, and
      * writes nothing, if only the general form can say all that.
      */
-    public boolean write(int flags, int nextMs, int holdMs, long previousGrant, long previousSequence,
-            List<FrameBuffer> frames, long newStampUs, Writer out) {
+    public boolean write(
+            int flags,
+            int nextMs,
+            int holdMs,
+            long previousGrant,
+            long previousSequence,
+            List<FrameBuffer> frames,
+            long newStampUs,
+            Writer out) {
         int count = frames.size();
         int lagMs = nextMs - nextMs(count);
-        if (!AudioHead.isOfCalmSpeech(flags) || lagMs < 0 || holdMs != holdMs(count) || !isRun(frames, previousGrant, previousSequence)
+        if (!AudioHead.isOfCalmSpeech(flags)
+                || lagMs < 0
+                || holdMs != holdMs(count)
+                || !isRun(frames, previousGrant, previousSequence)
                 || !takeLanes(frames)) {
             return false;
         }
@@ -110,8 +120,16 @@ public final class CompactBody implements FrameReader {
         for (int i = 0; i < count; i++) {
             ages[i] = i == 0 || has(AGES) ? in.count() : Math.max(0, ages[i - 1] - AGE_STEP);
         }
-        return new AudioHead(true, SpeakerState.CONNECTED, false, has(TIGHT), false, has(UNASKED), nextMs(count) + lagMs,
-                holdMs(count), new Mark(grant, sequence));
+        return new AudioHead(
+                true,
+                SpeakerState.CONNECTED,
+                false,
+                has(TIGHT),
+                false,
+                has(UNASKED),
+                nextMs(count) + lagMs,
+                holdMs(count),
+                new Mark(grant, sequence));
     }
 
     @Override
@@ -122,7 +140,16 @@ public final class CompactBody implements FrameReader {
         int lane = (lanes >> index) & 1;
         Frame.checkRead(++sequence, mediaUs, FRAME_US, length);
         long captureNs = server.earliestLocalNs(stampUs - ages[index++] * FramePacker.AGE_UNIT_US, nowNs);
-        return new Frame(grant, sequence, false, mediaUs, FRAME_US, captureNs, lane == 0 ? Lane.A : Lane.B, epochs[lane], in.raw(length));
+        return new Frame(
+                grant,
+                sequence,
+                false,
+                mediaUs,
+                FRAME_US,
+                captureNs,
+                lane == 0 ? Lane.A : Lane.B,
+                epochs[lane],
+                in.raw(length));
     }
 
     /** Whether the frames follow the mark and each other with nothing unusual about them, and fit a datagram. */

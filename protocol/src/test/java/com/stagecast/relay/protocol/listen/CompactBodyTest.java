@@ -45,7 +45,10 @@ class CompactBodyTest {
             for (Frame sent : frames) {
                 assertThat(body.remaining()).isPositive();
                 Frame got = reader.read(body, clock, NOW_NS);
-                assertThat(got).usingRecursiveComparison().ignoringFields("captureNs").isEqualTo(sent);
+                assertThat(got)
+                        .usingRecursiveComparison()
+                        .ignoringFields("captureNs")
+                        .isEqualTo(sent);
                 assertThat(sent.captureNs() - got.captureNs()).isBetween(0L, Timing.MS * 3 / 4 + 1000);
             }
             assertThat(body.remaining()).isZero();
@@ -85,16 +88,32 @@ class CompactBodyTest {
             buffer.set(frame);
             buffers.add(buffer);
         }
-        int flags = AudioHead.flags(head.feedAlive(), head.speaker(), head.busy(), head.tight(), head.lull(), head.unasked());
+        int flags = AudioHead.flags(
+                head.feedAlive(), head.speaker(), head.busy(), head.tight(), head.lull(), head.unasked());
         Writer out = new Writer();
-        boolean written = writer.write(flags, head.nextMs(), head.holdMs(), head.previous().grant(), head.previous().sequence(), buffers, NOW_NS / 1000, out);
+        boolean written = writer.write(
+                flags,
+                head.nextMs(),
+                head.holdMs(),
+                head.previous().grant(),
+                head.previous().sequence(),
+                buffers,
+                NOW_NS / 1000,
+                out);
         assertThat(written).isEqualTo(out.length() > 0);
         return out.toBytes();
     }
 
     private AudioHead head(int count) {
-        return new AudioHead(!isOdd(), isOdd() ? SpeakerState.LOST : SpeakerState.CONNECTED, isOdd(), random.nextBoolean(), isOdd(),
-                random.nextBoolean(), isOdd() ? 0 : 20 * count + 15 + 7 * random.nextInt(2), isOdd() || count == 1 ? 0 : 20 * count - 5,
+        return new AudioHead(
+                !isOdd(),
+                isOdd() ? SpeakerState.LOST : SpeakerState.CONNECTED,
+                isOdd(),
+                random.nextBoolean(),
+                isOdd(),
+                random.nextBoolean(),
+                isOdd() ? 0 : 20 * count + 15 + 7 * random.nextInt(2),
+                isOdd() || count == 1 ? 0 : 20 * count - 5,
                 isOdd() ? Mark.NONE : PREVIOUS);
     }
 
@@ -107,9 +126,17 @@ class CompactBodyTest {
             byte[] payload = new byte[isOdd() ? 1100 * random.nextInt(2) : varies ? 1 + random.nextInt(200) : 80];
             random.nextBytes(payload);
             int lane = random.nextInt(2);
-            frames.add(new Frame(PREVIOUS.grant() + odd(), PREVIOUS.sequence() + 1 + i + odd(), isOdd(), 123_456_789 + 20_000L * i + odd(),
-                    20_000 + odd(), NOW_NS - (200 - 20L * i) * Timing.MS + random.nextLong(jitterNs), Frame.FULL_LIFE_US - odd(),
-                    Lane.values()[lane], epochs[lane] + odd(), payload));
+            frames.add(new Frame(
+                    PREVIOUS.grant() + odd(),
+                    PREVIOUS.sequence() + 1 + i + odd(),
+                    isOdd(),
+                    123_456_789 + 20_000L * i + odd(),
+                    20_000 + odd(),
+                    NOW_NS - (200 - 20L * i) * Timing.MS + random.nextLong(jitterNs),
+                    Frame.FULL_LIFE_US - odd(),
+                    Lane.values()[lane],
+                    epochs[lane] + odd(),
+                    payload));
         }
         return frames;
     }

@@ -1,12 +1,12 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.listen.FrameReader;
-import com.stagecast.relay.protocol.listen.CompactBody;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.listen.CompactBody;
 import com.stagecast.relay.protocol.listen.FramePacker;
+import com.stagecast.relay.protocol.listen.FrameReader;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -134,8 +134,13 @@ final class Gate {
         if (body.remaining() > 0) {
             datagrams++;
             repairWaitNs = repairWaitNs(heard, stampUs, sentNs, nowNs);
-            FrameReader frames = compact != null ? compact : PACKER.get()
-                    .start(stampUs, head.previous().grant(), head.previous().sequence());
+            FrameReader frames = compact != null
+                    ? compact
+                    : PACKER.get()
+                            .start(
+                                    stampUs,
+                                    head.previous().grant(),
+                                    head.previous().sequence());
             Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
             while (body.remaining() > 0) {
                 Frame frame = frames.read(body, from.clock, nowNs);

@@ -238,7 +238,10 @@ final class Lines {
         if (line.isPingDue(nowNs)) {
             String behind = server == null ? "" : server.server();
             int far = line.clock.bestRttNs() > FAR_RTT_NS ? Request.FAR : 0;
-            line.ping(new Request.Ping(nowNs, false, repeats | far | Request.COMPACT, behind, "", 0), Line.Urgency.USUAL, nowNs);
+            line.ping(
+                    new Request.Ping(nowNs, false, repeats | far | Request.COMPACT, behind, "", 0),
+                    Line.Urgency.USUAL,
+                    nowNs);
         }
         return line.onTick();
     }
@@ -265,7 +268,14 @@ final class Lines {
                     ? Line.Urgency.NEWS
                     : covered ? Line.Urgency.COVERED : Line.Urgency.USUAL;
             line.ping(
-                    new Request.Ping(nowNs, true, repeats | Request.COMPACT, name, backups.failed(), reportedMs, reports.forPing(nowNs)),
+                    new Request.Ping(
+                            nowNs,
+                            true,
+                            repeats | Request.COMPACT,
+                            name,
+                            backups.failed(),
+                            reportedMs,
+                            reports.forPing(nowNs)),
                     urgency,
                     nowNs);
         }

@@ -1,17 +1,17 @@
 package com.stagecast.relay.media.voice.delivery;
 
-import java.util.ArrayList;
-import java.util.List;
-import com.stagecast.relay.protocol.listen.CompactBody;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
+import com.stagecast.relay.protocol.listen.CompactBody;
 import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Packs and encrypts a body of native audio once, and sends each recipient its copy. */
 public final class FanOut {
