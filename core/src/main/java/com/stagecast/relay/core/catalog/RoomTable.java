@@ -11,10 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +34,15 @@ public final class RoomTable extends AbstractCollection<Room> {
 
     private final SortedRows byName;
     private final SortedRows byId;
+    private final SortedRows assigned;
     private @Nullable Room[] unpacked = new Room[1];
     private int size;
     private long weight;
 
-    private RoomTable(SortedRows byName, SortedRows byId, int size, long weight) {
+    private RoomTable(SortedRows byName, SortedRows byId, SortedRows assigned, int size, long weight) {
         this.byName = byName;
         this.byId = byId;
+        this.assigned = assigned;
         this.size = size;
         this.weight = weight;
     }
@@ -46,26 +50,33 @@ public final class RoomTable extends AbstractCollection<Room> {
     /** Gathers rooms of distinct names and ids, in any order. */
     static final class Builder {
         private final List<byte[]> rows = new ArrayList<>();
+        private final List<byte[]> assigned = new ArrayList<>();
         private long weight;
 
         void add(Room room) {
             rows.add(pack(room));
+            if (!room.cells().isEmpty()) {
+                assigned.add(rows.getLast());
+            }
             weight += Weight.of(room);
         }
 
         RoomTable build() {
-            rows.sort((row, other) -> compareName(row, other, NAME_AT, nameEnd(other)));
+            Comparator<byte[]> byName = (row, other) -> compareName(row, other, NAME_AT, nameEnd(other));
+            rows.sort(byName);
+            assigned.sort(byName);
             long[] ids = rows.stream().mapToLong(RoomTable::idOf).toArray();
             int[] order = IntStream.range(0, ids.length).toArray();
             LongArrays.radixSortIndirect(order, ids, false);
             List<byte[]> byId = Arrays.stream(order).mapToObj(rows::get).toList();
-            return new RoomTable(SortedRows.of(rows), SortedRows.of(byId), rows.size(), weight);
+            return new RoomTable(
+                    SortedRows.of(rows), SortedRows.of(byId), SortedRows.of(assigned), rows.size(), weight);
         }
     }
 
     /** The rooms as they are now, for any one thread to read. It shares their memory, and is made in well under a millisecond. */
     public RoomTable copy() {
-        return new RoomTable(byName.copy(), byId.copy(), size, weight);
+        return new RoomTable(byName.copy(), byId.copy(), assigned.copy(), size, weight);
     }
 
     @Override
@@ -83,18 +94,21 @@ public final class RoomTable extends AbstractCollection<Room> {
         return unpacking(byName.after(key(name)));
     }
 
+    /** The rooms that are assigned to certain cells. */
+    public Stream<Room> assigned() {
+        return assigned.stream().map(RoomTable::unpack);
+    }
+
     long weight() {
         return weight;
     }
 
-    @Nullable
-    Room get(long id) {
+    public @Nullable Room get(long id) {
         Room room = unpacked[placeOf(id)];
         return room != null && room.id() == id ? room : use(byId.get(key(id)));
     }
 
-    @Nullable
-    Room get(String name) {
+    public @Nullable Room get(String name) {
         Room room = use(byName.get(key(name)));
         return room != null && room.name().equals(name) ? room : null; // half a surrogate pair is encoded as '?'
     }
@@ -115,6 +129,11 @@ public final class RoomTable extends AbstractCollection<Room> {
         byte[] row = pack(room);
         byName.put(key(room.name()), row);
         byId.put(key(room.id()), row);
+        if (!room.cells().isEmpty()) {
+            assigned.put(key(room.name()), row);
+        } else if (old != null && !old.cells().isEmpty()) {
+            assigned.remove(key(room.name()));
+        }
         keepUnpacked(room);
     }
 
@@ -123,6 +142,7 @@ public final class RoomTable extends AbstractCollection<Room> {
         Room room = get(name);
         if (room != null) {
             byName.remove(key(name));
+            assigned.remove(key(name));
             byId.remove(key(room.id()));
             unpacked[placeOf(room.id())] = null;
             size--;

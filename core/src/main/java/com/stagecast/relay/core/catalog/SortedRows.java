@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,8 +64,10 @@ final class SortedRows {
         runs.set(index, run);
     }
 
-    /** The row must be there. */
     void remove(ToIntFunction<byte[]> key) {
+        if (get(key) == null) {
+            return;
+        }
         int index = runOf(key);
         List<byte[]> rest = new ArrayList<>(Arrays.asList(runs.get(index)));
         rest.remove(search(runs.get(index), key));
@@ -79,6 +82,10 @@ final class SortedRows {
         } else {
             runs.set(index, rest.toArray(byte[][]::new));
         }
+    }
+
+    Stream<byte[]> stream() {
+        return runs.stream().flatMap(Arrays::stream);
     }
 
     /** The rows above the key, in order. Nothing may change until the last has been read. */

@@ -27,6 +27,10 @@ class RoomTableTest {
             change(20_000, endingPercent);
 
             assertThat(List.copyOf(table)).isEqualTo(List.copyOf(model.values()));
+            assertThat(table.assigned())
+                    .isEqualTo(model.values().stream()
+                            .filter(room -> !room.cells().isEmpty())
+                            .toList());
             assertThat(table).hasSize(model.size());
             assertThat(model.values()).allMatch(room -> room.equals(table.get(room.id())));
             assertThat(table.weight())
@@ -54,6 +58,7 @@ class RoomTableTest {
 
         assertThat(List.copyOf(built)).isEqualTo(List.copyOf(model.values()));
         assertThat(shuffled).allMatch(room -> room.equals(built.get(room.id())) && room.equals(built.get(room.name())));
+        assertThat(built.assigned()).isEqualTo(table.assigned().toList());
         assertThat(built.weight()).isEqualTo(table.weight());
     }
 
@@ -81,6 +86,7 @@ class RoomTableTest {
                 Room room = old == null
                         ? new Room(version, name, List.of("east"), 1, 2, false, floor)
                         : old.with(floor).with(new Notice(version, step));
+                room = room.withCells(random.nextBoolean() ? List.of("east") : List.of());
                 table.put(room);
                 model.put(name, room);
             }

@@ -27,7 +27,7 @@ class ControlTrafficTest {
     private static final int SECONDS = 2;
 
     @ParameterizedTest
-    @ValueSource(ints = 1)
+    @ValueSource(ints = {1, 5})
     @Slow
     void staysSmallWithFiftyCellsAndFiveHundredHandoffsASecond(int regions) {
         List<String> names = List.of("eu", "us", "asia", "latam", "oceania").subList(0, regions);

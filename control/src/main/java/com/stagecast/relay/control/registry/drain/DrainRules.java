@@ -37,7 +37,8 @@ public final class DrainRules {
         List<Node> targets = targets(catalog, write);
         return targets.isEmpty()
                 ? List.of()
-                : catalog.rooms().stream()
+                : catalog.rooms()
+                        .assigned()
                         .filter(room -> room.cells().contains(targets.getFirst().cell()))
                         .toList();
     }
@@ -111,8 +112,9 @@ public final class DrainRules {
         if (open.contains(cell)) {
             return;
         }
-        for (Room room : catalog.rooms()) {
-            if (isLive.test(room) && room.allows(cell) && open.stream().noneMatch(room::allows)) {
+        for (Room room :
+                catalog.rooms().assigned().filter(each -> each.allows(cell)).toList()) {
+            if (isLive.test(room) && open.stream().noneMatch(room::allows)) {
                 throw conflict("room \"" + room.name() + "\" has no other cell that works and takes listeners."
                         + " Assign it one first" + FORCE);
             }

@@ -1,8 +1,11 @@
 package com.stagecast.relay.control.registry.reports;
 
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
+import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.watch.Attendance;
 import com.stagecast.relay.control.registry.watch.Cells;
@@ -10,12 +13,16 @@ import com.stagecast.relay.control.registry.watch.Headcount;
 import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.RoomTable;
 import com.stagecast.relay.protocol.env.Env;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,6 +31,7 @@ import java.util.stream.Stream;
 /** Answers what is on air: a room's speakers, and the rooms in the order in which they matter to an operator. */
 final class Overviews {
     private static final int SPEAKERS_SHOWN = 10;
+    private static final int MAX_SEARCHES = 8;
 
     /** As in the RoomOverBitrate alert. */
     private static final int MOST_USUAL_KBIT = 48;
@@ -34,6 +42,7 @@ final class Overviews {
     private final Catalog catalog;
     private final ConnectedSpeakers speakers;
     private final Attendance attendance;
+    private final Queue<Runnable> searches = new ArrayDeque<>();
 
     Overviews(Env env, RegistryState state, Rolls rolls) {
         this.env = env;
@@ -55,16 +64,17 @@ final class Overviews {
     }
 
     void overview(Read.GetOverview asked, Cells cells, Consumer<Read.Overview> done) {
+        if (!asked.search().isEmpty() && searches.size() >= MAX_SEARCHES) {
+            throw new RefusedException(
+                    Problem.OVERLOADED, "this member has " + MAX_SEARCHES + " searches of rooms open");
+        }
         Headcount.takeWithMovers(env, catalog, cells, count -> {
             List<Room> heard = count.rooms()
                     .sorted(Comparator.comparingLong(count::listeners)
                             .reversed()
                             .thenComparing(Room::name))
                     .toList();
-            List<Room> found = find(asked.search(), heard, asked.offset() + asked.limit() + 1);
-            List<Room> page =
-                    found.stream().skip(asked.offset()).limit(asked.limit()).toList();
-            int next = found.size() > asked.offset() + asked.limit() ? asked.offset() + asked.limit() : 0;
+
             List<Room> dead = heard.stream()
                     .filter(room -> DEAD_AIR.contains(attendance.air(room)))
                     .limit(asked.limit())
@@ -76,21 +86,56 @@ final class Overviews {
                     .flatMap(kind -> heard.stream().filter(kind).limit(asked.limit()))
                     .distinct()
                     .toList();
-            done.accept(new Read.Overview(
-                    describe(page, count), next, describe(dead, count), describe(unusual, count), count.silentCells()));
+            int end = asked.offset() + asked.limit();
+            find(asked.search(), heard, end + 1, found -> {
+                List<Room> page =
+                        found.stream().skip(asked.offset()).limit(asked.limit()).toList();
+                done.accept(new Read.Overview(
+                        describe(page, count),
+                        found.size() > end ? end : 0,
+                        describe(dead, count),
+                        describe(unusual, count),
+                        count.silentCells()));
+            });
         });
     }
 
+    /** A search may go through every room, so it runs on another thread, one at a time. */
+    private void find(String search, List<Room> heard, int limit, Consumer<List<Room>> done) {
+        if (search.isEmpty()) {
+            done.accept(matches(search, heard, speakers.all(), catalog.rooms(), limit));
+            return;
+        }
+        searches.add(() -> {
+            RoomTable all = catalog.rooms().copy();
+            List<Speaker> connected = speakers.all().toList();
+            env.offload(
+                    () -> Optional.of(matches(search, heard, connected.stream(), all, limit)),
+                    Optional.<List<Room>>empty(),
+                    found -> {
+                        searches.remove();
+                        if (!searches.isEmpty()) {
+                            searches.element().run();
+                        }
+                        found.ifPresent(done);
+                    });
+        });
+        if (searches.size() == 1) {
+            searches.element().run();
+        }
+    }
+
     /** The room of that very name, those with listeners, those with a speaker, and then the rest by name. */
-    private List<Room> find(String search, List<Room> heard, int limit) {
+    private static List<Room> matches(
+            String search, List<Room> heard, Stream<Speaker> speakers, RoomTable all, int limit) {
         String wanted = SearchKey.of(search);
         Set<Room> found = new LinkedHashSet<>();
-        Stream<Room> withSpeakers = speakers.all().map(each -> catalog.room(each.room()));
+        Stream<Room> withSpeakers = speakers.map(each -> all.get(each.room()));
         for (Iterator<Room> rooms : List.of(
-                Stream.ofNullable(catalog.room(search)).iterator(),
+                Stream.ofNullable(all.get(search)).iterator(),
                 heard.iterator(),
                 withSpeakers.iterator(),
-                catalog.rooms().iterator())) {
+                all.iterator())) {
             while (found.size() < limit && rooms.hasNext()) {
                 Room room = rooms.next();
                 if (room != null && SearchKey.of(room.name()).contains(wanted)) {

@@ -84,7 +84,8 @@ final class ClusterRules {
                 .filter(node -> node.cell().equals(name))
                 .toList();
         nodes.forEach(this::requireRemovable);
-        List<Room> assigned = catalog.rooms().stream()
+        List<Room> assigned = catalog.rooms()
+                .assigned()
                 .filter(room -> room.cells().contains(name))
                 .toList();
         for (Room room : assigned) {
