@@ -22,7 +22,7 @@ final class Casters implements AutoCloseable {
     private static final int EACH_THREAD = 750;
 
     /** Key exchanges run on the casters' threads, where too many at once would hold up the others' frames. */
-    private static final int CONNECTING_EACH_THREAD = 16;
+    private static final int CONNECTING_EACH_THREAD = 32;
 
     private static final long STALLED_AFTER_NS = 15 * Timing.SECOND;
 

@@ -47,12 +47,12 @@ public final class RoomsBench implements AutoCloseable {
     private static final String BROKER = "broker-a";
     private static final String SPARE = "spare-a";
     private static final String OTHER_BROKER = "broker-b";
-    private static final String BRIDGE = "bridge-a";
+    private static final String BRIDGE = "bridge-a-";
     private static final String DOOR = "door";
     private static final String TAP = "tap-";
     private static final String CELL = "cell";
-    private static final int MOST_PROCESSES = 7;
-    private static final int CALLS_AT_ONCE = 32;
+    private static final int OTHER_NODES = 6;
+    private static final int CALLS_AT_ONCE = 200;
 
     private final RoomsTrial trial;
     private final ClusterFile file;
@@ -122,10 +122,12 @@ public final class RoomsBench implements AutoCloseable {
                         room -> Testbed.token(minter, "caster", room, Claims.Access.SPEAKER))) {
             System.err.println("Connecting the speakers...");
             casters.connect(trial.silent(), false);
-            casters.connect(trial.rooms(), true);
+            casters.connect(trial.rooms() / 2, true); // a full core would leave the broker's compiler no time
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
             Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
+            casters.connect(trial.rooms() - trial.rooms() / 2, true);
+            Testbed.sleepUntil(System.nanoTime() + 2 * Timing.SECOND);
             String report = measure(casters);
             return trial.takeover() ? measureTakeover(casters) + report : report;
         }
@@ -136,7 +138,9 @@ public final class RoomsBench implements AutoCloseable {
         for (NodeConfig node : file.nodes()) {
             Jvm jvm = switch (node.name()) {
                 case BROKER, SPARE -> measured.under(trial.brokerCpus().pin());
-                case BRIDGE -> measured.under(trial.bridgeCpus().pin());
+                case String name
+                when name.startsWith(BRIDGE) ->
+                    measured.under(trial.bridgeCpus().pin());
                 default -> Jvm.LOADED;
             };
             if (node.name().startsWith(TAP)) {
@@ -181,10 +185,10 @@ public final class RoomsBench implements AutoCloseable {
         Testbed.sleepUntil(fromNs);
         casters.takeLagNs();
         Duration brokerBefore = nodes.cpuTime(BROKER);
-        Duration bridgeBefore = nodes.cpuTime(BRIDGE);
+        Duration bridgeBefore = bridgesCpuTime();
         Testbed.sleepUntil(fromNs + spanNs);
         double brokerNs = (double) nodes.cpuTime(BROKER).minus(brokerBefore).toNanos();
-        double bridgeNs = (double) nodes.cpuTime(BRIDGE).minus(bridgeBefore).toNanos();
+        double bridgeNs = (double) bridgesCpuTime().minus(bridgeBefore).toNanos();
         long lagNs = casters.takeLagNs();
         Testbed.sleepUntil(fromNs + spanNs + Timing.MAX_AGE_NS);
 
@@ -232,6 +236,12 @@ public final class RoomsBench implements AutoCloseable {
                 casters.takeLagNs() / Timing.MS);
     }
 
+    private Duration bridgesCpuTime() {
+        return IntStream.range(0, trial.bridges())
+                .mapToObj(i -> nodes.cpuTime(BRIDGE + i))
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
     private void kill(String node) {
         Objects.requireNonNull(processes.get(node)).destroyForcibly();
     }
@@ -244,15 +254,18 @@ public final class RoomsBench implements AutoCloseable {
 
     private static ClusterFile layOut(RoomsTrial trial) throws IOException {
         InetAddress ip = InetAddress.getLoopbackAddress();
-        Layout layout = new Layout(FreePorts.forNodes(MOST_PROCESSES + trial.servers()), ClusterFile.DEFAULT_SEATS)
+        Layout layout = new Layout(
+                        FreePorts.forNodes(OTHER_NODES + trial.bridges() + trial.servers()), ClusterFile.DEFAULT_SEATS)
                 .add("control", ip, CELL, Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY))
                 .add(DOOR, ip, CELL, Lane.A, false, List.of(Role.VOICE))
                 .add(BROKER, ip, "", Lane.A, false, List.of(Role.BROKER))
                 .add(OTHER_BROKER, ip, "", Lane.B, false, List.of(Role.BROKER))
-                .add(BRIDGE, ip, CELL, Lane.A, false, List.of(Role.BRIDGE))
                 .add("bridge-b", ip, CELL, Lane.B, false, List.of(Role.BRIDGE));
         if (trial.takeover()) {
             layout.add(SPARE, ip, "", Lane.A, true, List.of(Role.BROKER));
+        }
+        for (int i = 0; i < trial.bridges(); i++) {
+            layout.add(BRIDGE + i, ip, CELL, Lane.A, false, List.of(Role.BRIDGE));
         }
         for (int i = 0; i < trial.servers(); i++) {
             layout.add(TAP + i, ip, CELL, Lane.A, false, List.of(Role.VOICE));

@@ -13,6 +13,7 @@ import java.util.List;
 public record RoomsTrial(
         int rooms,
         int silent,
+        int bridges,
         int servers,
         int warmUpS,
         int seconds,

@@ -153,7 +153,7 @@ final class Talker implements SpeakerEvents, Device.Watcher {
         if (captureNs < frozenUntilNs) {
             backlog++;
             crew.at(frozenUntilNs, () -> transmit(payload, grant, captureNs));
-        } else {
+        } else if (nowNs() - captureNs < Timing.MAX_AGE_NS) { // or a crew that is behind would never catch up
             transmit(payload, grant, captureNs);
         }
     }

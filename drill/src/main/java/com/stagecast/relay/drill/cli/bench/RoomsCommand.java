@@ -24,6 +24,12 @@ final class RoomsCommand implements Callable<Integer> {
     private int silent;
 
     @Option(
+            names = "--bridges",
+            paramLabel = "N",
+            description = "Bridges that share the rooms (default: ${DEFAULT-VALUE}).")
+    private int bridges = 1;
+
+    @Option(
             names = "--servers",
             paramLabel = "N",
             description = "Subscribers that share the rooms, a thread each (default: ${DEFAULT-VALUE}).")
@@ -41,7 +47,7 @@ final class RoomsCommand implements Callable<Integer> {
     @Option(
             names = "--bridge-cpus",
             paramLabel = "LIST",
-            description = "The bridge's own cores (default: it shares the others with the load).")
+            description = "The bridges' own cores (default: they share the others with the load).")
     private String bridgeCpus = "";
 
     @Option(names = "--takeover", description = "Then kill the broker, and time a spare on its cores.")
@@ -52,9 +58,9 @@ final class RoomsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (rooms < 1 || servers < 1 || seconds < 1 || silent < 0 || warmUpS < 0) {
+        if (rooms < 1 || bridges < 1 || servers < 1 || seconds < 1 || silent < 0 || warmUpS < 0) {
             throw new IllegalArgumentException(
-                    "--rooms, --servers and --seconds must be at least 1, and --silent and --warm-up at least 0");
+                    "--rooms, --bridges, --servers and --seconds must be at least 1, and --silent and --warm-up at least 0");
         }
         Cpus allowed = Cpus.allowed();
         Cpus broker = brokerCpus.isEmpty() ? new Cpus(allowed.numbers().subList(0, 1)) : Cpus.parse(brokerCpus);
@@ -64,7 +70,7 @@ final class RoomsCommand implements Callable<Integer> {
         if (broker.count() == 0 || bridge.count() == 0 || load.count() == 0) {
             throw new IllegalArgumentException("the broker, the bridge and the load each need a core");
         }
-        return RoomsBench.run(
-                new RoomsTrial(rooms, silent, servers, warmUpS, seconds, broker, bridge, load, takeover, jvmOptions));
+        return RoomsBench.run(new RoomsTrial(
+                rooms, silent, bridges, servers, warmUpS, seconds, broker, bridge, load, takeover, jvmOptions));
     }
 }

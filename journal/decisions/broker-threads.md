@@ -1,0 +1,30 @@
+# A broker on several cores
+
+## The problem
+
+A broker was one thread. Its state is what fencing rests on, and a speaker of 0.3.0 picks its session number at random, so datagrams cannot be steered by room.
+
+## Options
+
+I built only the last. The other figures are estimates from the profile of one thread.
+
+| Design | Four cores against one | Why not |
+|---|---|---|
+| A whole broker on each thread | 4 | The registry, the bridges and the deny-list know a broker by its node. Four nodes on one machine already do this |
+| Threads open and seal, and the hub judges every frame | 2.4 to 2.7 | The hub keeps over a third of the work |
+| Threads judge under a read lock | about 3.5 | The frame path would lock, and the simulation could not test it |
+| **The hub judges one frame, and opens a flow for those that follow** | about 3.7 | Chosen |
+
+## How flows stay safe
+
+The hub is the broker as it was. After it admits a frame from a room's only source, with no notice given, it opens that connection's `Flow`. A forwarder then passes on frames of the same grant that follow in sequence,
+while the lease holds. Any other datagram closes the flow and goes to the hub. So does any change of the room, its slot, its subscribers, or the speaker's connections or checkpoint.
+
+The hub must know of a room's last frame before it confirms a fence. My first version closed a flow under its monitor, which let a stalled forwarder hold up the hub. A flow now has four atomic states.
+If the hub finds the forwarder in the middle of a datagram, it assumes a frame captured at that moment, and goes on. The forwarder reads the clock and the lease before it enters the flow, so neither can be later than the closing.
+
+With one core the forwarder runs on the hub's thread, so the ordinary simulated tests cover flows. The simulation runs each datagram whole, so it never meets the state in which both threads want a flow.
+
+## Bridges
+
+A bridge costs well under half of what a broker does for each frame, and a cell's rooms already spread over any number of bridges in a lane. It remains one thread.
