@@ -5,9 +5,11 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -22,7 +24,11 @@ final class RecentWrites {
 
     final SpentKeys spent = new SpentKeys();
 
-    private final SequencedMap<UUID, Done> byId = new LinkedHashMap<>();
+    private final Map<UUID, Done> byId = new HashMap<>();
+
+    /** An array, which a snapshot copies without visiting each result. */
+    private final Queue<Done> oldestFirst = new ArrayDeque<>();
+
     private long bytes;
 
     /** The result is kept as it is written, since a room as an object would take several times as much. */
@@ -56,7 +62,8 @@ final class RecentWrites {
         Result result = apply.get();
         add(new Done(call.requestId(), checksum, result));
         while (byId.size() > KEPT || bytes > KEPT_BYTES) {
-            Done oldest = byId.pollFirstEntry().getValue();
+            Done oldest = oldestFirst.remove();
+            byId.remove(oldest.id);
             bytes -= oldest.result.length;
             spent.add(oldest.id);
         }
@@ -80,12 +87,13 @@ final class RecentWrites {
 
     private void add(Done done) {
         byId.put(done.id, done);
+        oldestFirst.add(done);
         bytes += done.result.length;
     }
 
     Table<?> table() {
         return new Table<Done>(
-                () -> List.copyOf(byId.values()),
+                () -> new ArrayList<>(oldestFirst),
                 (out, done) -> {
                     out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
                     out.varint(done.checksum).raw(done.result);

@@ -1,0 +1,74 @@
+# The catalog for a million rooms
+
+## The problem
+
+Every role held every room as objects, at 270 bytes or more each, and applied every change of every floor. Every source pushed every entry to every follower.
+Each bridge reported each batch through three room servers, and brokers named every floor holder to every member twice a second.
+A snapshot or a whole copy walked all rooms on the role's thread, which stalled a leader with 1,000,000 rooms for up to 362 ms.
+
+## Who holds which rooms
+
+| Option | For | Against |
+|---|---|---|
+| Cells hold only the rooms that they carry, and ask brokers for others | No long tail in any cell | Any server is a door, so most first questions would cross to a broker. A listener of a lost cell resumes where its room is not carried, just when links are in doubt |
+| Bridges hold all, and voice servers ask them | Voice servers hold nothing for other rooms | Doors, tickets, standbys and removals all judge a room without waiting. Each would need a second, waiting path, and a rule for a bridge that does not answer |
+| **All hold every room, packed. Voice servers hold only the floors that they need** | Nothing that admits a listener waits, so joins and failover need the registry no more than before | About 90 MB a role for 1,000,000 rooms. Creations and ends still reach every server |
+
+Only the last was built. Floors are nearly all of the changes, and a voice server uses one only to say who is speaking.
+
+Bridges keep getting every entry. A vote names a version, and counts only at a broker that has it. With the registry down, the voting bridge may be the only node that can supply the entries between.
+So leases, versions and the barrier mean what they did, and the models did not change.
+
+To filter floors at the bridge, it would need each server's set of rooms, kept right through loss, reordering, restarts and changes of source. A change that was left out just before the bridge heard of the room would be missed for good.
+Instead the bridge sends all servers the same ids, three or four bytes a change, and a server asks for the floors that it follows. That is not quite no work: 50 small datagrams a second.
+
+## One source
+
+A follower tells a source that brings only duplicates to send just its version, and asks again when that version stays ahead for 20 ms. No failure detector is involved.
+
+Three things had to change with it, since the copies from other sources had been hiding them:
+
+- One gap was repaired for each round trip, which cannot keep up with 1% loss at 900 datagrams a second. An ask now lists every gap.
+- An answer was at most 16 datagrams, less than a busy registry makes in a round trip. It is now 256.
+- A bridge told its servers whenever it was behind. It is now often behind for a millisecond, so it says so only after the 20 ms.
+
+**A wrong guess.** We took it that a version is as good as the entries for keeping a stale server from seating somebody. But a join that was already waiting for its feed did not look again.
+After a cut, the bridge that was not the source could report the feed first. `StaleCatalogTest` found it, and such a join now waits while any bridge is ahead.
+
+## What each change gained
+
+`ControlTrafficTest`: 50 cells, 11 brokers a lane, 500 hand-offs a second, simulated. Each figure is for the busiest node of its role, in a second.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| Paced reports, through one room server at a time | Datagrams into a member, one region | 153,717 | 12,705 |
+| | The same, five regions | 147,514 | 22,259, and 18,112 once the barrier's messages shared datagrams |
+| One source | Datagrams and bytes into a bridge | 7,064 and 875 kB | 590 and 70 kB |
+| | Into a broker | 9,245 and 1,071 kB | 1,841 and 144 kB |
+| One source, and ids for floors | Into a voice server | 296 and 100 kB | 206 and 13 kB |
+| Floors every 20 ms, not 10 | Into a voice server | 206 | 150 |
+
+Of the 18,112, brokers' answers to questions that the leader repeats within a round trip are 7,300.
+
+**The price** is the pacing. With 50 cells in one region a quiet hand-off takes 33 ms, where it took 4. Across five regions it takes 776 ms, where it took 747.
+When a source dies, its followers are up to 70 ms and a round trip late, once.
+
+## The census
+
+A speaker is named three times when something changes, and otherwise in turn, 250 to a call. A hand-off is no change, since the registry knows the floor. A broker of 5,000 holders so sends 500 lines a second, where it sent 10,000.
+A member looks at each call only at speakers who are new, in doubt or behind an edge, and at 2,500 others in turn. The price is that a room's bit rate in the overview can be that broker's whole turn old, here 10 s.
+
+## Packed rooms
+
+A room is one byte array, found through two sorted lists that are cut into runs which never change. A frozen copy takes one pointer for each run.
+With 1,000,000 rooms whose names and speakers are UUIDs, in one process on a busy machine:
+
+| | |
+|---|---|
+| The whole state of a member | 262 MiB |
+| Freezing the catalog for a snapshot | 0.6 ms |
+| Freezing the other tables, which do not grow with the rooms | 42 to 125 ms. It was 71 to 204 before the recent writes were kept in an array |
+| Writing the snapshot, on another thread; reading it | 1.1 s; 1.6 s |
+| A restore, which fences every room | 13 s on the member's thread, and 554 MiB |
+
+The default budget stays worst-case: it sets 128 bytes aside for each room's speaker, and every role must have the heap for two catalogs.
