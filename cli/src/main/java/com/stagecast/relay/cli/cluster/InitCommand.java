@@ -18,6 +18,7 @@ import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,8 +40,11 @@ public final class InitCommand implements Callable<Integer> {
     @Option(names = "--cells", description = "Default: ${DEFAULT-VALUE}.")
     private int cells = 1;
 
-    @Option(names = "--seats", description = "On each voice server (default: ${DEFAULT-VALUE}).")
-    private int seats = ClusterFile.DEFAULT_SEATS;
+    @Option(names = "--cores", description = "How many each host has (default: as many as this machine).")
+    private int cores = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--seats", description = "On each voice server (default: 4,000 for each core, up to 50,000).")
+    private @Nullable Integer seats;
 
     @Option(names = "--port", description = "The first port on each host (default: ${DEFAULT-VALUE}).")
     private int port = ClusterFile.DEFAULT_PORT;
@@ -71,6 +75,9 @@ public final class InitCommand implements Callable<Integer> {
         if (port < 1 || port > 0x10000 - MAX_PORTS) {
             throw new IllegalArgumentException("--port must be from 1 to " + (0x10000 - MAX_PORTS));
         }
+        if (cores < 1) {
+            throw new IllegalArgumentException("--cores must be at least 1");
+        }
         List<InetAddress> ips =
                 hosts.stream().map(host -> resolve(host).getFirst()).toList();
         if (!development && ips.size() < HostPlan.leastHosts(cells)) {
@@ -79,7 +86,7 @@ public final class InitCommand implements Callable<Integer> {
                             + ips.size() + ". Add hosts, or give --dev to run without the promises");
         }
         ClusterFile file = new ClusterFile(
-                HostPlan.deal(ips, cells, seats, port).stream()
+                HostPlan.deal(ips, cells, seats == null ? VoiceTuning.seatsFor(cores) : seats, port).stream()
                         .map(node -> configure(node, ips))
                         .toList(),
                 development);
@@ -121,6 +128,11 @@ public final class InitCommand implements Callable<Integer> {
                         "%-20s %s%n",
                         host,
                         String.join(", ", nodes.stream().map(NodeConfig::name).toList())));
+        if (seats == null) {
+            out.printf(
+                    "Each voice server has %d seats, for a host of %d cores. For other hosts, change seats in cluster.toml.%n",
+                    VoiceTuning.seatsFor(cores), cores);
+        }
         out.printf("""
 
                 Wrote %1$s. Keep %1$s/secrets safe, and off the hosts.

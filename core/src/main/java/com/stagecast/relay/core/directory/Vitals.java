@@ -37,8 +37,12 @@ public record Vitals(
         int ageMs = Math.clamp(env.counters().get(FRAME_AGE_GAUGE).value(), 0, Integer.MAX_VALUE);
         int onAir = (int) env.counters().get(ON_AIR_GAUGE).value();
         int strayPeers = (int) env.counters().get(STRAY_PEERS_GAUGE).value();
+        int busiestPercent = counters.entrySet().stream()
+                .filter(counter -> counter.getKey().startsWith("loop_load_percent:"))
+                .mapToInt(ofShard -> ofShard.getValue().intValue())
+                .reduce((int) (100 * env.load()), Math::max);
         return new Vitals(
-                fed, (int) (100 * env.load()), ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
+                fed, busiestPercent, ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
     }
 
     public Vitals with(CanaryState state) {

@@ -19,6 +19,14 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
     /** What one thread serves with a frame in each datagram. More threads would only wake for each frame. */
     private static final int LEAST_SEATS_A_THREAD = 2000;
 
+    /**
+     * The seats for a voice server on a machine of this size. On plain UDP they fill two fifths of its cores at three frames
+     * a datagram, which leaves room for a lost machine's listeners and their handshakes. No failover is proved above the cap.
+     */
+    public static int seatsFor(int cores) {
+        return Math.clamp(4000L * cores, 1, 50_000);
+    }
+
     /** One core in eight is left to the hub and to key exchanges. */
     public int threads(int seats, int cores) {
         int useful = Math.min(cores - cores / 8, Math.ceilDiv(seats, LEAST_SEATS_A_THREAD));
