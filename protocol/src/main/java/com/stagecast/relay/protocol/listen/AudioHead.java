@@ -38,6 +38,9 @@ public record AudioHead(
     /** No server is waited for longer than this, whatever it says. */
     static final int MOST_MS = 400;
 
+    /** Unless it is busy. It may then be too short of CPU to come round sooner, and requests would only slow it. */
+    private static final int MOST_MS_WHILE_BUSY = 2000;
+
     public void write(Writer out) {
         write(
                 out,
@@ -87,7 +90,7 @@ public record AudioHead(
                 (flags & TIGHT) != 0,
                 (flags & LULL) != 0,
                 (flags & UNASKED) != 0,
-                readMs(in),
+                (flags & BUSY) != 0 ? Math.min(in.count(), MOST_MS_WHILE_BUSY) : readMs(in),
                 readMs(in),
                 Mark.read(in));
     }

@@ -165,6 +165,9 @@ final class Gate {
         }
         boolean namesMissing = fresh == 0 && played > 0 && head.previous().isAfter(newest);
         heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, namesMissing, from.rttNs(), nowNs);
+        if (heard.isOverloaded()) {
+            jam.onOverload(nowNs);
+        }
         return true;
     }
 

@@ -24,6 +24,7 @@ final class Jam {
     private long slowNs;
     private long waitNs;
     private long untilNs;
+    private long overloadedUntilNs;
 
     /**
      * A session's audio has come after this long on its way. If it is prompt, whatever is slow is not the whole path. So a
@@ -63,12 +64,21 @@ final class Jam {
         untilNs = nowNs + Request.LEASE_MS * Timing.MS;
     }
 
+    /** A server says that it is {@linkplain Reception#isOverloaded overloaded}. Each request takes time from its audio. */
+    void onOverload(long nowNs) {
+        overloadedUntilNs = nowNs + LONGEST_WAIT_NS;
+    }
+
+    boolean isOverload(long nowNs) {
+        return nowNs < overloadedUntilNs;
+    }
+
     boolean isOn(long nowNs) {
         return nowNs < untilNs;
     }
 
-    /** The least time between repeats: 0 unless there is a jam. */
+    /** The least time between repeats: 0 unless there is a jam, or an overloaded server. */
     long waitNs(long nowNs) {
-        return isOn(nowNs) ? waitNs : 0;
+        return isOverload(nowNs) ? LONGEST_WAIT_NS : isOn(nowNs) ? waitNs : 0;
     }
 }

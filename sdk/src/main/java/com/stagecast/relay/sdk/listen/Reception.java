@@ -79,6 +79,11 @@ final class Reception {
         return busy && nowNs - audioNs < Timing.SECOND;
     }
 
+    /** Whether it was too short of CPU, when it was last heard, to play to everybody within a frame's life. */
+    boolean isOverloaded() {
+        return busy && promiseNs > Timing.MAX_AGE_NS;
+    }
+
     /** Whether it was busy when it was last heard, however long ago. */
     boolean wasBusy() {
         return busy;
@@ -257,13 +262,14 @@ final class Reception {
             long wantedNs =
                     unsteady || busy ? Budgets.LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
             // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
-            long leastNs = (head.lull() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
+            // So is an overloaded server, whose death the cell would notice.
+            long leastNs = (head.lull() || isOverloaded() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
             // In speech the gap runs from the last new frame: a beacon, a copy or a late answer does not start it
             // afresh.
             long detourNs = Budgets.LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - gapSinceNs);
             promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
             if (feedAlive) { // copies buy no time, nor does a beacon in speech where datagrams are lost
-                boolean mayOwe = !head.lull() && gapSinceNs != nowNs && (lossy || namesMissing || newFrameNs == nowNs);
+                boolean mayOwe = !head.lull() && !isOverloaded() && gapSinceNs != nowNs && (lossy || namesMissing || newFrameNs == nowNs);
                 lastChanceNs = Math.max(nowNs + detourNs, mayOwe ? lastChanceNs : promisedByNs);
             }
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;

@@ -156,7 +156,7 @@ public final class Pace {
     }
 
     /** Whether the thread has no time to spare, and its audio is late although it bundles all that it can. */
-    public boolean isSaturated() {
+    private boolean isSaturated() {
         return step >= MOST_FRAMES && estimate.cpu() > FULL_LOAD && isBehind();
     }
 
@@ -165,8 +165,12 @@ public final class Pace {
      * for more than a frame's life, which tells them that no request would help.
      */
     public long patienceNs() {
-        boolean isOverloaded = sheds() && wasSaturated();
-        return isOverloaded ? Timing.MAX_AGE_NS + Math.min(2 * Math.max(waitNs, lastWaitNs), Timing.SECOND) : lagNs();
+        return isOverloaded() ? Timing.MAX_AGE_NS + Math.min(2 * Math.max(waitNs, lastWaitNs), Timing.SECOND) : lagNs();
+    }
+
+    /** Whether it sheds for lack of CPU. */
+    public boolean isOverloaded() {
+        return sheds() && wasSaturated();
     }
 
     /** Of audio and beacons, so far. */

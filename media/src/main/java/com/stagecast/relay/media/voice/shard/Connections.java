@@ -81,7 +81,7 @@ public final class Connections implements Guests {
 
     @Override
     public boolean hasTimeForDatagram() {
-        return triage.takesCaller();
+        return triage.takes();
     }
 
     @Override
@@ -134,7 +134,7 @@ public final class Connections implements Guests {
     public void onDatagram(Address from, int type, long session, Reader datagram) {
         Connection connection = type == Datagram.SEALED ? bySession.get(session) : null;
         boolean maySaveWork = connection != null && datagram.remaining() == SHORTEST_SEALED_BYTES;
-        if (!maySaveWork && !(type == Datagram.SEALED ? triage.takesRequest() : triage.takesCaller())) {
+        if (!maySaveWork && !triage.takes()) {
             if (connection != null) {
                 connection.onUnopened(from, env.nowNs() - env.waitedNs());
             }

@@ -14,10 +14,10 @@ final class Triage {
     /** About 20 ms of the hub's time. */
     private static final int MOST_MAIL_TO_HUB = 4096;
 
-    /** An answer costs as much as two datagrams of audio, so a saturated thread gives callers a ninth of its time. */
-    private static final int DATAGRAMS_FOR_A_CALLER = 16;
+    /** An answer costs as much as two datagrams of audio, so an overloaded thread gives requests a ninth of its time. */
+    private static final int DATAGRAMS_FOR_A_REQUEST = 16;
 
-    private static final int MOST_SAVED_DATAGRAMS = 256 * DATAGRAMS_FOR_A_CALLER;
+    private static final int MOST_SAVED_DATAGRAMS = 256 * DATAGRAMS_FOR_A_REQUEST;
 
     private final Env env;
     private final Pace pace;
@@ -34,29 +34,24 @@ final class Triage {
         noTime = env.counters().dropped("no_time_to_answer");
     }
 
-    /** Whether to open the datagram at hand, which is of a session. */
-    boolean takesRequest() {
+    /** Whether to open the datagram at hand. */
+    boolean takes() {
         if (env.waitedNs() > LONGEST_WAIT_NS) {
             waitedTooLong.increment();
             return false;
-        } else if (toHub.size() > MOST_MAIL_TO_HUB) {
+        } else if (toHub.size() > MOST_MAIL_TO_HUB || (pace.isOverloaded() && !trySpend())) {
             noTime.increment();
             return false;
         }
         return true;
     }
 
-    /** The same for a handshake or a question to the door. Those are rationed while audio is short of time. */
-    boolean takesCaller() {
-        if (!takesRequest()) {
-            return false;
-        } else if (pace.isSaturated() && spentDatagrams >= pace.datagramsSent()) {
-            noTime.increment();
+    private boolean trySpend() {
+        long sent = pace.datagramsSent();
+        if (spentDatagrams >= sent) {
             return false;
         }
-        spentDatagrams = pace.isSaturated()
-                ? Math.max(spentDatagrams, pace.datagramsSent() - MOST_SAVED_DATAGRAMS) + DATAGRAMS_FOR_A_CALLER
-                : 0;
+        spentDatagrams = Math.max(spentDatagrams, sent - MOST_SAVED_DATAGRAMS) + DATAGRAMS_FOR_A_REQUEST;
         return true;
     }
 }
