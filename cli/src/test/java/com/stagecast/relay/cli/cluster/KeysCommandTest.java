@@ -127,11 +127,21 @@ class KeysCommandTest {
         ClusterDir sized = new ClusterDir(folder.resolve("sized"));
         ProcessBuilder init = Jvm.LIGHT
                 .running(Main.class)
-                .builder("init", "--cores", "3", "--dir", sized.path().toString(), "192.0.2.1", "192.0.2.2", "192.0.2.3");
+                .builder(
+                        "init",
+                        "--cores",
+                        "3",
+                        "--dir",
+                        sized.path().toString(),
+                        "192.0.2.1",
+                        "192.0.2.2",
+                        "192.0.2.3");
 
         assertThat(init.start().waitFor()).isZero();
 
-        assertThat(sized.read().nodes(Role.VOICE)).hasSize(3).allMatch(server -> server.node().seats() == 12_000);
+        assertThat(sized.read().nodes(Role.VOICE))
+                .hasSize(3)
+                .allMatch(server -> server.node().seats() == 12_000);
     }
 
     /** Earlier releases had no budget, so a default would shrink a large cluster unseen, until it refused rooms in a show. */

@@ -41,8 +41,7 @@ public record Vitals(
                 .filter(counter -> counter.getKey().startsWith("loop_load_percent:"))
                 .mapToInt(ofShard -> ofShard.getValue().intValue())
                 .reduce((int) (100 * env.load()), Math::max);
-        return new Vitals(
-                fed, busiestPercent, ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
+        return new Vitals(fed, busiestPercent, ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
     }
 
     public Vitals with(CanaryState state) {

@@ -81,7 +81,7 @@ final class Testbed implements AutoCloseable {
         }
         for (String name : file.names()) {
             if (!name.startsWith(SERVER)) {
-                nodes.start(name, Jvm.LOADED.owned());
+                nodes.start(name, (name.equals(OTHER_SERVER) ? voiceJvm() : Jvm.LOADED).owned());
             }
         }
         nodes.found();
@@ -103,12 +103,18 @@ final class Testbed implements AutoCloseable {
     }
 
     private Process startServer(int index) throws IOException {
-        Jvm measured = Jvm.LOADED.with(trial.serverOptions().toArray(String[]::new));
+        Jvm measured = voiceJvm().with(trial.serverOptions().toArray(String[]::new));
         return nodes.start(
                 serverName(index),
                 measured.under(network.enterServer(index))
                         .under(trial.cpusOf(index).pin())
                         .owned());
+    }
+
+    /** In a heap that its listeners outgrow, the collector would never rest. {@code stagecast node} has no such bound. */
+    private Jvm voiceJvm() {
+        int mib = Math.max(256, trial.listeners() / 64);
+        return Jvm.LOADED.with("-Xms" + mib + "m", "-XX:SoftMaxHeapSize=" + mib + "m", "-Xmx" + 4 * mib + "m");
     }
 
     void killServer() {

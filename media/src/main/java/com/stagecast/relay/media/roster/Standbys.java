@@ -15,7 +15,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ public final class Standbys {
     private final Mesh mesh;
     private final Node self;
     private final Peers peers;
+    private final RandomGenerator lots; // One is drawn for each ping, and the environment's generator is costly.
 
     /** A large server that replaced all of a lost standby's places at once would hold up its frames, and swamp the others. */
     private final Allowance replacements = new Allowance(Timing.SECOND / 8000, 64 * Timing.MS);
@@ -59,6 +62,7 @@ public final class Standbys {
         this.mesh = mesh;
         this.self = self;
         this.peers = peers;
+        lots = new SplittableRandom(env.random().nextLong());
     }
 
     /** Has the servers that pass this test count as lost, sooner than their links would show it. */
@@ -113,7 +117,7 @@ public final class Standbys {
         wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
         wanted = prefer(wanted, each -> known == null || !each.server.machine().equals(known.machine()));
         wanted = ofRoom(room, wanted);
-        double lot = env.random().nextDouble() * seatsOf(wanted);
+        double lot = lots.nextDouble() * seatsOf(wanted);
         for (Reservation each : wanted) {
             lot -= each.server.seats();
             if (lot < 0) {
@@ -153,7 +157,7 @@ public final class Standbys {
     }
 
     private boolean isChosen(double wanted, Reservation standby) {
-        return wanted > 0 && env.random().nextDouble() * standby.listeners * candidates.size() < wanted;
+        return wanted > 0 && lots.nextDouble() * standby.listeners * candidates.size() < wanted;
     }
 
     /** Looks at the other servers, and says whether one that stood by for somebody has just been lost. */

@@ -17,6 +17,11 @@ public final class Mailbox {
     /** As many as the datagrams that a host reads in a turn. */
     private static final int TASKS_PER_TURN = 256;
 
+    /** So that a thread with dozens of full mailboxes still reads its socket within a frame's time. */
+    private static final long LONGEST_TURN_NS = 500_000;
+
+    private static final int TASKS_BETWEEN_LOOKS = 64;
+
     private static final int MAX_OFFERED = 65_536;
 
     private final @Nullable Env receiver;
@@ -69,9 +74,10 @@ public final class Mailbox {
 
     private void drain(Env env) {
         int batch = Math.min(size.get(), tasksPerTurn);
+        long untilNs = env.nowNs() + LONGEST_TURN_NS;
         int taken = 0;
         try {
-            while (taken < batch) {
+            while (taken < batch && (taken % TASKS_BETWEEN_LOOKS != TASKS_BETWEEN_LOOKS - 1 || env.nowNs() < untilNs)) {
                 taken++;
                 tasks.remove().run();
             }

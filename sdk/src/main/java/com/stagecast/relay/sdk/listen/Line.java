@@ -181,7 +181,8 @@ final class Line implements Failover.Standby {
      * that we did send may have renewed it, if audio still comes or its answer may be on the way.
      */
     boolean hasLapsed(long nowNs) {
-        boolean mayBeRenewed = unansweredSinceNs != 0 && (heard.isSound(nowNs) || jam.isOverload(nowNs) || unansweredNs(nowNs) < 2 * rttNs);
+        boolean mayBeRenewed = unansweredSinceNs != 0
+                && (heard.isSound(nowNs) || jam.isOverload(nowNs) || unansweredNs(nowNs) < 2 * rttNs);
         return nowNs - Math.max(renewedNs, dialedNs) >= Request.LEASE_MS * Timing.MS && !mayBeRenewed;
     }
 

@@ -263,13 +263,17 @@ final class Reception {
                     unsteady || busy ? Budgets.LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
             // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
             // So is an overloaded server, whose death the cell would notice.
-            long leastNs = (head.lull() || isOverloaded() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS)) + LEAST_SLACK_NS;
+            long leastNs = (head.lull() || isOverloaded() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS))
+                    + LEAST_SLACK_NS;
             // In speech the gap runs from the last new frame: a beacon, a copy or a late answer does not start it
             // afresh.
             long detourNs = Budgets.LONGEST_DETOUR_NS - rttNs - (head.lull() ? 0 : nowNs - gapSinceNs);
             promisedByNs = nowNs + Math.max(leastNs, head.lull() && !unsteady ? 0 : Math.min(wantedNs, detourNs));
             if (feedAlive) { // copies buy no time, nor does a beacon in speech where datagrams are lost
-                boolean mayOwe = !head.lull() && !isOverloaded() && gapSinceNs != nowNs && (lossy || namesMissing || newFrameNs == nowNs);
+                boolean mayOwe = !head.lull()
+                        && !isOverloaded()
+                        && gapSinceNs != nowNs
+                        && (lossy || namesMissing || newFrameNs == nowNs);
                 lastChanceNs = Math.max(nowNs + detourNs, mayOwe ? lastChanceNs : promisedByNs);
             }
             overdueNs = unsteady && !busy ? nowNs + promiseNs + LEAST_SLACK_NS + longestQueueNs : Long.MAX_VALUE;

@@ -52,7 +52,8 @@ class ShortOfCpuTest {
         for (int second = 0; second < seconds; second++) {
             show.phones.forEach(Phone::startCounting);
             show.run(1000);
-            percents.add(2 * show.phones.stream().mapToLong(phone -> phone.played).sum() / show.phones.size());
+            percents.add(
+                    2 * show.phones.stream().mapToLong(phone -> phone.played).sum() / show.phones.size());
         }
         return percents;
     }
