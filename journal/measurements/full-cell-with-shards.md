@@ -6,3 +6,19 @@
 Does the new path of a join seat 200,000 in 3 s by token and 2 s by resumption, and if not, where do they wait? And are the gaps of `final-one-cell.toml` the relay's or the rig's?
 
 The smallest cluster that answers this is the one that 0.3.0 failed on: 44 machines of 8 cores. The plan was rehearsed on eight loopback hosts with 600 listeners.
+
+## The first runs, at bbc58677
+
+All four were void, because simulated listeners on three to five hosts lagged by seconds. The hosts' hypervisors took up to 40% of their time. The cluster cost 81 core-hours.
+
+| Scenario | Plain | Leader killed | Half replaced |
+|---|---|---|---|
+| By token | 6.5 s | 7.7 s | 13.8 s |
+| Again, without the records of three hosts | 6.7 s | 8.8 s | 12.5 s |
+| By resumption | 59.7 s, and 6,788 never heard | 37.8 s | 11.1 s |
+| Again, likewise | 21.3 s | 19.1 s | 19.8 s |
+
+- **By token,** the median host was idle again after 3 s. The rest is a tail.
+- **By resumption, the cell collapsed and stayed down.** Voice hosts went from 58% to 90% busy, and the queue towards the listeners grew to 3 s. Each listener then sent 15 to 20 datagrams a second, where it sends 0.7 at rest, and that kept the queue full.
+  4,140 joins were neither seated nor refused within 10 s. Resuming is so quick that everybody is seated at once, and nothing in the simulation had limited a machine's network.
+- The second pair was meant to bring profiles. They were too large to be copied, and the machines were given back before that was noticed.
