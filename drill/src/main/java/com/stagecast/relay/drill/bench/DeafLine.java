@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Experience;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Dialer;
@@ -26,6 +27,7 @@ final class DeafLine {
     private long dueNs;
     private long answeredNs;
     private boolean pinged;
+    private int reports;
 
     DeafLine(Env env, Trust trust, Reply.Neighbour server, Dialer.Greeting greeting) {
         this.env = env;
@@ -88,7 +90,7 @@ final class DeafLine {
         if (nowNs >= dueNs && dialer != null) {
             dueNs = dialer.onTick();
         } else if (nowNs >= dueNs) {
-            send(new Request.Ping(nowNs, wantsSeat, 0, other, avoid, 0));
+            send(new Request.Ping(nowNs, wantsSeat, Request.COMPACT, other, avoid, 0, wantsSeat ? report() : null));
             dueNs = nowNs + PING_AGAIN_NS;
         }
         return dueNs;
@@ -98,6 +100,11 @@ final class DeafLine {
         if (session != null) {
             session.send(env, request.write(new Writer()));
         }
+    }
+
+    private Experience report() {
+        reports = reports % 255 + 1;
+        return new Experience(reports, 150, 0, 60, 0);
     }
 
     private void onHandshake(int type, Reader in) {

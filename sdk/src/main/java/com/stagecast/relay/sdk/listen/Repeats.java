@@ -4,7 +4,7 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
- * Chooses the copies that a listener wants sent unasked, on a link too long to ask twice in time. It takes as few as the
+ * Chooses the copies that a listener wants sent unasked, on a link too long or too lossy for asking. It takes as few as the
  * measured loss needs, as late as can still be played, since a copy right behind its frame dies in the same burst.
  */
 final class Repeats {
@@ -18,6 +18,9 @@ final class Repeats {
     private static final int LOSS_FRAMES = 500;
 
     private static final int TIME_DATAGRAMS = 16;
+
+    /** Requests bring back nine in ten of the frames that are lost in bursts. */
+    private static final double LEFT_BY_ASKING = 0.1;
 
     private double lostShare;
     private long leftNs;
@@ -39,7 +42,7 @@ final class Repeats {
 
     /** As in {@link Request.Ping#repeats}: the copies are spread evenly over the time that a frame has left. */
     int lags() {
-        if (lostShare <= BEARABLE_LOSS || rttNs <= NEAR_RTT_NS || leftNs / 2 >= rttNs) {
+        if (lostShare <= BEARABLE_LOSS || rttNs <= NEAR_RTT_NS || isAskingEnough()) {
             return 0;
         }
         int longest = (int) Math.max(1, Math.min(Request.LONGEST_LAG, leftNs / frameNs));
@@ -52,5 +55,10 @@ final class Repeats {
             lags |= 1 << (longest - 1 - copy * longest / copies);
         }
         return lags;
+    }
+
+    /** The second request goes half a round trip after the first, and its answer takes a whole one. */
+    private boolean isAskingEnough() {
+        return leftNs >= rttNs * 3 / 2 && lostShare * LEFT_BY_ASKING <= BEARABLE_LOSS;
     }
 }

@@ -64,6 +64,20 @@ class BytesTest {
     }
 
     @Test
+    void aPhoneWithLittleLossAndTimeToAskTwiceIsSentHardlyAnyRepeats() {
+        show.fixBundle(3);
+        List<Phone> crowd = show.seat(10, 110);
+        double clean = bytesPerFrame(3);
+        crowd.forEach(phone -> {
+            phone.loss = 0.01;
+            phone.startCounting();
+        });
+
+        assertThat(bytesPerFrame(20)).isLessThan(clean * 1.15);
+        assertThat(crowd.stream().mapToLong(phone -> phone.played).sum()).isGreaterThan(10 * 1000 * 99 / 100);
+    }
+
+    @Test
     void repeatsEndWithTheLoss() {
         List<Phone> crowd = show.seat(5, 200);
         double clean = bytesPerFrame(3);
