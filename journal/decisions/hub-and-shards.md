@@ -34,8 +34,9 @@ The first socket is bound before it is shared. Otherwise a second copy of a node
 - **A ping that follows a ticket's hello was lost.** It arrived while the hub was still making the seat. Running the listening tests with three shards showed gaps of 560 ms for a far phone. A connection now keeps up to four early requests.
 - **The hub was woken for every ping.** At 30,000 listeners on two cores of a busy machine it took 0.19 cores. Only 0.045 of that was the pings' own work, 0.03 was the round of the seats, and most of the rest was switching threads. Shards now gather requests for 2 ms.
 - **A lost standby was replaced for all listeners in one pass.** By the cost of one replacement, that would stop the hub of a server of 50,000 for over 100 ms, just after a failover. This was estimated and not measured. It now replaces 8,000 a second.
+- **Each roll call first went through every shard.** Its answer then waited for the slowest of five threads, and for the hub a second time. On 44 virtual machines with 10 to 40% of their time stolen, a full cell counted 43,705 absences, and standbys sent 13% of the audio. A run of 0.3.0, on other and steadier machines, had 11,744 and 3.6%. The hub now answers at once, unless a shard has left its last five outlooks unanswered.
 
 ## What it costs
 
 - With shards, a frame is copied to the heap once, and each shard that has listeners of its room gets a task. A server with one thread allocates nothing for a frame, as before.
-- A roll call is answered only when every shard has echoed it. One stalled shard therefore starts the standbys of all the server's listeners.
+- One stalled shard starts the standbys of all the server's listeners, and does so about 100 ms later than the death of the process would.

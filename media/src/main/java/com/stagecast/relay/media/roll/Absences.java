@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * A voice server's side of the {@link RollCall}: it answers, and learns who does not. A server is absent if every bridge
@@ -42,12 +41,11 @@ public final class Absences {
     private final List<Watcher> watchers = new ArrayList<>();
     private final List<BooleanSupplier> reasonsToAttend = new ArrayList<>();
     private final Writer out = new Writer();
-    private Consumer<Runnable> afterAllThreads = Runnable::run;
     private boolean hasNews;
     private long weighAtNs;
     private boolean attends;
     private long attendsUntilNs;
-    private boolean fed;
+    private boolean plays;
     private long lagNs;
     private long holdNs;
     private long enrolAtNs;
@@ -101,11 +99,6 @@ public final class Absences {
         reasonsToAttend.add(standsBy);
     }
 
-    /** Has each answer wait until all of the server's threads have shown that they are at work. */
-    public void answerAfter(Consumer<Runnable> allThreads) {
-        afterAllThreads = allThreads;
-    }
-
     public boolean isAbsent(String server) {
         Absence absence = absent.get(server);
         return absence != null && absence.told;
@@ -131,15 +124,15 @@ public final class Absences {
      *
      * @param cellHasListeners if not, it soon leaves the roll, so that an idle cell calls none. An empty server attends
      *     too, since it may be named as a standby
-     * @param hasFeed if not, it stays silent
+     * @param canPlay whether it has a feed, and all of its threads are at work. If not, it stays silent
      * @param newLagNs how much longer than usual it is to be waited for
      * @param newHoldNs how long it may keep a frame before that lag
      */
-    public void state(boolean cellHasListeners, boolean hasFeed, long newLagNs, long newHoldNs) {
+    public void state(boolean cellHasListeners, boolean canPlay, long newLagNs, long newHoldNs) {
         boolean needed = cellHasListeners || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
         attendsUntilNs = needed ? env.nowNs() + STAY_ON_ROLL_NS : attendsUntilNs;
         attends = env.nowNs() < attendsUntilNs;
-        fed = hasFeed;
+        plays = canPlay;
         lagNs = Math.min(newLagNs, GONE_AFTER_NS / 2); // a failover may wait this out twice
         holdNs = newHoldNs;
     }
@@ -167,7 +160,7 @@ public final class Absences {
             throw new MalformedException("bridges call the roll");
         }
         long calledUs = in.varint();
-        afterAllThreads.accept(() -> answer(bridge, calledUs));
+        answer(bridge, calledUs);
         Call call = calls.computeIfAbsent(bridge, _ -> new Call());
         call.heardNs = env.nowNs();
         call.firstNs = call.firstNs == 0 ? call.heardNs : call.firstNs;
@@ -191,7 +184,7 @@ public final class Absences {
         if (!attends
                 && attendsUntilNs != 0) { // one that has restarted stays absent, since it has forgotten its listeners
             bridge.send(out.clear().choice(Topic.ROLL));
-        } else if (attends && fed) {
+        } else if (attends && plays) {
             out.clear().choice(Topic.ROLL).varint(calledUs);
             bridge.send(out.varint(lagNs / Timing.MS).varint(holdNs / Timing.MS));
         }

@@ -103,7 +103,6 @@ public final class VoiceServer implements Machine {
         second = new Second(env, mesh, context.self());
         absences.watch(sender.wards);
         absences.watch(shards);
-        absences.answerAfter(shards::afterAll);
         mesh.serve(connections);
         mesh.feed().watch(round::onChange);
         mesh.feed().watch(change -> {
@@ -204,9 +203,9 @@ public final class VoiceServer implements Machine {
         boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
         absences.state(
                 hasListeners || roster.peers().anyListeners(),
-                fed,
+                fed && !shards.isAnyStalled(),
                 strain.lagNs(),
-                strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS);
+                strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS + shards.longestSilenceNs());
     }
 
     /** Lets every thread set its pace, and returns how the worst of them fares. */

@@ -28,7 +28,22 @@ class ShardsTest {
         show.loses = (from, _, _) -> show.byAddress.containsKey(from);
         show.run(1500);
 
-        assertThat(show.worstGapMs()).isBetween(40L, 100L);
+        assertThat(show.worstGapMs()).isBetween(40L, 180L);
+        assertThat(show.mostMissed()).isZero();
+    }
+
+    @Test
+    void shardsThatAreLateInTurnStartNoFailover() {
+        SimNode server = show.serverOf(show.seat(120, 20).getFirst());
+
+        for (SimProcess shard : server.process().branches()) {
+            shard.pause();
+            show.run(60);
+            shard.resume();
+        }
+        show.run(500);
+
+        assertThat(show.count("absences_total")).isZero();
         assertThat(show.mostMissed()).isZero();
     }
 

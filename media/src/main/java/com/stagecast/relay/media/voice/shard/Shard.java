@@ -31,7 +31,7 @@ public final class Shard implements Machine {
     /** Requests that follow another this closely are read together. Waking this thread and the hub costs more than a ping. */
     private static final long GATHER_NS = 2 * Timing.MS;
 
-    /** For frames, absences and roll calls, which must not wait behind replies. */
+    /** For frames, absences and outlooks, which must not wait behind replies. */
     private final Mailbox audio;
 
     private final Mailbox replies;
@@ -71,11 +71,6 @@ public final class Shard implements Machine {
         Way way = new Way(replies, mirrors, this::receive);
         connections = new Connections(env, sender.pace, gate, hub.apply(way), toHub);
         reception = mesh.receptionOn(env, connections);
-    }
-
-    /** Runs a task on the hub's thread once this shard has taken all the audio that was sent to it before. */
-    void sendEcho(Runnable atHub) {
-        audio.offer(() -> echoes.send(atHub));
     }
 
     /** Tells it how the server fares, and has the hub told how it does. */

@@ -3,17 +3,26 @@ package com.stagecast.relay.media.voice.shard;
 import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.voice.admission.Vacancy;
 import com.stagecast.relay.media.voice.load.Outlook;
+import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /** The hub's side of its shards: it sends them what concerns all, and keeps their last reports. There may be none. */
 public final class Shards implements Absences.Watcher {
+    /** On a busy machine some thread is often a little late, and that must start no failover. */
+    private static final long STALLED_AFTER_NS = 80 * Timing.MS;
+
     private final List<Shard> all = new ArrayList<>();
     private final List<Shard.Report> reports = new ArrayList<>();
 
+    private final int[] answered; // the number of the last outlook that each has answered
+    private int asked;
+
     public Shards(List<Env.Branch> threads, Function<Env, Shard> constructor) {
+        answered = new int[threads.size()];
         for (Env.Branch thread : threads) {
             Shard shard = constructor.apply(thread.env());
             all.add(shard);
@@ -35,24 +44,28 @@ public final class Shards implements Absences.Watcher {
         return total;
     }
 
-    /** Runs a task once every shard has shown that it is at work. One that stands still holds it up. */
-    public void afterAll(Runnable task) {
-        if (all.isEmpty()) {
-            task.run();
-            return;
+    /** Whether one has stopped taking the audio that it is sent. */
+    public boolean isAnyStalled() {
+        return longestSilenceNs() > STALLED_AFTER_NS;
+    }
+
+    /** For how long the slowest may have sent nothing. It is counted in steps, so a pause of the hub adds nothing. */
+    public long longestSilenceNs() {
+        int unanswered = 0;
+        for (int last : answered) {
+            unanswered = Math.max(unanswered, asked - last);
         }
-        int[] left = {all.size()};
-        all.forEach(shard -> shard.sendEcho(() -> {
-            if (--left[0] == 0) {
-                task.run();
-            }
-        }));
+        return unanswered * Pace.STEP_NS;
     }
 
     public void sendOutlook(Outlook outlook, Vacancy vacancy) {
+        int number = ++asked;
         for (int i = 0; i < all.size(); i++) {
             int index = i;
-            all.get(i).sendOutlook(outlook, vacancy, report -> reports.set(index, report));
+            all.get(i).sendOutlook(outlook, vacancy, report -> {
+                reports.set(index, report);
+                answered[index] = number;
+            });
         }
     }
 
