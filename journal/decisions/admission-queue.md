@@ -24,3 +24,21 @@ Two limiters stay. `Repeats` stops one token that is shown from many addresses, 
 | Late audio | Stop; or trickle | 100 a second, which closed [a known issue](../bugs/joins/late-server-delays-joins.md) |
 
 **The doors' share first fell in a straight line** from half full to full. Reports are 200 ms late, so at ten times the capacity that oscillated, and the servers of `JoinFloodTest` completed 87% of their peak where it asks for 90%. A square still swung between 0 and 80%. It now falls exponentially, which makes the gain of the loop the same for any size of flood.
+
+## What it gained in the simulation
+
+20,000 listeners of four servers rejoined by token, with `datagram_cost_us = 3`, once on each build. All heard after 0.98 s, where they had taken 1.98. With half of the servers replaced it was 1.54 s, and had been 2.72.
+The later build also has the shards and the client's raced probes, which we did not time apart.
+
+## A full cell of real machines was no quicker
+
+On virtual machines that lost 10 to 40% of their time to the host, the three rejoins took 6.5, 7.7 and 13.8 s, and servers still answered `BUSY` a million times. The run was void, since its listeners lagged.
+In the plain rejoin 97% heard within 3 s, with the voice hosts 85% busy, of which 55 points were there before it. So the bulk is bound by CPU, and much of that goes to audio for sessions that nobody hears any more.
+The records do not say where the last listeners waited. These changes followed, and none has been run on such a cell:
+
+- A server that is short of CPU or network now sends its queue on, as one without seats does. It had kept those joins for up to 2 s, and seven of the twenty hosts had reported a full network.
+- After a rush, a seat whose ping is overdue is challenged, and gets no audio until it answers.
+- A replaced seat's standby is told directly. The word to all peers carries 80 seats a second, and had dropped 190,000.
+- `admission_ms_total` says why queues stood.
+
+`FullCellTest` with half of its servers replaced takes 6.4 s. Its survivors run out of seats at 4 s, and the new servers need until about 5.8 s for the 300 who are left, so no queue can meet its limit of 5 at that cost of a join.

@@ -161,7 +161,9 @@ public final class Door {
             foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);
             return new Route.Seats(cell, refusal, List.of(), referrals);
         }
-        List<Node> welcoming = locate.purpose() == Locate.Purpose.RESUME ? picked : peers.welcoming(picked, random);
+        List<Node> welcoming = (locate.isDisplaced() || locate.purpose() == Locate.Purpose.RESUME)
+                ? picked
+                : peers.welcoming(picked, random);
         if (welcoming.isEmpty()) {
             toldToWait.increment();
             // A client that knows nothing of waits dials these, and is told the same by them.

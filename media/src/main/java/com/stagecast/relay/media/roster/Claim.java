@@ -57,7 +57,7 @@ public final class Claim {
         /** A join has failed and may be tried again. The claim has been released. */
         void onRefused(Reason reason);
 
-        /** The participant has joined again, here or elsewhere in the cell. The claim has been released. */
+        /** The participant has joined again, here or elsewhere in the cell. The claim is then released. */
         void onReplaced();
 
         /** The participant has begun to join again, so this claim's listener has probably gone. */
@@ -79,6 +79,11 @@ public final class Claim {
         this.kind = kind;
         this.state = state;
         this.holder = holder;
+    }
+
+    /** The name of the server that stands by for it, if one does. */
+    public @Nullable String standbyName() {
+        return standby == null ? null : standby.server().name();
     }
 
     void setStandby(@Nullable Reservation next) {

@@ -44,7 +44,8 @@ public final class Placement {
     }
 
     boolean hasSeatBesides(String name) {
-        return withSeats.stream().anyMatch(server -> !server.node().name().equals(name));
+        return withSeats.size() > 1
+                || (withSeats.size() == 1 && !withSeats.getFirst().node().name().equals(name));
     }
 
     /** Up to {@code count} servers with a free seat, best first, for a room with this many listeners in the cell. */

@@ -377,9 +377,9 @@ public final class Roster {
             if (claim.state == Claim.State.LEFT) {
                 release(claim);
             } else if (claim.state == Claim.State.HELD) {
-                release(claim);
                 env.counters().get("seats_replaced_total").increment();
                 claim.holder.onReplaced();
+                release(claim);
             } else if (claim.state == Claim.State.COMMITTING && raiseAbove(claim, winner.generation())) {
                 outbox.changed(claim.seat(), true);
             } else {

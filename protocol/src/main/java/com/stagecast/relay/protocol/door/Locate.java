@@ -9,16 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's question to a door. It is padded, and no {@link Route} is longer, so a door amplifies nothing.
  *
- * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | zeros, to 400 or 800 bytes</pre>
+ * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | displaced | zeros, to 400 or 800 bytes</pre>
  *
  * @param preferredCell empty to leave the choice to the door
  * @param isProbe whether it is twice as long, which pays for an {@code OFFER} from a door that names itself first
+ * @param isDisplaced whether the listener says that it has lost a seat, and so is not to wait behind newcomers
  */
-public record Locate(Purpose purpose, Step step, String room, String preferredCell, boolean isProbe) {
+public record Locate(
+        Purpose purpose, Step step, String room, String preferredCell, boolean isProbe, boolean isDisplaced) {
     public static final int BYTES = 400;
 
     public Locate(Purpose purpose, Step step, String room, String preferredCell) {
-        this(purpose, step, room, preferredCell, false);
+        this(purpose, step, room, preferredCell, false, false);
     }
 
     /** What the client is looking for. */
@@ -42,7 +44,12 @@ public record Locate(Purpose purpose, Step step, String room, String preferredCe
 
     public Writer write(Writer out, long nonce) {
         out.clear().u8(Datagram.LOCATE).u64(nonce).u8(Datagram.VERSION);
-        return out.choice(purpose).choice(step).text(room).text(preferredCell).padTo(isProbe ? 2 * BYTES : BYTES);
+        return out.choice(purpose)
+                .choice(step)
+                .text(room)
+                .text(preferredCell)
+                .bool(isDisplaced)
+                .padTo(isProbe ? 2 * BYTES : BYTES);
     }
 
     /** Reads one past its type and nonce. Null if it is of another version. */
@@ -54,6 +61,11 @@ public record Locate(Purpose purpose, Step step, String room, String preferredCe
             return null;
         }
         return new Locate(
-                in.choice(Purpose.values()), in.choice(Step.values()), in.text(), in.text(), in.limit() >= 2 * BYTES);
+                in.choice(Purpose.values()),
+                in.choice(Step.values()),
+                in.text(),
+                in.text(),
+                in.limit() >= 2 * BYTES,
+                in.bool());
     }
 }

@@ -345,6 +345,7 @@ final class Search implements Locator.Events, Race.Owner {
         if (failures == 0 && !jam.isOn(nowNs)) {
             locator.raceCellsOnce();
         }
+        locator.setDisplaced(credentials.hasJoined());
         locator.setProbing(failures == 0 && !credentials.hasJoined());
         if (isTicketsTurn()) {
             locator.avoid("");

@@ -68,6 +68,7 @@ public final class Locator {
     private long leastRoundNs;
     private long answerNs;
     private boolean probes;
+    private boolean isDisplaced;
     private boolean racesCells;
     private @Nullable Address firstDoor;
     private @Nullable Attempt attempt;
@@ -176,6 +177,11 @@ public final class Locator {
     /** Sets whether a search's questions are probes too, and twice as long, until one goes unanswered. */
     public void setProbing(boolean isProbing) {
         probes = isProbing;
+    }
+
+    /** Sets whether the doors are told that the listener has lost a seat. */
+    public void setDisplaced(boolean displaced) {
+        isDisplaced = displaced;
     }
 
     /**
@@ -415,8 +421,8 @@ public final class Locator {
 
     private void ask(Attempt current, Address door, Locate.Step step) {
         if (purpose != null) {
-            Writer out =
-                    new Locate(purpose, step, room, preferredCell, current.isProbe).write(new Writer(), current.nonce);
+            Writer out = new Locate(purpose, step, room, preferredCell, current.isProbe, isDisplaced)
+                    .write(new Writer(), current.nonce);
             current.askedNs.put(door, env.nowNs());
             env.send(door, out.array(), out.length());
         }

@@ -43,6 +43,36 @@ class RejoinTest {
         assertThat(waitedMs).isLessThanOrEqualTo(3000);
     }
 
+    @Test
+    void sessionsThatACrowdLeftBehindGetNoAudioWhileOthersWaitToJoin() {
+        Show show = new Show(Scale.of(1, 2, 1000), 1);
+        show.seat(100, 20).forEach(phone -> phone.process.kill());
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setWorkNs(8 * Timing.MS));
+        for (int n = 0; n < 40; n++) {
+            Phone visitor = show.phone(show.token("visitor" + n), ListenerOptions.DEFAULT, 20);
+            visitor.onPlay = _ -> visitor.leave();
+        }
+        show.run(4600);
+        long sent = show.count("audio_datagrams_total");
+
+        show.run(200);
+
+        assertThat(show.listed()).as("seats that are still held").isPositive();
+        assertThat(show.count("audio_datagrams_total")).isEqualTo(sent);
+    }
+
+    @Test
+    @Slow
+    void theStandbysOfACrowdsOldSessionsEndWithThem() {
+        Show show = new Show(Scale.of(1, 4, 2000), 1);
+        show.seat(800, 20).forEach(phone -> phone.process.kill());
+        IntStream.range(0, 800).forEach(n -> show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20));
+
+        show.run(1000);
+
+        assertThat(show.count("ended_total:replaced")).isEqualTo(2 * 800);
+    }
+
     /** Its questions wait in a queue, as they do in a stampede, so that all it learns of the server's clock is 380 ms out. */
     @Test
     void aListenerWhoJoinedThroughAQueueHearsSoonAfterItHasGone() {

@@ -91,10 +91,10 @@ public final class Admission {
     }
 
     public Vacancy vacancy() {
-        boolean isFull = seats.isFull();
+
         return new Vacancy(
-                !isFull,
-                isFull && (roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1),
+                !seats.isFull(),
+                roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1,
                 !seats.isFullOfStandbys(),
                 seats.table.count(Seat.State.JOINING));
     }

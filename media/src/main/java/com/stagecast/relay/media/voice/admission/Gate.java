@@ -4,8 +4,10 @@ import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.admit.AdmissionQueue.Passage;
 import com.stagecast.relay.media.voice.load.Headroom;
 import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Locale;
 import java.util.function.Supplier;
 
 /** One thread's admission queue, and the rule for when it moves: by the server's seats, and by how this thread's audio fares. */
@@ -15,11 +17,13 @@ public final class Gate {
 
     public final AdmissionQueue queue;
 
+    private final Counters counters;
     private final Pace pace;
     private final Headroom headroom;
     private final Supplier<Vacancy> vacancy;
 
     public Gate(Env env, Pace pace, Headroom headroom, Supplier<Vacancy> vacancy) {
+        counters = env.counters();
         this.pace = pace;
         this.headroom = headroom;
         this.vacancy = vacancy;
@@ -43,14 +47,18 @@ public final class Gate {
         if (Pace.isLate(queue.waitNs()) && vacancy.get().hasSeat()) {
             pace.onRush();
         }
+        if (queue.size() > 0) {
+            counters.get("admission_ms_total:" + passage().name().toLowerCase(Locale.ROOT))
+                    .add(Pace.STEP_NS / Timing.MS);
+        }
         queue.step(nowNs);
     }
 
     private Passage passage() {
         Vacancy now = vacancy.get();
-        if (!now.hasSeat()) {
+        if (!now.hasSeat() || headroom.isFull()) {
             return now.hasSeatElsewhere() ? Passage.DIVERTED : Passage.SHUT;
-        } else if (headroom.isFull() || now.joining() >= MAX_JOINING) {
+        } else if (now.joining() >= MAX_JOINING) {
             return Passage.SHUT;
         }
         return pace.isBehind() ? Passage.SLOW : Passage.OPEN;

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.credential;
 
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat.At;
+import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.door.Renewal;
@@ -13,9 +14,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the tickets of a device that another has replaced. The directory tells only the server that held the seat, but
@@ -33,6 +36,7 @@ public final class Replacements {
     private final Mesh mesh;
     private final SequencedMap<At, Long> lapsesNs = new LinkedHashMap<>();
     private final Queue<Notice> untold = new ArrayDeque<>();
+    private final Map<String, List<At>> forStandbys = new LinkedHashMap<>();
     private Consumer<At> watcher = _ -> {};
     private long tellAtNs;
 
@@ -53,8 +57,11 @@ public final class Replacements {
         watcher = newWatcher;
     }
 
-    /** A seat of this server has been replaced. */
-    public void add(Pass pass) {
+    /** A seat of this server has been replaced. Its standby, which might play to nobody, is told however many there are. */
+    public void add(Pass pass, @Nullable String standby) {
+        if (standby != null) {
+            forStandbys.computeIfAbsent(standby, _ -> new ArrayList<>()).add(pass.assignment());
+        }
         remember(pass.assignment());
         if (untold.size() < MAX_UNTOLD) {
             untold.add(new Notice(pass.assignment(), TELLINGS));
@@ -73,9 +80,18 @@ public final class Replacements {
         }
         if (nowNs >= tellAtNs && !untold.isEmpty()) {
             tellAtNs = nowNs + TELL_EVERY_NS;
-            Writer out = new Writer().choice(Topic.REPLACEMENTS).list(nextToTell(), (to, each) -> each.write(to));
-            mesh.links(Role.VOICE).forEach(peer -> peer.send(out));
+            Writer out = message(nextToTell());
+            for (Link peer : mesh.links(Role.VOICE)) {
+                peer.send(out);
+                DirectoryMessage.inParts(forStandbys.getOrDefault(peer.node(), List.of()), At::seat)
+                        .forEach(part -> peer.send(message(part)));
+            }
+            forStandbys.clear();
         }
+    }
+
+    private static Writer message(List<At> replaced) {
+        return new Writer().choice(Topic.REPLACEMENTS).list(replaced, (to, each) -> each.write(to));
     }
 
     private List<At> nextToTell() {

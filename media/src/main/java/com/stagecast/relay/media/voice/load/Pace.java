@@ -62,6 +62,7 @@ public final class Pace {
     private int overrunStep;
     private long datagramsSent;
     private boolean rush;
+    private long rushNs = Long.MIN_VALUE / 2;
     private long edgeRushUntilNs = Long.MIN_VALUE;
     private long waitNs;
     private long lastWaitNs;
@@ -194,6 +195,12 @@ public final class Pace {
     /** More want to join than there is time for. Whatever a larger bundle saves is theirs. */
     public void onRush() {
         rush = true;
+        rushNs = nowNs;
+    }
+
+    /** Whether joins have had to wait so lately that many who are seated may be the sessions which those left behind. */
+    public boolean wasRushed() {
+        return nowNs - rushNs < Request.LEASE_MS * Timing.MS;
     }
 
     /** The same for browsers. Other threads shake their hands, so this one may look idle on a core that is full. */

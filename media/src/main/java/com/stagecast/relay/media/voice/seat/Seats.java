@@ -146,7 +146,7 @@ public final class Seats implements Seat.Owner {
             count(seat.state() == Seat.State.JOINING ? "refused_total:" : "ended_total:", reason);
         }
         if (reason == Reason.REPLACED && seat.state() == Seat.State.SEATED) {
-            credentials.replacements.add(seat.pass());
+            credentials.replacements.add(seat.pass(), seat.claim == null ? null : seat.claim.standbyName());
         }
         table.setState(seat, Seat.State.CLOSED);
         if (seat.claim != null && (reason == null || reason == Reason.DRAINING)) {

@@ -28,6 +28,9 @@ public final class Connection {
     /** A listener who needs its standby at once sends a ping and a request for cover with its hello. */
     private static final int MOST_EARLY_REQUESTS = 4;
 
+    /** A listener pings every 3 s, and repeats a ping that is not answered. */
+    private static final long OVERDUE_NS = 4 * Timing.SECOND;
+
     private static final Standing[] STANDINGS = Standing.values();
 
     private final Shared server;
@@ -175,6 +178,10 @@ public final class Connection {
         } else if (standing() == Standing.STANDING_BY) {
             playback().place(nowNs);
             tellOfPlaying(nowNs);
+        } else if (greeting == null
+                && nowNs - (leaseEndNs - LEASE_NS) >= OVERDUE_NS
+                && server.pace().wasRushed()) {
+            onContested(); // Its listener may be in a queue, which this audio keeps from moving.
         }
     }
 
