@@ -18,7 +18,10 @@ import java.util.Map;
  * and sorted into waves by room and by HTTP thread.
  */
 final class SocketListeners {
-    final Sockets sockets;
+    /** Stands for any name that no node has, so it is never absent. */
+private static final String NOBODY = "?";
+
+final Sockets sockets;
 
     private final Map<Long, Crowd> crowds = new HashMap<>();
     private final Map<EventLoop, Courier> couriers = new HashMap<>();
@@ -39,7 +42,8 @@ final class SocketListeners {
             client.onEnded(Reason.WRONG_SERVER, 0);
             return;
         }
-        new SocketListener(this, channel, client, ticket.server(), withPlaces)
+        String behind = sockets.voice.mesh().catalog().node(ticket.server()) == null ? NOBODY : ticket.server();
+new SocketListener(this, channel, client, behind, withPlaces)
                 .apply(events -> sockets.voice.local().standBy(ticket.bytes(), events));
     }
 

@@ -149,7 +149,7 @@ public final class Connection {
             env.counters().dropped("unwanted_dtls").increment();
         } else {
             handshake.startWith(from);
-            handshake.occupyWorker();
+            if (!secured) { port.occupyWorker(handshake.session); }
         }
     }
 
@@ -178,7 +178,7 @@ public final class Connection {
         private final DtlsIdentity identity;
         private final byte[] peerFingerprint;
         private @Nullable Address peer;
-        private boolean occupiesWorker;
+        
 
         Handshake(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
             this.identity = identity;
@@ -191,16 +191,7 @@ public final class Connection {
             session.start(identity, peerFingerprint, asClient);
         }
 
-        /**
-         * The handshake runs on a thread of its own, but takes its place among the host's costly work all the same. New joins
-         * wait behind that, so they are let in only as fast as their handshakes get done.
-         */
-        void occupyWorker() {
-            if (!occupiesWorker && !secured) {
-                occupiesWorker = true;
-                env.offload(session::awaitAnswer, false, _ -> occupiesWorker = false);
-            }
-        }
+        
 
         @Override
         public void send(byte[] datagram) {

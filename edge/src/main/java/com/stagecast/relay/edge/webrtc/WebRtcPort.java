@@ -1,5 +1,8 @@
 package com.stagecast.relay.edge.webrtc;
 
+import com.stagecast.relay.edge.dtls.DtlsSession;
+import java.util.HashSet;
+import java.util.Set;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.ice.IceCredentials;
@@ -32,11 +35,15 @@ public final class WebRtcPort implements Machine {
     /** A connection that is this fresh keeps its address against a check that claims the same one. */
     private static final long OWNS_ADDRESS_NS = Timing.SECOND;
 
-    private final Env env;
+    /** A small part of the workers' queue, and enough to hold new joins back. */
+private static final int MAX_AWAITED = 512;
+
+private final Env env;
     private final DtlsIdentity identity;
     private final Long2ObjectMap<Connection> byId = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Address, Connection> byAddress = new HashMap<>();
-    private long tendAtNs;
+    private final Set<DtlsSession> awaited = new HashSet<>();
+private long tendAtNs;
 
     public WebRtcPort(Env env, DtlsIdentity identity) {
         this.env = env;
@@ -112,7 +119,16 @@ public final class WebRtcPort implements Machine {
         return tendAtNs;
     }
 
-    void forget(Connection connection) {
+    /**
+ * A handshake runs on a thread of its own, but takes its place among the host's costly work all the same. New joins wait
+ * behind that, so they are let in only as fast as their handshakes get done.
+ */
+void occupyWorker(DtlsSession handshake) {
+if (awaited.size() < MAX_AWAITED && awaited.add(handshake)) {
+env.offload(handshake::awaitAnswer, false, _ -> awaited.remove(handshake));
+} }
+
+void forget(Connection connection) {
         byId.remove(connection.ice().credentials().id(), connection);
         connection.checkedFrom.forEach(address -> byAddress.remove(address, connection));
     }
