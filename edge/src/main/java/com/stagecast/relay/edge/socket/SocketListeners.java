@@ -19,9 +19,9 @@ import java.util.Map;
  */
 final class SocketListeners {
     /** Stands for any name that no node has, so it is never absent. */
-private static final String NOBODY = "?";
+    private static final String NOBODY = "?";
 
-final Sockets sockets;
+    final Sockets sockets;
 
     private final Map<Long, Crowd> crowds = new HashMap<>();
     private final Map<EventLoop, Courier> couriers = new HashMap<>();
@@ -43,7 +43,7 @@ final Sockets sockets;
             return;
         }
         String behind = sockets.voice.mesh().catalog().node(ticket.server()) == null ? NOBODY : ticket.server();
-new SocketListener(this, channel, client, behind, withPlaces)
+        new SocketListener(this, channel, client, behind, withPlaces)
                 .apply(events -> sockets.voice.local().standBy(ticket.bytes(), events));
     }
 

@@ -149,7 +149,9 @@ public final class Connection {
             env.counters().dropped("unwanted_dtls").increment();
         } else {
             handshake.startWith(from);
-            if (!secured) { port.occupyWorker(handshake.session); }
+            if (!secured) {
+                port.occupyWorker(handshake.session);
+            }
         }
     }
 
@@ -178,7 +180,6 @@ public final class Connection {
         private final DtlsIdentity identity;
         private final byte[] peerFingerprint;
         private @Nullable Address peer;
-        
 
         Handshake(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
             this.identity = identity;
@@ -190,8 +191,6 @@ public final class Connection {
             peer = from;
             session.start(identity, peerFingerprint, asClient);
         }
-
-        
 
         @Override
         public void send(byte[] datagram) {

@@ -80,36 +80,40 @@ class SocketListenerTest {
     }
 
     @Test
-void aStandbyThatNamesNoServerIsNotPlayedTo() {
-Inbox inbox = new Inbox();
-Inbox second = new Inbox();
-sockets.listen(server, token("fan"), inbox);
-run(2000);
+    void aStandbyThatNamesNoServerIsNotPlayedTo() {
+        Inbox inbox = new Inbox();
+        Inbox second = new Inbox();
+        sockets.listen(server, token("fan"), inbox);
+        run(2000);
 
-String ticket = inbox.all("standby", "ticket").getLast();
-sockets.standBy(inbox.all("standby", "url").getLast(), ticket.substring(server.length()), second);
-run(1000);
+        String ticket = inbox.all("standby", "ticket").getLast();
+        sockets.standBy(inbox.all("standby", "url").getLast(), ticket.substring(server.length()), second);
+        run(1000);
 
-assertThat(second.all("status", "type")).isNotEmpty();
-assertThat(second.all("beacon", "type")).isEmpty();
-}
+        assertThat(second.all("status", "type")).isNotEmpty();
+        assertThat(second.all("beacon", "type")).isEmpty();
+    }
 
-@Test
-void aStandbyPlaysForTwoSecondsAfterItIsAskedToCover() {
-Inbox inbox = new Inbox();
-Inbox second = new Inbox();
-sockets.listen(server, token("fan"), inbox);
-run(2000);
-Line standby = sockets.standBy(inbox.all("standby", "url").getLast(), inbox.all("standby", "ticket").getLast(), second);
-run(1000);
+    @Test
+    void aStandbyPlaysForTwoSecondsAfterItIsAskedToCover() {
+        Inbox inbox = new Inbox();
+        Inbox second = new Inbox();
+        sockets.listen(server, token("fan"), inbox);
+        run(2000);
+        Line standby = sockets.standBy(
+                inbox.all("standby", "url").getLast(),
+                inbox.all("standby", "ticket").getLast(),
+                second);
+        run(1000);
 
-standby.say("!cover");
-run(6000);
+        standby.say("!cover");
+        run(6000);
 
-assertThat(second.all("beacon", "type")).as("one in 160 ms").hasSizeBetween(10, 13);
-}
+        assertThat(second.all("beacon", "type")).as("one in 160 ms").hasSizeBetween(10, 13);
+    }
 
-@Test void aDrainAsksEverybodyToMoveThoughNobodyCan() {
+    @Test
+    void aDrainAsksEverybodyToMoveThoughNobodyCan() {
         List<Unmoved> players = IntStream.range(0, 900).mapToObj(Unmoved::new).toList();
         run(2000);
         assertThat(cluster.node(server).counter("listeners")).isEqualTo(players.size());

@@ -1,0 +1,44 @@
+# A rush of browsers on one core
+
+## The problem
+
+Seating 5,400 WHEP players on one core took 90 s. Joins were spaced by a guess of 6 ms each, divided by the spare time, so the guess looked like the cause.
+It was not: with the spacing removed, the same join still took 77 s. A profile of that run, in seconds of CPU:
+
+| Audio and the rest of the voice thread | Compilers | DTLS | HTTP | Collector | TLS | Tokens |
+|---|---|---|---|---|---|---|
+| 33 | 15 | 10 | 8 | 7 | 1.5 | 1.2 |
+
+The players who are in already take their share of the core for as long as the rest are joining, and so do the optimising compiler and the refusals. So each second of real work costs two or three.
+The floor is the curves of TLS, DTLS and the token, which took about 0.6 ms a player in these profiles, or 3 s in all.
+
+## What was changed
+
+The figures in this table and the next are single runs with a profiler, on a machine whose other cores were overloaded. Compare them only with each other.
+
+| Change | What it gained |
+|---|---|
+| Browsers wait in the admission queue, and a DTLS step occupies a worker until it is done | No speed by itself. Joins are paced by their real cost, and the guess and the listeners' second filter of bad tokens are gone |
+| BoringSSL does DTLS's signature, check and key exchange | The handshakes' threads went from 9.9 s to 6.3 s |
+| The library's DTLS connection is dropped after the handshake, and 400 bytes answer a repeat or a goodbye | A player and its standby went from 21.4 KB of heap to 6.9 KB (`bench fanout --client whep --listeners 1500 --standbys --memory`). Other changes to a seat lie between those two runs |
+| TLS handshakes get a sixth of an ordinary thread's share, so a player waits before its TLS and not after | TLS went from 6.5 s to 2.2 s, since fewer players were refused after their handshake. The same run had a larger heap and the fix below |
+| A server bundles up to six frames while over 100 browsers a second join each of its threads | 77 s became 54 s, together with the next row. Seated listeners' p99 rose from 61 to 110 ms just after the rush |
+| Each player keeps the host's note of its route | The look-up was 2.6 s of the 20 s spent sending, and no longer shows |
+
+## What did not work
+
+| Trial, at four frames a packet unless it says otherwise | Seconds |
+|---|---|
+| As it is | 65 |
+| Netty, the DTLS library and the streams sent early to the quick compiler for good | 59 |
+| `Tier3DelayOn=0`, so that less code is profiled | 63 |
+| The optimising compiler's thresholds twenty times higher, with the larger bundles | 40, against 54 |
+| No optimising compiler at all | 25 |
+
+The last two apply to every role of a process and to its steady state, so neither was adopted.
+
+The first version of the short DTLS state had both ends repeat their last flight whenever the other's came, for ever. Only a profile showed it. Now only a server repeats, and only for a record that it has not seen.
+
+## Costs
+
+A speaker's or a standby's new TLS connection waits in the same queue as the crowd's, and that queue now moves only as fast as whole joins do.
