@@ -1,5 +1,8 @@
 package com.stagecast.relay.system.fencing;
 
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.drill.rig.Servers;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +20,24 @@ import org.junit.jupiter.api.Test;
 
 class ManyHandoffsTest {
     private static final int ROOMS = 10_000;
+
+    @Test
+    @Slow
+    void distanceIsNotTakenForOverload() {
+        List<String> regions = List.of("north", "east", "south", "west");
+        SimCluster cluster = SimCluster.start(new Scale(4, 2, 100, regions, 120 * MS, 220 * MS, 0, Servers.DEFAULT), 1);
+        List<Answer<?>> answers = new ArrayList<>();
+        int rooms = 3000;
+        for (int call = 0; call < 4 * rooms; call++) {
+            String name = "room-" + call % rooms;
+            Write<RoomInfo> write = call < rooms ? new Write.CreateRoom(name) : new Write.GrantFloor(name, "speaker-" + call);
+            cluster.call("key-" + call, write, answers::add);
+            cluster.world().runFor(MS / 2);
+        }
+        cluster.world().runFor(5 * SECOND);
+
+        assertThat(answers).hasSize(4 * rooms).allMatch(Answer.Ok.class::isInstance);
+    }
 
     @Test
     @Slow

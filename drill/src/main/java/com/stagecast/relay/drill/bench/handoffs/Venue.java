@@ -76,8 +76,9 @@ final class Venue implements AutoCloseable {
         Jvm member = Jvm.LOADED
                 .with("-Xms1g", "-XX:SoftMaxHeapSize=2g", "-Xmx4g")
                 .under(workload.registryCpus().pin());
+        Jvm other = Jvm.LOADED.with("-XX:ActiveProcessorCount=2"); // or each would start threads for the whole machine
         for (NodeConfig node : file.nodes()) {
-            nodes.start(node.name(), (node.node().has(Role.REGISTRY) ? member : Jvm.LOADED).owned());
+            nodes.start(node.name(), (node.node().has(Role.REGISTRY) ? member : other).owned());
         }
         nodes.found();
         nodes.awaitReady(Duration.ofMinutes(2));

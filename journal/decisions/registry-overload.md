@@ -1,0 +1,46 @@
+# The registry refuses overload in one line
+
+## The problem
+
+At about 4,000 hand-offs a second the registry collapsed. It began every call at once, so the backlog sat in its socket, in front of the
+answers that would have finished earlier calls. Pings were lost there too, the leader was taken for cut off, and each new leader gave every notice again.
+A burst of creations, or 600 presence readers, did the same to other rooms' hand-offs by way of the cells.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A fixed rate or a fixed number of open calls | The right number differs 100 times between two shared cores and four regions |
+| Refuse when the leader's thread is late | It misses a slow disk, slow brokers and a busy directory, where the creations and the readers did their harm |
+| Close a gate when the oldest call is late | Three times the capacity comes in while the gate is open, so the delay swings to three times the way's length. Not built |
+| The leader tells the members to refuse | The same swing, a round trip longer. Not built |
+| **A window on the way from the log to the cells, and a line in front of it** | Chosen |
+
+`InFlight` is the window, and `Intake` is the line. The only refusal is for having waited too long in the line. Main rooms have their own pair,
+and pages of listeners and presence have one window for each cell.
+
+## What failed on the way
+
+`IntakeTest` puts the pair in front of a modelled server, and found the first three.
+
+- **A least window that grew with the loaded delay** fed itself. At 500 calls a second the queue reached 46 s. It now grows only with the time of a call that was alone.
+- **Forgetting calls after 2 s** made a long queue look like a stopped server, which opens the gate. Any call that finishes now counts as movement.
+- **A full window never saw that the way had grown.** After a change from 5 to 300 ms it stayed at 1,044 of 5,000 calls a second. I had guessed that it would shrink to its least and measure again.
+  It is now emptied about once in 30 trips, as BBR does.
+- **A datagram for each refusal** cost the leader two datagrams a call. Offered 10,000 creations a second it finished 453, and the final's calls failed. With offers and refusals in batches it finished 6,896, and the final took 43 ms.
+- **Counting every question to a cell**, while only pages waited, let cheap counts shut pages out at a cell 800 ms away (`MoversTest`). Only pages count now.
+- **60 ms of slack for pages** let the final's hand-off take 1.3 s, since it passes the same directory several times. With 15 ms and a smaller least window it took 52 to 239 ms.
+- **The line alone did not save hand-offs.** Before fence messages shared datagrams, three times a peak of 692 completed 204. See [the barrier's queues](barrier-queues.md).
+
+The last four are simulated. `RegistryOverloadTest` charges 100 µs for a datagram at the registry, or 500 µs at a directory. With everything in place its peak is 4,846 hand-offs a second;
+offered three times that it completes 4,477 (92%), and the final's slowest takes 74 ms.
+
+## The leader
+
+A leader whose thread is 90% busy waits 3 s before it hands over. Never to hand over would keep a leader that is both busy and really cut off.
+
+## The other limiters
+
+`LargeRooms` went, since a room's tier now says the same. The others limit something else than time, so the line cannot replace them:
+`Rations` the catalog's memory, `KeyBudget` the memory for keys, `ReadBudget` the pages that are held while one cell is silent, and `RoomShares` what one room's admin may keep.
+`Turnstile` is no limiter: it keeps two drains from counting on each other's servers.
