@@ -28,7 +28,7 @@ class ControlTrafficTest {
 
     /** Between regions the leader repeats its questions to brokers several times in a round trip, and gets every answer. */
     @ParameterizedTest
-    @CsvSource({"1, 15000", "5, 20000"})
+    @CsvSource({"1, 15000", "5, 15000"})
     @Slow
     void staysSmallWithFiftyCellsAndFiveHundredHandoffsASecond(int regions, long mostIntoAMember) {
         List<String> names = List.of("eu", "us", "asia", "latam", "oceania").subList(0, regions);

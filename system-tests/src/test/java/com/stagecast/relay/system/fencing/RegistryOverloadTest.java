@@ -64,7 +64,7 @@ class RegistryOverloadTest {
     @Slow
     void aFloodOfCreationsHoldsUpNoHandOffOfTheFinal() {
         slowDown(Role.REGISTRY, 100_000);
-        offer(10_000, 5, call -> new Write.CreateRoom("new-" + call));
+        offer(25_000, 3, call -> new Write.CreateRoom("new-" + call));
         assertOnlyTheExcessWasRefused();
     }
 

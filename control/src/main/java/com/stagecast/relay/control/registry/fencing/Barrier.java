@@ -50,6 +50,11 @@ public final class Barrier {
      */
     public static final int MAX_RUNS = 4096;
 
+    /** The more barriers are open, the longer news is gathered, so that each broker gets few datagrams. */
+    private static final long GATHER_NS_PER_RUN = 20_000;
+
+    private static final long LONGEST_GATHER_NS = 4 * Timing.MS;
+
     private final Env env;
     private final RegistryState state;
     private final Catalog catalog;
@@ -70,6 +75,7 @@ public final class Barrier {
     private boolean leading;
     private long inheritedUpTo = NEVER;
     private long firstMark;
+    private long gatherUntilNs;
 
     public Barrier(
             Env env,
@@ -174,6 +180,9 @@ public final class Barrier {
     }
 
     public long onTick(long now) {
+        if (now < gatherUntilNs) {
+            return gatherUntilNs;
+        }
         if (votersMayHaveMoved && !(runs.isEmpty() && errands.isEmpty())) {
             votersMayHaveMoved = false;
             Map<Lane, Blocked> before = blocked;
@@ -191,7 +200,9 @@ public final class Barrier {
             wake(oldest);
             nextNs = now;
         }
-        toBrokers.flush();
+        if (toBrokers.flush()) {
+            gatherUntilNs = now + Math.min(LONGEST_GATHER_NS, (runs.size() - 1) * GATHER_NS_PER_RUN);
+        }
         return nextNs;
     }
 

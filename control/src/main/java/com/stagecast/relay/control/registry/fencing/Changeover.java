@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class Changeover {
-    private static final long ROUND_NS = 25 * Timing.MS;
+    private static final long ROUND_NS = ToBrokers.BEAT_NS;
 
     /** Patience is counted in rounds, of which a leader that is paused has none. */
     private static final long ROUNDS_BEFORE_DEPOSING = BrokerWatch.SILENT_AFTER_NS / ROUND_NS;
@@ -173,7 +173,7 @@ final class Changeover {
             roundAtNs = now;
         }
         if (now >= roundAtNs) {
-            roundAtNs = now + ROUND_NS;
+            roundAtNs = ToBrokers.beatBy(now + ROUND_NS);
             if (askedNs != NEVER) {
                 sides.stream().filter(side -> !side.isPast()).forEach(this::ask);
             }
@@ -184,7 +184,7 @@ final class Changeover {
 
     private long schedule(long now) {
         if (now >= roundAtNs) {
-            roundAtNs = now + scheduleAgainNs;
+            roundAtNs = ToBrokers.beatBy(now + scheduleAgainNs);
             scheduleAgainNs = Math.min(scheduleAgainNs * 3 / 2, LONGEST_REPEAT_NS);
             // A wait of 0 ends the notice at once, with no Settlement.
             boolean mayHoldOver = sides.stream().anyMatch(side -> side.promise != null && side.promise.mayHoldOver());

@@ -53,7 +53,7 @@ final class Settlement {
             return NEVER;
         }
         if (now >= askAtNs) {
-            askAtNs = now + retryNs;
+            askAtNs = ToBrokers.beatBy(now + retryNs);
             retryNs = Math.min(2 * retryNs, LONGEST_RETRY_NS);
             slots().forEach(slot -> toBrokers.send(slot.lastHolder(), question));
         }

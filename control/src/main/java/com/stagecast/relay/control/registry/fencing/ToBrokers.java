@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.fencing;
 
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Batches;
@@ -12,12 +13,20 @@ import java.util.Set;
 
 /** Gathers what all barriers have to say to each broker in one turn. */
 final class ToBrokers {
+    /** The shortest time after which anything is said again. */
+    static final long BEAT_NS = 25 * Timing.MS;
+
     private final Mesh mesh;
     private final Batches batches = new Batches(Topic.FENCE);
     private final Set<String> probed = new HashSet<>();
 
     ToBrokers(Mesh mesh) {
         this.mesh = mesh;
+    }
+
+    /** The last beat by that time. All barriers repeat themselves on the same beats, and so in the same datagrams. */
+    static long beatBy(long timeNs) {
+        return timeNs - timeNs % BEAT_NS;
     }
 
     void send(String broker, FenceMessage message) {
@@ -33,8 +42,11 @@ final class ToBrokers {
         }
     }
 
-    void flush() {
+    /** Says whether anything was sent. */
+    boolean flush() {
+        boolean any = !batches.isEmpty();
         batches.flush();
         probed.clear();
+        return any;
     }
 }

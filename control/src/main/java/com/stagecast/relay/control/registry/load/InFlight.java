@@ -65,7 +65,7 @@ public final class InFlight {
         if (open.isEmpty()) {
             movedNs = nowNs;
         }
-        boolean measures = nowNs >= measureAtNs && open.size() < least();
+        boolean measures = open.size() < least();
         if (measures) {
             measureAtNs = nowNs + Math.max(LEAST_NS_PER_MEASURE, TRIPS_PER_MEASURE * unloadedNs);
         }
@@ -78,7 +78,10 @@ public final class InFlight {
         if (begun != null) {
             long tookNs = movedNs - begun.atNs();
             aloneNs = begun.isAlone() ? tookNs : Math.min(aloneNs, tookNs);
-            unloadedNs = begun.measures() ? tookNs : Math.min(unloadedNs, tookNs);
+            if (begun.measures()) {
+                // A mean, since the quickest trip says little of a way with a busy disk or shared cores.
+                unloadedNs += Math.min(tookNs - unloadedNs, STOPPED_AFTER_NS) / 4;
+            }
             finishedNs.enqueue(movedNs);
             forget(movedNs);
         }

@@ -32,6 +32,10 @@ public final class Intake {
     private final SequencedMap<Long, Waiting> line = new LinkedHashMap<>();
     private final SequencedMap<String, Queue<Waiting>> byRoom = new LinkedHashMap<>();
     private long formedNs;
+
+    /** A line that empties sooner after a refusal has only shed its overload, and the next is no new burst. */
+    private long calmAtNs;
+
     private long nextTurnNs;
     private int leftInTurn = PER_TURN;
 
@@ -44,7 +48,7 @@ public final class Intake {
 
     /** Runs one of the two, now or later. A call that is in the line already keeps its place. */
     public void add(long nonce, String room, Runnable begin, Runnable refuse) {
-        if (line.isEmpty()) {
+        if (line.isEmpty() && env.nowNs() >= calmAtNs) {
             formedNs = env.nowNs();
         }
         Waiting waiting = new Waiting(nonce, room, env.nowNs(), begin, refuse);
@@ -68,6 +72,7 @@ public final class Intake {
         while (!line.isEmpty()
                 && nowNs - formedNs > BURST_NS
                 && nowNs - line.firstEntry().getValue().sinceNs() > PATIENCE_NS) {
+            calmAtNs = nowNs + BURST_NS;
             env.counters().dropped("registry_overloaded").increment();
             takeOldestOf(line.firstEntry().getValue().room()).refuse().run();
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import java.util.function.Predicate;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
@@ -55,13 +56,12 @@ public final class Fences {
 
     /** Whether a later fence of the same room shuts out all that this one does. */
     public boolean isOvertaken(Fence fence) {
-        return namesakesOf(fence)
-                .anyMatch(other -> other.roomId() == fence.roomId() && other.version() > fence.version());
+        return has(fence.room(), other -> other.roomId() == fence.roomId() && other.version() > fence.version());
     }
 
     /** Whether an earlier room of the same name may still be heard. */
     public boolean followsNamesake(Fence fence) {
-        return namesakesOf(fence).anyMatch(other -> other.roomId() < fence.roomId());
+        return has(fence.room(), other -> other.roomId() < fence.roomId());
     }
 
     /** The floor that a notice ends, if this member knows it and nobody before its speaker can be heard any more. */
@@ -110,8 +110,16 @@ public final class Fences {
 
     /** Whether the room, or an earlier one of its name, has a fence up to this version. */
     public boolean holdUp(Room room, long version) {
-        return byRoom.getOrDefault(room.name(), List.of()).stream()
-                .anyMatch(fence -> fence.roomId() <= room.id() && fence.version() <= version);
+        return has(room.name(), fence -> fence.roomId() <= room.id() && fence.version() <= version);
+    }
+
+    private boolean has(String room, Predicate<Fence> wanted) {
+        for (Fence fence : byRoom.getOrDefault(room, List.of())) {
+            if (wanted.test(fence)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void onChanged(Fence fence) {

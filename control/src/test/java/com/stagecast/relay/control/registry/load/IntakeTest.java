@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.load;
 
+import java.util.Random;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,8 @@ class IntakeTest {
     private final List<String> refusedRooms = new ArrayList<>();
     private int capacityPerS = 5000;
     private long distanceMs = 5;
+    private long jitterMs;
+    private long arrivalNs;
     private long idleAtNs;
     private long calls;
     private long finished;
@@ -50,6 +53,16 @@ class IntakeTest {
         offer(perSecond, 5000);
 
         assertThat(refusedRooms).isEmpty();
+    }
+
+    @Test
+    void delaysThatDoNotComeFromTheLoadCostLittleOfIt() {
+        jitterMs = 200;
+        offer(2500, 5000);
+        finished = 0;
+        offer(2500, 20_000);
+
+        assertThat(finished).isGreaterThan(49_000);
     }
 
     @Test
@@ -110,7 +123,9 @@ class IntakeTest {
         inFlight.onBegun(nonce);
         idleAtNs = Math.max(idleAtNs, world.nowNs()) + SECOND / capacityPerS;
         longestQueueNs = Math.max(longestQueueNs, idleAtNs - world.nowNs());
-        world.after(idleAtNs - world.nowNs() + distanceMs * MS, () -> {
+        long lateMs = new Random(world.nowNs() / (50 * MS) * 0x9E3779B97F4A7C15L).nextLong(jitterMs + 1);
+        arrivalNs = Math.max(arrivalNs, idleAtNs + (distanceMs + lateMs) * MS);
+        world.after(arrivalNs - world.nowNs(), () -> {
             finished++;
             inFlight.onFinished(nonce);
         });

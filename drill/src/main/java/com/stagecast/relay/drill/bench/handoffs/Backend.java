@@ -1,5 +1,16 @@
 package com.stagecast.relay.drill.bench.handoffs;
 
+import com.stagecast.relay.core.token.Claims;
+import java.util.concurrent.CompletableFuture;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.EventLoop;
+import com.stagecast.relay.core.catalog.Floor;
+import java.io.IOException;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import com.stagecast.relay.host.linux.Priority;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -14,19 +25,14 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Offers hand-offs in some rooms at a rate that does not depend on the answers. A few rooms get far more
- * than the rest. A call's time counts from when it was due. It is for the thread of its {@link Connections}.
+ * than the rest. A call's time counts from when it was due. It has a thread of its own.
  */
 final class Backend {
     /** A hand-off that has found no room ready for this long is given up, and counts as unsent. */
     private static final long PATIENCE_NS = Timing.SECOND;
 
-    /** Of the calls that were due while it measured, and succeeded. */
-    final Histogram tookMs = new Histogram(3);
-
-    final Map<Problem, Long> problems = new EnumMap<>(Problem.class);
-
-    long unsent;
-
+    private final Outcomes outcomes = new Outcomes();
+    private final EventLoop thread = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("backend", true), NioIoHandler.newFactory()).next();
     private final Connections connections;
     private final List<Turns> rooms;
     private final double rate;
@@ -51,21 +57,46 @@ final class Backend {
         }
     }
 
-    Backend(Connections connections, List<Turns> rooms, double rate, Window window) {
-        this.connections = connections;
+    Backend(Venue venue, List<Turns> rooms, double rate, Window window) throws IOException {
+        connections = new Connections(thread, venue.dir(), venue.token("backend", "", Claims.Access.ADMIN));
         this.rooms = rooms;
         this.rate = rate;
         this.window = window;
         nextNs = window.startNs();
     }
 
-    void onTick(long nowNs) {
+    void start() {
+        thread.execute(Priority.MIXED::take); // or the audio threads on its cores would delay what it times
+        var _ = thread.scheduleWithFixedDelay(() -> onTick(System.nanoTime()), 0, 1, TimeUnit.MILLISECONDS);
+    }
+
+    /** Whether every call has been answered, and every new holder has spoken. */
+    boolean isAtRest() {
+        return ask(() -> busy.isEmpty() && dueNs.isEmpty() && rooms.stream().allMatch(Turns::isReady));
+    }
+
+    /** Checks its rooms against a last listing. A call that is still open has failed. */
+    Outcomes finish(Map<String, Floor> floors) {
+        return ask(() -> {
+            rooms.forEach(room -> room.check(floors.get(room.nextGrant().room())));
+            Outcomes all = new Outcomes();
+            all.add(outcomes);
+            all.failed += busy.cardinality();
+            return all;
+        });
+    }
+
+    private <T> T ask(Supplier<T> question) {
+        return CompletableFuture.supplyAsync(question, thread).join();
+    }
+
+    private void onTick(long nowNs) {
         while (nextNs < Math.min(nowNs, window.untilNs())) {
             dueNs.add(nextNs);
             nextNs = window.timeOf((++offered + random.nextDouble() / 2) / rate);
         }
         while (!dueNs.isEmpty() && nowNs - dueNs.element() > PATIENCE_NS) {
-            unsent += window.has(dueNs.remove()) ? 1 : 0;
+            outcomes.unsent += window.has(dueNs.remove()) ? 1 : 0;
         }
         while (!dueNs.isEmpty()) {
             int room = pickRoom();
@@ -74,20 +105,6 @@ final class Backend {
             }
             handOff(room, dueNs.remove());
         }
-    }
-
-    /** The calls that are waiting for a room or for their answer. */
-    int open() {
-        return busy.cardinality() + dueNs.size();
-    }
-
-    long refused() {
-        return problems.getOrDefault(Problem.OVERLOADED, 0L);
-    }
-
-    /** Those that neither succeeded nor were refused for overload. */
-    long failed() {
-        return problems.values().stream().mapToLong(Long::longValue).sum() - refused() + open();
     }
 
     /** Draws a rank by Zipf's law, and takes the first room from there on that is ready. */
@@ -113,9 +130,10 @@ final class Backend {
             busy.clear(room);
             turns.onAnswer(answer);
             if (window.has(askedNs) && answer instanceof Answer.Failed<?> failed) {
-                problems.merge(failed.problem(), 1L, Long::sum);
+                outcomes.refused += failed.problem() == Problem.OVERLOADED ? 1 : 0;
+                outcomes.failed += failed.problem() == Problem.OVERLOADED ? 0 : 1;
             } else if (window.has(askedNs)) {
-                tookMs.recordValue((nowNs - askedNs) / Timing.MS);
+                outcomes.tookMs.recordValue((nowNs - askedNs) / Timing.MS);
             }
         });
     }

@@ -45,6 +45,7 @@ public final class HandoffBench {
     private static final int ROOMS_CONNECTING_AT_ONCE = 200;
     private static final long PATIENCE_NS = 60 * Timing.SECOND;
     private static final long LAST_ANSWERS_NS = 10 * Timing.SECOND;
+    private static final int CALLS_PER_BACKEND_AND_SECOND = 4000;
     private static final int P99_LIMIT_MS = 900;
 
     /** A room is silent for a moment in each hand-off. With fewer frames than this, the load was lighter than it claims. */
@@ -100,36 +101,31 @@ public final class HandoffBench {
         List<Turns> rooms = goOnAir();
 
         System.err.println("Warming up...");
-        EventLoop thread = new MultiThreadIoEventLoopGroup(
-                        1, new DefaultThreadFactory("backend", true), NioIoHandler.newFactory())
-                .next();
-        Connections connections = new Connections(thread, venue.dir(), venue.token("backend", "", Claims.Access.ADMIN));
         long startNs = System.nanoTime();
         long fromNs = startNs + workload.warmUpS() * Timing.SECOND;
         Window window = new Window(startNs, fromNs, fromNs + workload.seconds() * Timing.SECOND);
-        Backend ofFinal = new Backend(connections, rooms.subList(0, 1), FINALS_RATE, window);
-        Backend ofRest = new Backend(connections, rooms.subList(1, rooms.size()), workload.rate(), window);
-        for (Backend backend : List.of(ofFinal, ofRest)) {
-            var _ = thread.scheduleWithFixedDelay(() -> backend.onTick(System.nanoTime()), 0, 1, TimeUnit.MILLISECONDS);
+        List<Backend> backends = new ArrayList<>(List.of(new Backend(venue, rooms.subList(0, 1), FINALS_RATE, window)));
+        int count = Math.min(workload.talking(), Math.ceilDiv(workload.rate(), CALLS_PER_BACKEND_AND_SECOND));
+        for (int first = 1; first <= count; first++) {
+            List<Turns> its = IntStream.iterate(first, number -> number < rooms.size(), number -> number + count)
+                    .mapToObj(rooms::get)
+                    .toList();
+            backends.add(new Backend(venue, its, (double) workload.rate() / count, window));
         }
+        backends.forEach(Backend::start);
 
         awaitUntil(window.fromNs(), () -> false);
         System.err.println("Measuring...");
         Reading before = read();
         awaitUntil(window.untilNs(), () -> false);
         Reading after = read();
-        awaitUntil(
-                window.untilNs() + LAST_ANSWERS_NS,
-                () -> on(
-                        thread,
-                        () -> ofFinal.open() + ofRest.open() == 0
-                                && rooms.stream().allMatch(Turns::isReady)));
+        awaitUntil(window.untilNs() + LAST_ANSWERS_NS, () -> backends.stream().allMatch(Backend::isAtRest));
         Map<String, Floor> floors = venue.floors();
+        Outcomes ofFinal = backends.removeFirst().finish(floors);
+        Outcomes ofRest = new Outcomes();
+        backends.forEach(backend -> ofRest.add(backend.finish(floors)));
         System.err.println("Dropped since the start: " + venue.drops());
-        System.out.print(on(thread, () -> {
-            IntStream.range(0, rooms.size()).forEach(number -> rooms.get(number).check(floors.get(nameOf(number))));
-            return report(ofFinal, ofRest, before, after);
-        }));
+        System.out.print(report(ofFinal, ofRest, before, after));
         return findings.wrong() == 0;
     }
 
@@ -167,7 +163,7 @@ public final class HandoffBench {
                 venue.cpuNs(Role.BROKER));
     }
 
-    private String report(Backend ofFinal, Backend ofRest, Reading before, Reading after) {
+    private String report(Outcomes ofFinal, Outcomes ofRest, Reading before, Reading after) {
         double spanNs = (double) (after.atNs() - before.atNs());
         double framesPerS = (after.frames() - before.frames()) / Lane.values().length * Timing.SECOND / spanNs;
         long leaders = IntStream.range(0, after.entriesByMember().size())
@@ -175,8 +171,7 @@ public final class HandoffBench {
                         > before.entriesByMember().get(member))
                 .count();
         long p99Ms = ofRest.tookMs.getValueAtPercentile(99);
-        long finalMissed = ofFinal.refused() + ofFinal.failed() + ofFinal.unsent;
-        boolean held = findings.wrong() + finalMissed + ofRest.refused() + ofRest.failed() + ofRest.unsent == 0
+        boolean held = findings.wrong() + ofFinal.missed() + ofRest.missed() == 0
                 && p99Ms < P99_LIMIT_MS
                 && leaders == 1
                 && framesPerS >= LEAST_FRAMES_ADMITTED * workload.framesPerSecond();
@@ -188,7 +183,7 @@ public final class HandoffBench {
                         + " refused=%d failed=%d unsent=%d wrong=%d leaders=%d%n",
                 ofFinal.tookMs.getValueAtPercentile(50),
                 ofFinal.tookMs.getMaxValue(),
-                finalMissed,
+                ofFinal.missed(),
                 framesPerS,
                 findings.played(),
                 (after.registryCpuNs() - before.registryCpuNs()) / spanNs,
@@ -201,8 +196,8 @@ public final class HandoffBench {
                 ofRest.tookMs.getValueAtPercentile(50),
                 p99Ms,
                 ofRest.tookMs.getMaxValue(),
-                ofRest.refused(),
-                ofRest.failed(),
+                ofRest.refused,
+                ofRest.failed,
                 ofRest.unsent,
                 findings.wrong(),
                 leaders);
@@ -233,7 +228,4 @@ public final class HandoffBench {
         return true;
     }
 
-    private static <T> T on(EventLoop thread, Supplier<T> question) {
-        return CompletableFuture.supplyAsync(question, thread).join();
-    }
 }

@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
         description = "Moves the floors of talking rooms through the HTTPS API, on a cluster of real processes.",
         sortOptions = false)
 final class HandoffsCommand implements Callable<Integer> {
+    private static final int TALKING_PER_CORE = 300;
+
     @Option(names = "--rooms", paramLabel = "N", description = "Open rooms (default: ${DEFAULT-VALUE}).")
     private int rooms = 1000;
 
@@ -25,7 +27,7 @@ final class HandoffsCommand implements Callable<Integer> {
     @Option(
             names = "--talking",
             paramLabel = "N",
-            description = "How many of the rooms have speakers and hand-offs (default: as many as --rate, or all).")
+            description = "How many of the rooms have speakers and hand-offs (default: as many as --rate, up to 300 for each core).")
     private int talking;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure (default: ${DEFAULT-VALUE}).")
@@ -52,7 +54,7 @@ final class HandoffsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--registry-cpus must be among the cores " + all);
         }
         Cpus others = registry.count() == all.count() ? all : all.without(registry);
-        int inUse = talking == 0 ? Math.min(rooms, rate) : talking;
+        int inUse = talking == 0 ? Math.min(Math.min(rooms, rate), TALKING_PER_CORE * others.count()) : talking;
         return HandoffBench.run(new Workload(rooms, inUse, rate, warmUpS, seconds, registry, others));
     }
 
