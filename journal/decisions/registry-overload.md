@@ -32,8 +32,13 @@ and pages of listeners and presence have one window for each cell.
 - **60 ms of slack for pages** let the final's hand-off take 1.3 s, since it passes the same directory several times. With 15 ms and a smaller least window it took 52 to 239 ms.
 - **The line alone did not save hand-offs.** Before fence messages shared datagrams, three times a peak of 692 completed 204. See [the barrier's queues](barrier-queues.md).
 
-The last four are simulated. `RegistryOverloadTest` charges 100 µs for a datagram at the registry, or 500 µs at a directory. With everything in place its peak is 4,846 hand-offs a second;
-offered three times that it completes 4,477 (92%), and the final's slowest takes 74 ms.
+The last four are simulated. `RegistryOverloadTest` charges 100 µs for a datagram at the registry, or 500 µs at a directory. With everything in place its peak is 5,044 hand-offs a second;
+offered three times that it completes 4,666 (93%), and the final's slowest takes 79 ms. It was 89% while the timer still sent the remainder after each full datagram of offers.
+
+## What real processes showed
+
+**The window first followed the quickest trip.** On shared cores it completed 852 and 863 hand-offs a second in two runs, with the leader's thread a third busy or less. That is about what the least window gives.
+In `IntakeTest`, up to 200 ms of delay that has nothing to do with the load cost 18% of a load that fits. With the mean of the unloaded trips it costs under 2%.
 
 ## The leader
 

@@ -115,10 +115,13 @@ final class ToLeader implements Calls.Leader {
     }
 
     private void forward(Command command, long version, Link member) {
-        offers.add(member, out -> {
+        boolean beginsNext = offers.add(member, out -> {
             Command.write(out.choice(Kind.OFFER), command);
             out.varint(version);
         });
+        if (beginsNext) {
+            offerAtNs = env.nowNs() + LONGEST_GATHER_NS;
+        }
     }
 
     @Override

@@ -16,15 +16,20 @@ public final class Batches {
         this.topic = topic;
     }
 
-    /** The message, which is written without its topic, leaves in order and at the latest with the next {@link #flush}. */
-    public void add(Link to, Consumer<Writer> write) {
+    /**
+     * The message, which is written without its topic, leaves in order and at the latest with the next {@link #flush}.
+     * Says whether it filled a datagram, so that all earlier ones for that link have left.
+     */
+    public boolean add(Link to, Consumer<Writer> write) {
         write.accept(message.clear());
         Writer datagram = unsent.computeIfAbsent(to, _ -> new Writer().choice(topic));
-        if (datagram.length() + message.length() > Datagram.MAX_MESSAGE_BYTES) {
+        boolean isFull = datagram.length() + message.length() > Datagram.MAX_MESSAGE_BYTES;
+        if (isFull) {
             to.send(datagram);
             datagram.clear().choice(topic);
         }
         datagram.raw(message.array(), 0, message.length());
+        return isFull;
     }
 
     public boolean isEmpty() {

@@ -19,18 +19,17 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What hand-offs in rooms without listeners bring to each role. It prints the figures, for docs/sizing.md. */
 class ControlTrafficTest {
     private static final int PER_SECOND = 500;
     private static final int SECONDS = 2;
 
-    /** Between regions the leader repeats its questions to brokers several times in a round trip, and gets every answer. */
     @ParameterizedTest
-    @CsvSource({"1, 15000", "5, 15000"})
+    @ValueSource(ints = {1, 5})
     @Slow
-    void staysSmallWithFiftyCellsAndFiveHundredHandoffsASecond(int regions, long mostIntoAMember) {
+    void staysSmallWithFiftyCellsAndFiveHundredHandoffsASecond(int regions) {
         List<String> names = List.of("eu", "us", "asia", "latam", "oceania").subList(0, regions);
         SimCluster cluster =
                 SimCluster.start(new Scale(50, 2, 100, names, 40 * MS, 220 * MS, 20_000, Servers.DEFAULT), 1);
@@ -80,7 +79,7 @@ class ControlTrafficTest {
         System.out.printf(
                 "regions=%d p50_ms=%d max_ms=%d%n", regions, waitsNs.get(rooms / 2) / MS, waitsNs.getLast() / MS);
 
-        assertThat(datagrams.get(Role.REGISTRY)).isLessThan(mostIntoAMember);
+        assertThat(datagrams.get(Role.REGISTRY)).isLessThan(15_000);
         assertThat(datagrams.get(Role.BRIDGE)).isLessThan(1500);
         assertThat(bytes.get(Role.VOICE)).isLessThan(30_000);
     }

@@ -1,16 +1,15 @@
 package com.stagecast.relay.system.fencing;
 
-import com.stagecast.relay.control.registry.Registry;
-import com.stagecast.relay.control.ops.RoomInfo;
-import com.stagecast.relay.drill.rig.Servers;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.Slow;
@@ -30,7 +29,8 @@ class ManyHandoffsTest {
         int rooms = 3000;
         for (int call = 0; call < 4 * rooms; call++) {
             String name = "room-" + call % rooms;
-            Write<RoomInfo> write = call < rooms ? new Write.CreateRoom(name) : new Write.GrantFloor(name, "speaker-" + call);
+            Write<RoomInfo> write =
+                    call < rooms ? new Write.CreateRoom(name) : new Write.GrantFloor(name, "speaker-" + call);
             cluster.call("key-" + call, write, answers::add);
             cluster.world().runFor(MS / 2);
         }

@@ -56,6 +56,8 @@ class RegistryOverloadTest {
         offer(3 * peak, 2, RegistryOverloadTest::handOff);
         completed = 0;
         offer(3 * peak, 5, RegistryOverloadTest::handOff);
+        System.out.printf(
+                "peak_per_s=%d overloaded_per_s=%d final_max_ms=%d%n", peak, completed / 5, slowestOfFinalNs / MS);
         assertThat(completed / 5).isGreaterThan(peak * 9 / 10);
         assertOnlyTheExcessWasRefused();
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.registry.fencing;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Batches;
@@ -8,6 +7,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashSet;
 import java.util.Set;
 

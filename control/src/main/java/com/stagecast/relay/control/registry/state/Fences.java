@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.registry.state;
 
-import java.util.function.Predicate;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

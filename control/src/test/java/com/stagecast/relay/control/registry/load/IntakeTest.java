@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.registry.load;
 
-import java.util.Random;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

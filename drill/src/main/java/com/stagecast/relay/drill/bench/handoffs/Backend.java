@@ -1,27 +1,25 @@
 package com.stagecast.relay.drill.bench.handoffs;
 
-import com.stagecast.relay.core.token.Claims;
-import java.util.concurrent.CompletableFuture;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.channel.EventLoop;
-import com.stagecast.relay.core.catalog.Floor;
-import java.io.IOException;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import com.stagecast.relay.host.linux.Priority;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.protocol.wire.Timing;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
-import org.HdrHistogram.Histogram;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Offers hand-offs in some rooms at a rate that does not depend on the answers. A few rooms get far more
@@ -32,7 +30,9 @@ final class Backend {
     private static final long PATIENCE_NS = Timing.SECOND;
 
     private final Outcomes outcomes = new Outcomes();
-    private final EventLoop thread = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("backend", true), NioIoHandler.newFactory()).next();
+    private final EventLoop thread = new MultiThreadIoEventLoopGroup(
+                    1, new DefaultThreadFactory("backend", true), NioIoHandler.newFactory())
+            .next();
     private final Connections connections;
     private final List<Turns> rooms;
     private final double rate;

@@ -5,7 +5,6 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Tier;
-import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.bench.handoffs.Backend.Window;
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -15,21 +14,14 @@ import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.node.BoringSsl;
 import com.stagecast.relay.server.node.NodeMain;
-import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Measures hand-offs in many talking rooms, and beside them in one final, and checks every answer. */
@@ -227,5 +219,4 @@ public final class HandoffBench {
         }
         return true;
     }
-
 }

@@ -27,7 +27,8 @@ final class HandoffsCommand implements Callable<Integer> {
     @Option(
             names = "--talking",
             paramLabel = "N",
-            description = "How many of the rooms have speakers and hand-offs (default: as many as --rate, up to 300 for each core).")
+            description =
+                    "How many of the rooms have speakers and hand-offs (default: as many as --rate, up to 300 for each core).")
     private int talking;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure (default: ${DEFAULT-VALUE}).")
