@@ -47,6 +47,7 @@ public final class Roster {
     private final Keyring keys;
     private final Catalog catalog;
     private final Outbox outbox;
+    private final Consumer<Seat> onTakenUp; // kept, so that a tick allocates nothing
     private final NewDevices newDevices;
     private final Peers peers;
     private final Standbys standbys;
@@ -107,6 +108,7 @@ public final class Roster {
                 releaseLeftBefore(upToNs);
             }
         });
+        onTakenUp = seat -> outbox.changed(seat, true);
         mesh.on(Topic.DIRECTORY, (link, in) -> {
             if (link.role() == Role.DIRECTORY) {
                 outbox.onMessage(link, DirectoryMessage.read(in));
@@ -227,7 +229,7 @@ public final class Roster {
             refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
         releaseLeftBefore(now - DirectoryMessage.MAX_LAG_NS);
-        takeUps.report(committingSinceNs.size() + signing, now, seat -> outbox.changed(seat, true));
+        takeUps.report(committingSinceNs.size() + signing, now, onTakenUp);
         if (!toSign.isEmpty()) {
             sign();
         }
