@@ -180,7 +180,8 @@ final class Flows {
 
         @Override
         public long lingerNs() {
-            return lingerNs;
+return lingerNs * Math.min(shards.size(), 2); // each thread sees fewer frames, so it takes longer to fill a datagram
+
         }
 
         private void mail(Reader whole, boolean isUrgent, Consumer<Reader> read) {

@@ -29,6 +29,7 @@ final class Forwarder implements Machine {
     private final Long2ObjectMap<Flow> bySession = new Long2ObjectOpenHashMap<>();
     private final Counter admitted;
     private long leaseAskedNs;
+private long gatherUntilNs;
 
     /** The broker's first thread. A forwarder calls it on its own, with readers that are only lent. */
     interface Hub {
@@ -63,7 +64,8 @@ final class Forwarder implements Machine {
         int length = datagram.remaining();
         Flow flow = length > HEAD_BYTES && datagram.u8() == Datagram.SEALED ? bySession.get(datagram.u64()) : null;
         long nowNs = env.nowNs();
-        if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
+        if (nowNs >= gatherUntilNs) { gather(nowNs); }
+if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
             flow.onShed(from, nowNs);
         } else if (flow == null || !take(flow, from, datagram, nowNs)) {
             hub.onDatagram(
@@ -78,7 +80,14 @@ final class Forwarder implements Machine {
 
     void send(long room, FrameBuffer admittedFrame, long epoch, Link[] bridges, long nowNs) {
         admitted.increment();
-        batches.add(room, admittedFrame.via(lane, epoch), bridges, nowNs + hub.lingerNs());
+        batches.add(room, admittedFrame.via(lane, epoch), bridges, gatherUntilNs);
+    }
+
+    /** Waking costs more than a datagram does. All forwarders wake at the same moments, so the hub wakes once for them all. */
+    private void gather(long nowNs) {
+        long lingerNs = hub.lingerNs();
+        gatherUntilNs = lingerNs == 0 ? nowNs : nowNs - nowNs % lingerNs + lingerNs;
+        env.gatherUntil(gatherUntilNs);
     }
 
     /** Says whether the flow was open, and so has opened the datagram. */
