@@ -17,13 +17,21 @@ I built only the last. The other figures are estimates from the profile of one t
 
 ## How flows stay safe
 
-The hub is the broker as it was. After it admits a frame from a room's only source, with no notice given, it opens that connection's `Flow`. A forwarder then passes on frames of the same grant that follow in sequence,
-while the lease holds. Any other datagram closes the flow and goes to the hub. So does any change of the room, its slot, its subscribers, or the speaker's connections or checkpoint.
+The hub is the broker as it was. After it admits a frame from a room's only source, with no notice given, it opens that connection's `Flow`. A forwarder then passes on new frames of the same grant,
+while the lease holds. Any other message goes to the hub, which suspends the flow while it acts on it. The hub closes the flow at any change of the room, its slot, its subscribers, or the speaker's connections or checkpoint.
 
 The hub must know of a room's last frame before it confirms a fence. My first version closed a flow under its monitor, which let a stalled forwarder hold up the hub. A flow now has four atomic states.
 If the hub finds the forwarder in the middle of a datagram, it assumes a frame captured at that moment, and goes on. The forwarder reads the clock and the lease before it enters the flow, so neither can be later than the closing.
 
 With one core the forwarder runs on the hub's thread, so the ordinary simulated tests cover flows. The simulation runs each datagram whole, so it never meets the state in which both threads want a flow.
+
+## What failed
+
+At first a ping or a hole closed the flow until the hub had admitted another frame. That is unstable: once the hub is behind, all audio is sent to it, and what it drops makes more holes.
+With 14,000 rooms on four cores the broker delivered 22% and used only 2.5 cores. I infer this cause from those figures and the code, and have no profile of that run. Flows now stay open while the hub is behind.
+**The ratio of four cores to one has not been measured since.**
+
+Forwarders also woke for each datagram that was not audio, and each then woke the hub. They now all gather datagrams until the same moments, 4 ms apart.
 
 ## Bridges
 

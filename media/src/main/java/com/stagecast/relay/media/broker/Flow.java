@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A standing permission to forward one connection's audio. The broker's hub opens it after admitting a frame, and closes it before
- * anything changes that the admission rested on. While it is open, a {@link Forwarder} passes on each frame that follows the last in
- * sequence, and leaves all else to the hub.
+ * anything changes that the admission rested on. While it is open, a {@link Forwarder} passes on each new frame of the same
+ * grant, and leaves all else to the hub.
  *
  * <p>It is the one object that the two threads share, and neither waits for the other. Its {@link State} says which of them may touch
  * its other fields, and the connection's session, clock and allowance.
@@ -54,6 +54,12 @@ final class Flow {
     private long bytes;
     private boolean hasForwarded;
 
+    /** After each message that the hub has had, it gets one of audio too, by which it keeps its pulses and its word on lateness true. */
+    private boolean owesSample;
+
+    /** Always the hub's. */
+    private boolean isPermitted;
+
     private enum State {
         /** The hub has it. Only the hub leaves this state. */
         CLOSED,
@@ -76,21 +82,33 @@ final class Flow {
         room = connection.microphone.room;
     }
 
-    /** For the hub, once {@link #close} has said yes. */
+    /** For the hub, between {@link #suspend} and {@link #resume}. */
     void open(long underGrant, Tenures.Tenure inTenure, Link[] subscribers) {
         grant = underGrant;
         tenure = inTenure;
         bridges = subscribers;
-        creditNs = connection.wall.creditNs();
-        connection.microphone.copyAdmittedTo(admitted);
-        state.set(State.OPEN);
+        isPermitted = true;
+    }
+
+    /** Ends a {@link #suspend} that has said yes. */
+    void resume() {
+        if (isPermitted) {
+            creditNs = connection.wall.creditNs();
+            connection.microphone.copyAdmittedTo(admitted);
+            state.set(State.OPEN);
+        }
     }
 
     /**
-     * Once it returns, no frame that is captured later is admitted, and the barrier will wait for all that were. It says whether the
-     * hub has the flow, which it does not while the forwarder is in the middle of a datagram.
+     * Once it returns, no frame that is captured later is admitted, and the barrier will wait for all that were.
      */
-    boolean close() {
+    void close() {
+        isPermitted = false;
+        suspend();
+    }
+
+    /** Says whether the hub has the flow, which it does not while the forwarder is in the middle of a datagram. */
+    boolean suspend() {
         if (state.updateAndGet(old -> old == State.OPEN || old == State.CLOSED ? State.CLOSED : State.CLOSING)
                 == State.CLOSING) {
             mayPlayUntil(env.nowNs() + Timing.MAX_AGE_NS);
@@ -139,8 +157,8 @@ final class Flow {
         return state.compareAndSet(State.OPEN, State.BUSY);
     }
 
-    void leave(boolean staysOpen) {
-        if (!staysOpen || !state.compareAndSet(State.BUSY, State.OPEN)) {
+    void leave() {
+        if (!state.compareAndSet(State.BUSY, State.OPEN)) {
             state.set(State.CLOSED);
         }
     }
@@ -152,7 +170,17 @@ final class Flow {
 
     /** Says whether that was all that the message called for. */
     boolean forward(Reader message, Forwarder thread, long nowNs) {
-        if (message.u8() != SpeakMessage.FRAMES.ordinal() || !allowance.trySpend(nowNs)) {
+        boolean isAudio = message.u8() == SpeakMessage.FRAMES.ordinal();
+        if (isAudio && owesSample) {
+            owesSample = false;
+            return false;
+        }
+        owesSample = !isAudio || !forwardFrames(message, thread, nowNs);
+        return !owesSample;
+    }
+
+    private boolean forwardFrames(Reader message, Forwarder thread, long nowNs) {
+        if (!allowance.trySpend(nowNs)) {
             return false;
         }
         heardNs = nowNs;
@@ -163,6 +191,9 @@ final class Flow {
                 if (!isRoutine(frame, nowNs) || !allowance.trySpend(nowNs)) {
                     return false;
                 }
+                if (frame.sequence() > admitted.highest() + 1 && !frame.startsTake() && !wasShed) {
+                    thread.hub.onHole(connection, admitted.highest() + 1, frame.sequence() - 1);
+                }
                 onAdmitted(frame);
                 thread.send(room, frame, Objects.requireNonNull(tenure).epoch, bridges, nowNs);
             }
@@ -170,11 +201,10 @@ final class Flow {
         return true;
     }
 
-    /** The hub asks for what a hole lacks, and files a checkpoint at each step of the sequence. */
+    /** The hub files a checkpoint at each step of the sequence. */
     private boolean isRoutine(FrameBuffer frame, long nowNs) {
-        long ahead = frame.sequence() - admitted.highest();
+
         return frame.grant() == grant
-                && (ahead == 1 || (ahead > 1 && wasShed))
                 && frame.sequence() / Checkpoint.STEP == admitted.highest() / Checkpoint.STEP
                 && !frame.isTooOld(nowNs);
     }
@@ -184,7 +214,7 @@ final class Flow {
             wasShed = false;
         }
         admitted.add(frame.sequence());
-        newestMediaUs = frame.mediaUs();
+        newestMediaUs = frame.sequence() == admitted.highest() ? frame.mediaUs() : newestMediaUs;
         expiresNs = Math.max(expiresNs, frame.expiresNs());
         bytes += frame.payloadBytes();
         hasForwarded = true;

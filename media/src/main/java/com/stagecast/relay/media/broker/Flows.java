@@ -29,6 +29,7 @@ final class Flows {
     /** Datagrams from one forwarder that wait for the hub: some tens of milliseconds of its work. */
     private static final int MOST_WAITING = 4096;
 
+    private final Env env;
     private final Catalog catalog;
     private final Lane lane;
     private final Publisher bridges;
@@ -53,6 +54,7 @@ final class Flows {
 
     /** With one thread, the only forwarder shares the hub's. */
     Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges) {
+        this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
         this.lane = lane;
@@ -175,13 +177,29 @@ final class Flows {
 
         @Override
         public void onMessage(Connection connection, Address from, Reader whole) {
-            mail(whole, false, copy -> speakers.onMessage(connection, from, copy));
+            if (!mailbox.isDirect()) {
+                mail(whole, false, copy -> speakers.onMessage(connection, from, copy));
+                return;
+            }
+            try {
+                speakers.onMessage(connection, from, whole);
+            } catch (MalformedException e) {
+                malformed.increment();
+            }
+        }
+
+        @Override
+        public void onHole(Connection connection, long first, long last) {
+            if (mailbox.size() < MOST_WAITING) {
+                mailbox.send(() -> Uplinks.askAgain(env, connection, first, last));
+            }
         }
 
         @Override
         public long lingerNs() {
-return lingerNs * Math.min(shards.size(), 2); // each thread sees fewer frames, so it takes longer to fill a datagram
-
+            return lingerNs
+                    * Math.min(
+                            shards.size(), 2); // each thread sees fewer frames, so it takes longer to fill a datagram
         }
 
         private void mail(Reader whole, boolean isUrgent, Consumer<Reader> read) {

@@ -20,22 +20,25 @@ final class Forwarder implements Machine {
     private static final int HEAD_BYTES = 1 + Long.BYTES;
 
     final FrameBuffer frame = new FrameBuffer();
+    final Hub hub;
     private final Env env;
     private final Lane lane;
     private final Lease lease;
     private final Triage triage;
-    private final Hub hub;
+
     private final FrameBatches batches;
     private final Long2ObjectMap<Flow> bySession = new Long2ObjectOpenHashMap<>();
     private final Counter admitted;
     private long leaseAskedNs;
-private long gatherUntilNs;
+    private long gatherUntilNs;
 
     /** The broker's first thread. A forwarder calls it on its own, with readers that are only lent. */
     interface Hub {
         void onDatagram(Address from, Reader whole, boolean isUrgent);
 
         void onMessage(Connection connection, Address from, Reader whole);
+
+        void onHole(Connection connection, long first, long last);
 
         long lingerNs();
     }
@@ -64,8 +67,10 @@ private long gatherUntilNs;
         int length = datagram.remaining();
         Flow flow = length > HEAD_BYTES && datagram.u8() == Datagram.SEALED ? bySession.get(datagram.u64()) : null;
         long nowNs = env.nowNs();
-        if (nowNs >= gatherUntilNs) { gather(nowNs); }
-if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
+        if (nowNs >= gatherUntilNs) {
+            gather(nowNs);
+        }
+        if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
             flow.onShed(from, nowNs);
         } else if (flow == null || !take(flow, from, datagram, nowNs)) {
             hub.onDatagram(
@@ -109,7 +114,7 @@ if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
         } catch (MalformedException e) {
             env.counters().dropped("malformed").increment();
         } finally {
-            flow.leave(forHub == null);
+            flow.leave();
         }
         if (forHub != null) {
             hub.onMessage(flow.connection, from, forHub);

@@ -123,7 +123,7 @@ final class Microphone {
      * @param isLeased whether this broker is sure that it holds the room's slot, and so may give out bases
      */
     void claim(Connection connection, boolean isLeased, long nowNs) {
-        recall();
+
         // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
         // one.
         boolean mayNumber = isLeased && !connection.mayBeReplaced;
@@ -379,7 +379,7 @@ final class Microphone {
 
     /** Its {@link Flow} has admitted more frames. */
     void onFlowed(ReplayWindow window, long mediaUs, long bytes) {
-        if (window.highest() > highest()) {
+        if (window.highest() >= highest()) {
             admitted.set(window);
             newestMediaUs = mediaUs;
         }

@@ -135,11 +135,12 @@ final class Speakers implements Guests {
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");
         }
+        connection.flow.resume();
     }
 
     /** It fails only if a later datagram has overtaken this one, and is being forwarded this very moment. This one is then lost. */
     private boolean takeBack(Connection connection) {
-        boolean isOurs = connection.flow.close();
+        boolean isOurs = connection.flow.suspend();
         if (!isOurs) {
             env.counters().dropped("broker_behind").increment();
         }

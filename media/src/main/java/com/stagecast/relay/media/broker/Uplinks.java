@@ -13,7 +13,7 @@ final class Uplinks {
 
     private final Env env;
     private final Gate gate;
-    private final Writer out = new Writer();
+
     private final FrameBuffer frame = new FrameBuffer();
 
     interface Gate {
@@ -27,6 +27,13 @@ final class Uplinks {
     Uplinks(Env env, Gate gate) {
         this.env = env;
         this.gate = gate;
+    }
+
+    static void askAgain(Env env, Connection connection, long first, long last) {
+        if (first <= last && last - first < LONGEST_HOLE) {
+            connection.session.send(
+                    env, SpeakMessage.MISSING.start(new Writer()).varint(first).varint(last));
+        }
     }
 
     void onFrames(Connection connection, Reader in, long now) {
@@ -44,10 +51,8 @@ final class Uplinks {
             }
             connection.expiry.onFrame(!frame.isTooOld(now), now);
             if (gate.admit(microphone.room, microphone.speaker, frame)) {
-                long hole = frame.sequence() - microphone.nextDue();
-                if (hole > 0 && hole <= LONGEST_HOLE && !frame.startsTake() && !connection.flow.wasShed) {
-                    SpeakMessage.MISSING.start(out).varint(microphone.nextDue());
-                    connection.session.send(env, out.varint(frame.sequence() - 1));
+                if (!frame.startsTake() && !connection.flow.wasShed) {
+                    askAgain(env, connection, microphone.nextDue(), frame.sequence() - 1);
                 }
                 microphone.onAdmitted(frame);
                 connection.flow.wasShed = false;

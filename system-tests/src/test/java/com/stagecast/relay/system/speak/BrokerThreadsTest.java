@@ -40,8 +40,10 @@ class BrokerThreadsTest {
     }
 
     @Test
-    void audioGoesOnWhileTheHubStandsStill() {
-        sendOnlyAudio();
+    void audioGoesOnThroughPingsAndLossesWhileTheHubStandsStill() {
+        stage.run(2 * SECOND);
+        long startNs = stage.now();
+        stage.lost = (from, _) -> from.equals(ann.device.address()) && stage.now() < startNs + 70 * MS;
         SimProcess broker = stage.cluster.node(stage.broker(Lane.A).name()).process();
         long before = admitted(Lane.A);
 
