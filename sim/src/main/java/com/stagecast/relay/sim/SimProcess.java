@@ -328,9 +328,9 @@ public final class SimProcess implements Env {
         awaitsCore = false;
         if (!paused && !dead) {
             run(backlog, INPUTS_PER_TURN);
-            behind = !backlog.isEmpty();
             int clients = readsNodesAgain ? 0 : Math.min(fromClients.size(), INPUTS_PER_TURN);
             run(fromClients, clients);
+            behind = !backlog.isEmpty() || !fromClients.isEmpty();
             readsNodesAgain = clients >= INPUTS_PER_BATCH;
             if (!readsNodesAgain) {
                 tick();
