@@ -104,9 +104,11 @@ public final class Door {
     }
 
     private boolean namesItselfFirst(Route route, Address client) {
-        return route instanceof Route.Seats seats
+        Node listed = catalog.node(self.name());
+        return listed != null
+                && route instanceof Route.Seats seats
                 && seats.waitMs() == 0
-                && seats.servers().indexOf(self.addressFor(client, Role.VOICE)) == 0;
+                && seats.servers().indexOf(listed.addressFor(client, Role.VOICE)) == 0;
     }
 
     private boolean hasTicket(Locate locate) {

@@ -58,7 +58,7 @@ class AnyNetworkTest {
         hosts.drop("meta l4proto tcp");
         hosts.drop("meta nfproto ipv4");
 
-        hosts.startApp(IPV4 + IPV6);
+        hosts.startAppThatMeets("ipv4", IPV4 + IPV6);
 
         hosts.assertAppHearsWithAStandby();
         hosts.assertDropped("ipv4");

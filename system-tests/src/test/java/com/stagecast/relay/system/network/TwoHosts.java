@@ -76,7 +76,23 @@ final class TwoHosts implements AutoCloseable {
 
     /** Shows that a cut, named by some words of its match, took effect on a path that the phone used. */
     void assertDropped(String words) throws Exception {
-        inCloud("nft list chain inet way in | grep '" + words + ".* packets [1-9]'");
+        assertThat(hasDropped(words)).as("the phone has tried %s", words).isTrue();
+    }
+
+    /** A client's first door is drawn at random, so an app may never meet a cut. This starts new ones until one has. */
+    void startAppThatMeets(String words, String hostsFile) throws Exception {
+        startApp(hostsFile);
+        assertAppHears(1);
+        for (int tries = 0; tries < 12 && !hasDropped(words); tries++) {
+            app.destroyForcibly().waitFor();
+            startApp(hostsFile);
+            assertAppHears(1);
+        }
+    }
+
+    private boolean hasDropped(String words) throws Exception {
+        String script = "nft list chain inet way in | grep -q '" + words + ".* packets [1-9]'";
+        return startIn(cloud, "sh", "-c", script).waitFor() == 0;
     }
 
     void dropUdpToBrokers() throws Exception {
