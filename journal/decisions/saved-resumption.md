@@ -26,3 +26,14 @@ With two servers of 5,000 listeners, all who moved heard within 0.63 s. With 40 
 A door widened a room by one server for every 64 who had asked that door, but 40 doors were doing the same, so the room's first servers got most of the crowd before any report could tell of it.
 Counting each question as one at half of the doors, as was done for referred clients, gave 1.89 s. Counting it as one at every door gave 0.77 s.
 The price is that a small room whose listeners come together through few doors is spread over more servers than it needs.
+
+## What resuming gains
+
+Seconds until all of 10,000 real listeners hear again, on six servers and an idle machine of 32 cores:
+
+| | Plain | The directory's leader killed | Half of the servers replaced |
+|---|---|---|---|
+| `stampede.toml`, one run | 1.39 | 1.33 | 1.97 |
+| `stampede-resumed.toml`, two runs | 0.47, 0.42 | 0.62, 0.58 | 1.54, 1.83 |
+
+The first resumed run was void, since the drill's own listeners fell 239 ms behind.

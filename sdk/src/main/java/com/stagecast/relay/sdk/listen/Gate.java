@@ -117,6 +117,7 @@ final class Gate {
         Reception heard = from.heard;
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
         boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
+        jam.settling.onDelay(nowNs - sentNs, nowNs);
         // Before a pong, a slow handshake makes any audio look slow, but not ever slower.
         if (((from.isMeasured() || heard.hasSlowedDown()) && otherByNs == 0) || nowNs - sentNs < Jam.SLOW_NS) {
             jam.onAudio(from.id, nowNs - sentNs, nowNs);

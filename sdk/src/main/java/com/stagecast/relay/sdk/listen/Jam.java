@@ -18,6 +18,9 @@ final class Jam {
     /** A device that has stalled reads old audio too, but all at once. */
     private static final long BACKLOG_NS = 50 * Timing.MS;
 
+    final Settling settling = new Settling();
+    final Ration ration = new Ration();
+
     private long slowSession;
     private long slowAloneUntilNs;
     private long slowSinceNs;
@@ -77,8 +80,8 @@ final class Jam {
         return nowNs < untilNs;
     }
 
-    /** The least time between repeats: 0 unless there is a jam, or an overloaded server. */
+    /** The least time between repeats: 0 unless there is a jam, an overloaded server or a {@link Ration}. */
     long waitNs(long nowNs) {
-        return isOverload(nowNs) ? LONGEST_WAIT_NS : isOn(nowNs) ? waitNs : 0;
+        return isOverload(nowNs) ? LONGEST_WAIT_NS : isOn(nowNs) ? waitNs : ration.waitNs(nowNs);
     }
 }

@@ -342,6 +342,9 @@ final class Line implements Failover.Standby {
             long earliestNs = askedNs + PING_INTERVAL_NS / 6;
             pingAtNs = earliestNs + Math.floorMod(id - earliestNs, PING_INTERVAL_NS);
         }
+        if (jam.ration.onAnswer(askedNs, nowNs)) {
+            pingSoon();
+        }
     }
 
     /**
@@ -380,7 +383,9 @@ final class Line implements Failover.Standby {
      * for each other's answers.
      */
     void readClockAgain(long nowNs) {
-        if (quickReadingsLeft > 0 && nowNs - pingedNs >= Covers.STEADILY_NS && !jam.isOn(nowNs)) {
+        if (jam.settling.isOn(nowNs)) {
+            pingAtNs = unansweredSinceNs == 0 ? Math.min(pingAtNs, pingedNs + Timing.MAX_AGE_NS) : pingAtNs;
+        } else if (quickReadingsLeft > 0 && nowNs - pingedNs >= Covers.STEADILY_NS && !jam.isOn(nowNs)) {
             quickReadingsLeft--;
             pingAtNs = 0;
         } else {
@@ -399,7 +404,7 @@ final class Line implements Failover.Standby {
     }
 
     private long nextPingNs() {
-        return Math.min(pingAtNs, askWhyAtNs);
+        return Math.max(Math.min(pingAtNs, askWhyAtNs), jam.ration.nextPingNs(pingedNs));
     }
 
     /** How soon a ping is repeated if it has no answer. */
@@ -423,7 +428,8 @@ final class Line implements Failover.Standby {
         } else if (urgency == Urgency.NEWS && leaseIsSafe) {
             pingAtNs = backoff.nextNs(0, PING_THROUGH_LOSS_NS / 4, nowNs);
         } else {
-            long atMostNs = heard.isPlaying(nowNs) ? PING_THROUGH_LOSS_NS : Backoff.LONGEST_NS;
+            long throughLossNs = jam.settling.isOn(nowNs) ? Timing.MAX_AGE_NS : PING_THROUGH_LOSS_NS;
+            long atMostNs = heard.isPlaying(nowNs) ? throughLossNs : Backoff.LONGEST_NS;
             long answerNs = isFirst ? Math.min(rttNs, Timing.MAX_AGE_NS) + heard.holdNs() : 0;
             pingAtNs = backoff.nextNs(atMostNs / 4, atMostNs, nowNs) + answerNs;
         }
@@ -473,8 +479,15 @@ final class Line implements Failover.Standby {
 
     /** Before the hello there is no session, and nothing goes. */
     void send(Request request) {
-        if (session != null) {
+        if (session != null && (!isForHelp(request) || jam.ration.trySpend(env.nowNs()))) {
             session.send(env, request.write(new Writer()));
         }
+    }
+
+    private static boolean isForHelp(Request request) {
+        return request instanceof Request.Resend
+                || request instanceof Request.Cover
+                || request instanceof Request.Rest
+                || request instanceof Request.Warn;
     }
 }

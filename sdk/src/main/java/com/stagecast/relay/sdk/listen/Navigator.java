@@ -61,6 +61,8 @@ final class Navigator {
             }
             lines.backups.add(line, false, nowNs);
         } else {
+            gate.jam.settling.onJoined(Math.min(search.answerNs(), line.rttNs()), nowNs);
+            gate.jam.settling.onDelay(line.clock.bestRttNs(), nowNs);
             sit(line, joined.generation(), nowNs);
             onAdvice(welcome.advice(), nowNs);
         }
@@ -99,6 +101,10 @@ final class Navigator {
     /** Looks at every line, acts on what it finds, and returns when to call again. */
     long onTick(long nowNs) {
         boolean moving = nowNs < moveUntilNs;
+        long quietUntilNs = lines.server() == null || moving ? 0 : gate.jam.settling.quietUntilNs(lines.server());
+        if (nowNs < quietUntilNs) {
+            return Math.min(quietUntilNs, settle(nowNs));
+        }
         long nextNs = Math.min(tendBackups(nowNs), lines.onTick(nowNs));
         Line lapsed = lines.takeLapsed();
         if (lapsed != null
@@ -123,13 +129,32 @@ final class Navigator {
         boolean hears = hears(server, nowNs) || hears(standby, nowNs);
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
         nextNs = Math.min(nextNs, tendSearch(server, standby, moving, nowNs));
+        report(server, hears, nowNs);
+        return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
+    }
+
+    /** Only keeps the sessions that there are. */
+    private long settle(long nowNs) {
+        Line server = lines.server();
+        boolean hears = hears(server, nowNs) || hears(lines.standby(), nowNs);
+        if (server != null && !hears) {
+            server.readClockAgain(nowNs); // it was read through the queue, which makes frames look older
+        }
+        long nextNs = Math.min(lines.onTick(nowNs), gate.repair(null, null, nowNs));
+        silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
+        search.pursue(Search.Goal.NONE, null, nowNs);
+        nextNs = Math.min(nextNs, search.onTick(nowNs));
+        report(lines.server(), hears, nowNs);
+        return nextNs;
+    }
+
+    private void report(@Nullable Line server, boolean hears, long nowNs) {
         if (hears) {
             search.onSound();
             status.onHearing();
         } else {
             status.onSilence(server, nowNs - silentSinceNs, nowNs);
         }
-        return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
     }
 
     private long tendSearch(@Nullable Line server, @Nullable Line standby, boolean moving, long nowNs) {
@@ -172,7 +197,7 @@ final class Navigator {
         Line server = lines.server();
         Backups backups = lines.backups;
         // A search may be dialling the same server, which keeps one session.
-        if (server != null && !search.isDialling() && nowNs >= backups.spareAtNs(server)) {
+        if (server != null && !search.isDialling() && nowNs >= spareAtNs(server, nowNs)) {
             dial(backups.trySpare(nowNs), true, nowNs);
         }
         Line before = backups.standby();
@@ -180,7 +205,13 @@ final class Navigator {
         if (server != null && backups.standby() != before && !backups.hasSpare()) {
             server.pingSoon();
         }
-        return server == null || search.isDialling() ? Long.MAX_VALUE : backups.spareAtNs(server);
+        return server == null || search.isDialling() ? Long.MAX_VALUE : spareAtNs(server, nowNs);
+    }
+
+    /** While answers come too late to help, a handshake is worth its cost only once the server has fallen silent. */
+    private long spareAtNs(Line server, long nowNs) {
+        long atNs = lines.backups.spareAtNs(server);
+        return gate.jam.ration.waitNs(nowNs) == 0 ? atNs : Math.max(atNs, server.heardNs() + Settling.SERVER_SILENT_NS);
     }
 
     /** Runs the failover, and returns when a promise next falls due. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * and slow down as it goes on, so that a crowd that was refused together comes back apart.
  */
 final class Search implements Locator.Events, Race.Owner {
+    private static final long LEAST_RESUMED_ANSWER_NS = 100 * Timing.MS;
     private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
 
     /** A room that has just been made may be news to a door. */
@@ -107,6 +108,11 @@ final class Search implements Locator.Events, Race.Owner {
 
     List<Address> learnedDoors() {
         return locator.learnedDoors();
+    }
+
+    /** How long an answer took before the last handshake began. */
+    long answerNs() {
+        return answerNs;
     }
 
     boolean isDialling() {
@@ -287,7 +293,7 @@ final class Search implements Locator.Events, Race.Owner {
                 .filter(server -> !server.equals(skipped))
                 .sorted(Comparator.comparing(failing::contains))
                 .collect(Collectors.toList());
-        race.enter(ranked, Math.max(Locator.shortWaitNs(answerNs), jam.waitNs(nowNs)), nowNs);
+        race.enter(ranked, Math.max(Locator.shortWaitNs(expectedNs()), jam.waitNs(nowNs)), nowNs);
         pauseIfOver(race.restNs(ranked, nowNs));
     }
 
@@ -297,7 +303,7 @@ final class Search implements Locator.Events, Race.Owner {
         boolean showsTicket = hasTicket() && candidateCell.equals(cell) && (!ticketDoubted || isTicketsTurn());
         Dialer.Probed probed = offer != null && offer.server().equals(server) && !offerTaken ? offer.probed() : null;
         offerTaken = true;
-        return new Line(env, jam, relay.trust(), server, "", greet(showsTicket, ""), probed).expecting(answerNs);
+        return new Line(env, jam, relay.trust(), server, "", greet(showsTicket, ""), probed).expecting(expectedNs());
     }
 
     @Override
@@ -306,10 +312,9 @@ final class Search implements Locator.Events, Race.Owner {
         boolean ticketIgnored = line.showsTicket && line.hasSaidHello() && !line.isHelloAnswered();
         ticketDoubted |= ticketIgnored;
         if (ticketIgnored && isRestoredTicket(line)) {
-            joinByToken();
-        } else {
-            onSetback.accept(Cause.UNREACHABLE, false);
+            race.stop(); // The token has the next turn. The ticket is kept, since overload drops hellos too.
         }
+        onSetback.accept(Cause.UNREACHABLE, false);
     }
 
     @Override
@@ -365,6 +370,11 @@ final class Search implements Locator.Events, Race.Owner {
 
     private boolean hasTicket() {
         return credentials.ticket() != null;
+    }
+
+    /** A crowd that resumes makes its servers slow, and at another server each would be sent audio twice for a while. */
+    private long expectedNs() {
+        return hasTicket() && !credentials.hasJoined() ? Math.max(answerNs, LEAST_RESUMED_ANSWER_NS) : answerNs;
     }
 
     private boolean isRestoredTicket(Line line) {

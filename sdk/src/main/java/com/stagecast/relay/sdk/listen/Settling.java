@@ -1,0 +1,49 @@
+package com.stagecast.relay.sdk.listen;
+
+import com.stagecast.relay.protocol.wire.Timing;
+
+/**
+ * Whether a listener has just joined amid a crowd. Its server's audio then comes, but late, since all the joins stand in
+ * one queue with it. That queue drains by itself unless the crowd adds to it, and a failover sends ten times as much as the
+ * join did. So a listener that is settling asks nobody for help for as long as its server is heard at all.
+ */
+final class Settling {
+    /** After this long, late audio is no longer put down to the joins. */
+    private static final long LONGEST_NS = 10 * Timing.SECOND;
+
+    /** It has settled once nothing has been late for this long. */
+    private static final long CALM_NS = Timing.SECOND;
+
+    /** Longer than any bundle, and than the time between two beacons. */
+    static final long SERVER_SILENT_NS = 200 * Timing.MS;
+
+    private long usualNs;
+    private long calmAtNs;
+    private long lateUntilNs;
+    private long endsAtNs;
+
+    /** Takes how long an answer takes on this link when no queue is in its way. */
+    void onJoined(long usualAnswerNs, long nowNs) {
+        usualNs = usualAnswerNs;
+        calmAtNs = nowNs + CALM_NS;
+        lateUntilNs = 0;
+        endsAtNs = nowNs + LONGEST_NS;
+    }
+
+    /** Something has come from the server, and its round trip has taken this long. */
+    void onDelay(long delayNs, long nowNs) {
+        if (nowNs < calmAtNs && delayNs - usualNs > Reception.FLAW_NS) {
+            calmAtNs = Math.min(endsAtNs, nowNs + CALM_NS);
+            lateUntilNs = calmAtNs;
+        }
+    }
+
+    boolean isOn(long nowNs) {
+        return nowNs < lateUntilNs;
+    }
+
+    /** Until when to ask for no help, unless the server is heard again. */
+    long quietUntilNs(Line server) {
+        return Math.min(lateUntilNs, server.heardNs() + SERVER_SILENT_NS);
+    }
+}
