@@ -65,8 +65,16 @@ class RejoinTest {
     @Slow
     void theStandbysOfACrowdsOldSessionsEndWithThem() {
         Show show = new Show(Scale.of(1, 4, 2000), 1);
-        show.seat(800, 20).forEach(phone -> phone.process.kill());
-        IntStream.range(0, 800).forEach(n -> show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20));
+        // The word to all peers carries few names of this length.
+        List<String> tokens = IntStream.range(0, 800)
+                .mapToObj(n -> show.token("fan".repeat(40) + n))
+                .toList();
+        List<Phone> before = tokens.stream()
+                .map(token -> show.phone(token, ListenerOptions.DEFAULT, 20))
+                .toList();
+        show.run(1500);
+        before.forEach(phone -> phone.process.kill());
+        tokens.forEach(token -> show.phone(token, ListenerOptions.DEFAULT, 20));
 
         show.run(1000);
 
