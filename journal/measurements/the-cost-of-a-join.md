@@ -82,3 +82,15 @@ A door could make the offer for the server that it names, as a server [vouches](
 and a `LOCATE` of about 700 bytes. A join would take two round trips only when its first door is in the right cell, which is one time in six.
 
 It would not help a stampede. The probe is where a busy or dead server is found out, before the client has paid for a key exchange and before a hello may have taken a seat.
+
+## With the admission queue and resumptions
+
+The aims were half of 0.3.0's CPU for a join by token, and a fifth for a resumption. **Both are missed,** and no work went into the token's path.
+`bench joins --rates 2000,2000,2000,2000 --seconds 2` ran twice on each build, in turn, with one core for the server on a busy machine. These are the µs a join of each run's last two rates. With tokens the core was mostly full, so they are rough.
+
+| 0.3.0, by token | Now, by token | Now, with `--resume` |
+|---|---|---|
+| 483, 325, 574, 331 | 569, 565, 479, 526 | 155, 172, 203, 164 |
+
+In a profile of joins by token, the curves took 40% and system calls 22%, and nothing else stood out. Halving therefore needs a cheaper check of the token's signature.
+Tables precomputed for the issuer's key should save about 30 µs, but would mean writing Ed25519 ourselves, so we did not. In a resumption, the receipt's signature is 10% and system calls are 21%.
