@@ -52,7 +52,9 @@ public final class RoomsBench implements AutoCloseable {
     private static final String TAP = "tap-";
     private static final String CELL = "cell";
     private static final int OTHER_NODES = 6;
-    private static final int CALLS_AT_ONCE = 200;
+
+    /** Each call may open a TLS connection, and a cold registry on few cores cannot take hundreds at once. */
+    private static final int CALLS_A_CORE = 12;
 
     private final RoomsTrial trial;
     private final ClusterFile file;
@@ -165,7 +167,8 @@ public final class RoomsBench implements AutoCloseable {
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
             List<Long> ids = IntStream.range(0, trial.silent() + trial.rooms())
                     .boxed()
-                    .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, room -> Testbed.openRoom(api, room)))
+                    .gather(Gatherers.mapConcurrent(
+                            CALLS_A_CORE * trial.loadCpus().count(), room -> Testbed.openRoom(api, room)))
                     .toList();
             IntStream.range(0, ids.size()).forEach(room -> {
                 Tap tap = taps.get(room % taps.size());
