@@ -72,3 +72,9 @@ With 1,000,000 rooms whose names and speakers are UUIDs, in one process on a bus
 | A restore, which fences every room | 13 s on the member's thread, and 554 MiB |
 
 The default budget stays worst-case: it sets 128 bytes aside for each room's speaker, and every role must have the heap for two catalogs.
+
+## What the first run on real processes found
+
+`bench catalog` opened its 1,000,000 rooms, and then no hand-off finished. Both brokers had stopped following the catalog at about 240,000 rooms.
+A broker kept a record for every floor holder, connected or not, and visited them all twice a second. Packed rooms made each visit dearer.
+Now no timer visits a holder who is away, and one who never connected is forgotten like any speaker who has left.

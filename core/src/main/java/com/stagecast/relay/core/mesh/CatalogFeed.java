@@ -73,7 +73,7 @@ public final class CatalogFeed {
     /**
      * What has just changed in the catalog: one entry, or anything at all if that is null.
      *
-     * @param before the room as it was, if the entry is a new version of one
+     * @param before the room as it was, if the entry changes or ends one. A voice server may not be told
      */
     public record Change(@Nullable Entry entry, @Nullable Room before) {
         /** Whether a node or a cell may differ. */
@@ -301,8 +301,13 @@ public final class CatalogFeed {
     }
 
     private void append(Entry entry, byte[] bytes, byte[] seal) {
-        Room before = entry instanceof Room room ? catalog.room(room.id()) : null;
-        long floorOf = before != null && before.equalsButForFloor((Room) entry) ? before.id() : 0;
+        Room before = switch (entry) {
+            case Room room -> catalog.room(room.id());
+            case Entry.Removal(Entry.Removal.Kind kind, String name)
+            when kind == Entry.Removal.Kind.ROOM -> catalog.room(name);
+            default -> null;
+        };
+        long floorOf = before != null && entry instanceof Room room && before.equalsButForFloor(room) ? before.id() : 0;
         followers.onAppended(
                 new EntryLog.Item(new Writer().bytes(bytes).raw(seal).toBytes(), floorOf));
         append(entry, before);

@@ -30,6 +30,8 @@ final class Microphone {
     /** For {@link Triage}, as of its last status. */
     long patienceNs = Triage.WITHOUT_FLOOR_NS;
 
+    boolean hasConnected;
+
     // The CensusTaker's notes.
     int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;
     long spokeNs = Long.MIN_VALUE;
@@ -77,6 +79,7 @@ final class Microphone {
         if (numbering.checkTenure() || (connections.isEmpty() && (mayBeReplaced || !numbering.isRead()))) {
             readCheckpoint(nowNs);
         }
+        hasConnected = true;
         connections.add(connection);
     }
 

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -27,6 +28,9 @@ final class Microphones {
     private final Long2ObjectMap<Map<String, Microphone>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final SequencedMap<Speaker, Microphone> unused = new LinkedHashMap<>();
 
+    /** By room. These are kept however long they stay away, for they return under the same grant. No timer visits them. */
+    private final Long2ObjectMap<Microphone> absentHolders = new Long2ObjectLinkedOpenHashMap<>();
+
     private record Speaker(long room, String name) {}
 
     Microphones(Env env, Mesh mesh, Filing filing, CellCopies cells) {
@@ -35,6 +39,11 @@ final class Microphones {
         this.filing = filing;
         this.cells = cells;
         mesh.feed().watch(change -> {
+            if (change.before() != null) {
+                reviewHolder(change.before().id());
+            } else if (change.entry() == null) {
+                List.copyOf(absentHolders.keySet()).forEach(this::reviewHolder);
+            }
             if (change.entry() instanceof Room room) {
                 in(room.id()).forEach(each -> each.checkTenure(env.nowNs()));
                 expectHolder(room);
@@ -64,11 +73,7 @@ final class Microphones {
     /** Makes it if there is none. */
     Microphone of(long room, String speaker) {
         Microphone microphone = byRoom.computeIfAbsent(room, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(
-                        speaker,
-                        _ -> Objects.requireNonNullElseGet(
-                                unused.remove(new Speaker(room, speaker)),
-                                () -> new Microphone(room, speaker, new Numbering(room, speaker, filing, cells))));
+                .computeIfAbsent(speaker, _ -> takeIntoUse(room, speaker));
         recall(microphone);
         return microphone;
     }
@@ -76,7 +81,8 @@ final class Microphones {
     @Nullable
     Microphone find(long room, String speaker) {
         Microphone inUse = byRoom.getOrDefault(room, Map.of()).get(speaker);
-        return inUse != null ? inUse : unused.get(new Speaker(room, speaker));
+        Microphone kept = inUse != null ? inUse : absentHolder(room, speaker);
+        return kept != null ? kept : unused.get(new Speaker(room, speaker));
     }
 
     /** Those in use, here and in {@link #forEach}. */
@@ -90,7 +96,9 @@ final class Microphones {
 
     void forgetUnused() {
         forEach(each -> {
-            if (isUnused(each)) {
+            if (isUnused(each) && each.hasConnected && holds(each)) {
+                absentHolders.put(each.room, each);
+            } else if (isUnused(each)) {
                 unused.put(new Speaker(each.room, each.speaker), each);
             }
         });
@@ -114,11 +122,37 @@ final class Microphones {
                 && microphone.onCellsCopy(cells.of(room), env.nowNs());
     }
 
-    /** The holder's is kept however long they stay away, for they return under the same grant. */
-    private boolean isUnused(Microphone microphone) {
+    private Microphone takeIntoUse(long room, String speaker) {
+        if (absentHolder(room, speaker) != null) {
+            return absentHolders.remove(room);
+        }
+        return Objects.requireNonNullElseGet(
+                unused.remove(new Speaker(room, speaker)),
+                () -> new Microphone(room, speaker, new Numbering(room, speaker, filing, cells)));
+    }
+
+    private @Nullable Microphone absentHolder(long room, String speaker) {
+        Microphone holder = absentHolders.get(room);
+        if (holder == null || !holder.speaker.equals(speaker)) {
+            return null;
+        }
+        holder.checkTenure(env.nowNs()); // the slot may have moved since it was last looked at
+        return holder;
+    }
+
+    private void reviewHolder(long room) {
+        Microphone last = absentHolders.get(room);
+        if (last != null && !holds(last)) {
+            unused.put(new Speaker(room, last.speaker), absentHolders.remove(room));
+        }
+    }
+
+    private boolean holds(Microphone microphone) {
         Room room = catalog.room(microphone.room);
-        return microphone.connections.isEmpty()
-                && microphone.callsMissed == CensusTaker.FORGOTTEN_AFTER_CALLS
-                && (room == null || !room.floor().speaker().equals(microphone.speaker));
+        return room != null && room.floor().speaker().equals(microphone.speaker);
+    }
+
+    private boolean isUnused(Microphone microphone) {
+        return microphone.connections.isEmpty() && microphone.callsMissed == CensusTaker.FORGOTTEN_AFTER_CALLS;
     }
 }
