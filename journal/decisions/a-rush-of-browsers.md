@@ -42,3 +42,21 @@ The first version of the short DTLS state had both ends repeat their last flight
 ## Costs
 
 A speaker's or a standby's new TLS connection waits in the same queue as the crowd's, and that queue now moves only as fast as whole joins do.
+
+## Where it stands
+
+The aim of 20 s was missed. All players come at once, each with a TLS connection of its own, to a server that has just started:
+
+```sh
+./stagecast bench fanout --rush --client whep --transport xdp --listeners 5400 --shared-sockets --frames-per-datagram 3 -J-Xms1g -J-XX:SoftMaxHeapSize=1g
+./stagecast bench fanout --rush --client websocket --veth --listeners 2500 --frames-per-datagram 3 -J-Xms1g -J-XX:SoftMaxHeapSize=1g
+```
+
+| Seconds until all hear | 0.3.0, one run | Now | Now, with no optimising compiler |
+|---|---|---|---|
+| 5,400 on WHEP | not done when it was stopped at 100 s, start-up included | 65, 59, 53 | 43, 44, 30 |
+| 2,500 on WebSocket | 24 | 39, 30, 23 | |
+
+These ran on a virtual EPYC of 32 cores, with six benchmarks side by side, and three for 0.3.0. In the first two rounds its cores often waited for their host, so only the third compares with 0.3.0.
+The higher thresholds gained nothing there: 64, 60 and 52 s. What is left is cold Java code: even with no optimising compiler a join costs about four times its curves.
+A server that has been running for a while was not measured.
