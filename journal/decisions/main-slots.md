@@ -22,8 +22,9 @@ A room moves only to a spare in its broker's region. The catalog does not keep t
 ## Details that mattered
 
 - A planned move waits while any holder reaches only the moving broker. With thousands of rooms that is nearly always so, and any speaker could arrange it. For this move only main rooms' holders count.
-- My first rule let the spare take any deposed broker's slot. An overloaded broker misses six probes now and then, so its rooms followed the final onto both spares. Asking the bridges did no better, since their pings are lost too. The spare now takes over only from a broker that has been silent for 5 s.
-  The price is that, with no second spare, a dead broker's small rooms run on one lane for 6.5 s and not 2.1 s.
+- My first rule let the spare take any deposed broker's slot. An overloaded broker misses six probes now and then, so its rooms followed the final onto both spares. Asking the bridges did no better, since their pings are lost too. The second rule waited for 5 s of silence.
+  With no second spare, a dead broker's small rooms then ran on one lane for 6.5 s and not 2.1 s, and a broker that answered the registry but reached no cell was never replaced.
+  Bridges now also report the brokers from which anything comes. A full link loses pings but delivers plenty else, so a broker that no bridge hears is dead or cut off, and the spare takes over within 2.5 s.
 - A main room that has its slot to itself does not move.
 - Brokers already learn each room's audience from the cells' subscriptions, so they report large rooms. Counting at the registry would page through every room of every cell.
 
@@ -38,4 +39,4 @@ but a socket holds about 6,000 datagrams, which is less than 50 ms at this broke
 ## Checks
 
 `MainRoomTest` grows a room to 600 listeners while it and 20 small rooms talk. Both lanes move, and no room loses a frame. With the full link, the large room then plays every frame.
-The former known issue used a standard room of 101 listeners. That is not a large room, and it still shares a full link's losses.
+A standard room of 101 listeners is not promoted, and still shares a full link's losses. That stays a known issue, with its test.

@@ -48,12 +48,16 @@ public sealed interface FenceMessage {
         }
     }
 
-    /** A bridge's regular report, which also names the brokers that answer it. */
-    record Sight(Progress progress, List<String> brokers) implements FenceMessage {
-        private static final int MAX_BROKERS = 24;
+    /** A bridge's regular report, which also names the brokers from which anything has come of late. */
+    record Sight(Progress progress, List<Heard> brokers) implements FenceMessage {
+        /** This many of the longest names fit a datagram. */
+        private static final int MAX_BROKERS = 16;
+
+        /** A broker with a full link is heard, but may answer no ping. */
+        public record Heard(String broker, boolean answers) {}
 
         /** As many as it takes to name them all, and at least one. */
-        public static Stream<Sight> of(Progress progress, List<String> brokers) {
+        public static Stream<Sight> of(Progress progress, List<Heard> brokers) {
             return brokers.isEmpty()
                     ? Stream.of(new Sight(progress, brokers))
                     : brokers.stream()
@@ -119,8 +123,9 @@ public sealed interface FenceMessage {
             case LeaseRequest(long nonce) -> out.u8(1).u64(nonce);
             case LeaseGrant(long nonce, long version) -> out.u8(2).u64(nonce).varint(version);
             case Progress progress -> progress.writeFields(out.u8(3));
-            case Sight(Progress progress, List<String> brokers) ->
-                progress.writeFields(out.u8(8)).list(brokers, Writer::text);
+            case Sight(Progress progress, List<Sight.Heard> brokers) ->
+                progress.writeFields(out.u8(8))
+                        .list(brokers, (to, each) -> to.text(each.broker()).bool(each.answers()));
             case Vote(String second, long nonce, long version) ->
                 out.u8(9).text(second).u64(nonce).varint(version);
             case Countdown(long room, long version, long leftNs) ->
@@ -164,7 +169,7 @@ public sealed interface FenceMessage {
             case 5 -> new Ack(in.varint(), in.varint(), in.varint(), in.varint());
             case 6 -> new Close(in.varint(), in.varint(), in.u64(), in.u64());
             case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool(), in.bool());
-            case 8 -> new Sight(Progress.readFields(in), in.list(Reader::text));
+            case 8 -> new Sight(Progress.readFields(in), in.list(each -> new Sight.Heard(each.text(), each.bool())));
             case 9 -> new Vote(in.text(), in.u64(), in.varint());
             case 10 -> new Countdown(in.varint(), in.varint(), in.varint());
             case 20 -> new HoldoverRequest(in.varint(), in.varint(), in.u64());

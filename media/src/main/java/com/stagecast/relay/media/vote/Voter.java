@@ -107,7 +107,7 @@ final class Voter {
         }
         if (upstream == Role.BROKER) {
             env.counters().get("voting").set(isCaughtUp(self.lane()) ? 1 : 0);
-            FenceMessage.Sight.of(progress(now), answeringBrokers()).forEach(this::tellRoomServers);
+            FenceMessage.Sight.of(progress(now), heardBrokers()).forEach(this::tellRoomServers);
         } else {
             tellRoomServers(progress(now));
         }
@@ -128,10 +128,11 @@ final class Voter {
         return new FenceMessage.Progress(name, reportedVersion, now / 1000);
     }
 
-    private List<String> answeringBrokers() {
+    private List<FenceMessage.Sight.Heard> heardBrokers() {
         return mesh.links(Role.BROKER).stream()
-                .filter(link -> Answers.isRecent(link.answers().silentNs()))
-                .map(Link::node)
+                .filter(Link::isUp)
+                .map(link -> new FenceMessage.Sight.Heard(
+                        link.node(), Answers.isRecent(link.answers().silentNs())))
                 .toList();
     }
 

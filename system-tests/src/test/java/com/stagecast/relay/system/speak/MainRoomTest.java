@@ -12,6 +12,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A large room beside small ones that offer more than the relay can take. */
 class MainRoomTest {
@@ -33,7 +35,7 @@ class MainRoomTest {
 
     private static final int CROWD_OF_ROOMS = 200;
 
-    private final Stage stage = new Stage(1, Scale.of(2, 2, 400));
+    private Stage stage = new Stage(1, Scale.of(2, 2, 400));
     private int heardInSmallRooms;
 
     @Test
@@ -91,23 +93,60 @@ class MainRoomTest {
         Node dead = stage.broker(Lane.A);
 
         stage.cluster.fleet().kill(dead);
-        stage.run(7 * SECOND);
+        stage.run(2500 * MS);
         assertThat(brokersOf("small0").getFirst()).isEqualTo(brokersOf("semi").getFirst());
+        assertThat(stage.cluster.node(brokersOf("semi").getFirst()).counter("frames_admitted_total"))
+                .isPositive();
 
         stage.cluster.fleet().start(dead);
         stage.run(35 * SECOND);
         assertThat(brokersOf("semi")).doesNotContainAnyElementsOf(brokersOf("small0"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theSpareThatCarriesMainRoomsTakesOverFromABrokerThatNoBridgeReaches(boolean bothWays) {
+        openSmallRooms(1);
+        stage.cluster.ok(new Write.CreateRoom("semi", Tier.MAIN));
+        stage.run(8 * SECOND);
+        Address broker = stage.broker(Lane.A).addressOf(Role.BROKER);
+        List<Address> bridges = stage.cluster.nodes(Role.BRIDGE).stream()
+                .map(bridge -> bridge.node().addressOf(Role.BRIDGE))
+                .toList();
+
+        stage.lost = (from, to) -> (to.equals(broker) && bridges.contains(from))
+                || (bothWays && from.equals(broker) && bridges.contains(to));
+        stage.run((bothWays ? 4 : 7) * SECOND);
+
+        assertThat(brokersOf("small0").getFirst()).isEqualTo(brokersOf("semi").getFirst());
+    }
+
+    @Test
+    void aSmallRoomsHolderWhoReachesOneBrokerDoesNotKeepAMainRoomThere() {
+        Address host = openSmallRooms(1).getFirst().device.address();
+        Address unreached = stage.broker(Lane.B).addressOf(Role.BROKER);
+        stage.lost = (from, to) -> from.equals(host) && to.equals(unreached);
+        stage.run(8 * SECOND);
+
+        stage.cluster.ok(new Write.CreateRoom("semi", Tier.MAIN));
+        stage.run(8 * SECOND);
+
+        assertThat(brokersOf("semi")).doesNotContainAnyElementsOf(brokersOf("small0"));
+    }
+
     @Slow
     @ParameterizedTest
     @CsvSource({
-        "BROKER, frames_admitted_total, true",
-        "BROKER, frames_admitted_total, false",
-        "BRIDGE, frames_sent_total, true"
+        "BROKER, frames_admitted_total, true, 1",
+        "BROKER, frames_admitted_total, false, 1",
+        "BROKER, frames_admitted_total, false, 2",
+        "BRIDGE, frames_sent_total, true, 1"
     })
     void aLargeRoomLosesNoFrameWhileSmallRoomsOfferThreeTimesWhatARoleCanTake(
-            Role role, String work, boolean hasSpares) {
+            Role role, String work, boolean hasSpares, int threads) {
+        if (threads > 1) {
+            stage = new Stage(1, Scale.of(2, 2, 400).with(new Servers(List.of(), 0, 0, threads)));
+        }
         if (!hasSpares) {
             stage.cluster.nodes(Role.BROKER).stream()
                     .map(SimNode::node)
@@ -128,7 +167,7 @@ class MainRoomTest {
                 .orElseThrow();
         for (SimNode node : nodes) {
             node.process().setDatagramCostNs(5_000);
-            node.process().setCostNs(work, 3 * SECOND / offered);
+            node.process().setCostNs(work, 3 * SECOND * threads / offered);
         }
         heardInSmallRooms = 0;
 

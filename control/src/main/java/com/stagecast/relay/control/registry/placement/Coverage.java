@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.fence.FenceMessage.Sight.Heard;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
@@ -13,8 +14,11 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,6 +45,7 @@ public final class Coverage {
     private static final class View {
         final Node bridge;
         final Map<String, Run> runs = new HashMap<>();
+        final Set<String> heard = new HashSet<>();
         long atNs;
 
         View(Node bridge) {
@@ -48,13 +53,18 @@ public final class Coverage {
         }
 
         /** The parts of one report come together. */
-        void take(Stream<String> brokers, long nowNs) {
+        void take(List<Heard> brokers, long nowNs) {
             if (nowNs - atNs > FenceMessage.Progress.INTERVAL_NS / 2) {
                 runs.values().removeIf(run -> run.lastNs() < atNs);
+                heard.clear();
                 atNs = nowNs;
             }
-            brokers.forEach(
-                    broker -> runs.merge(broker, new Run(nowNs, nowNs), (old, _) -> new Run(old.sinceNs(), nowNs)));
+            for (Heard each : brokers) {
+                heard.add(each.broker());
+                if (each.answers()) {
+                    runs.merge(each.broker(), new Run(nowNs, nowNs), (old, _) -> new Run(old.sinceNs(), nowNs));
+                }
+            }
         }
 
         boolean names(Node broker, long forNs) {
@@ -74,14 +84,26 @@ public final class Coverage {
         Node bridge = catalog.node(sight.progress().voter());
         if (bridge != null && bridge.has(Role.BRIDGE) && bridge.cell().equals(roomServer.cell())) {
             views.compute(bridge.name(), (_, old) -> old != null && old.bridge.equals(bridge) ? old : new View(bridge))
-                    .take(sight.brokers().stream().filter(broker -> catalog.node(broker) != null), env.nowNs());
+                    .take(
+                            sight.brokers().stream()
+                                    .filter(each -> catalog.node(each.broker()) != null)
+                                    .toList(),
+                            env.nowNs());
         }
     }
 
     /** Whether some of its lane's bridges report, and none of them reaches it. */
     boolean isCutOff(Node broker) {
-        return current(broker.lane()).findAny().isPresent()
-                && current(broker.lane()).noneMatch(view -> view.names(broker, 0));
+        return noBridgeOf(broker.lane(), view -> view.names(broker, 0));
+    }
+
+    /** Stricter: none of them gets anything at all from it. One that is only overloaded still sends what it can. */
+    boolean isUnheard(Node broker) {
+        return noBridgeOf(broker.lane(), view -> view.heard.contains(broker.name()));
+    }
+
+    private boolean noBridgeOf(Lane lane, Predicate<View> reports) {
+        return current(lane).findAny().isPresent() && current(lane).noneMatch(reports);
     }
 
     /** Whether so many cells miss it that the rest can give it no lease. */

@@ -28,7 +28,9 @@ final class Successors {
     private final Placement placement;
     private final BrokerWatch brokers;
     private final Coverage coverage;
-    private final Map<Integer, Node> lastHolders = new HashMap<>();
+    private final Map<Integer, Holder> lastHolders = new HashMap<>();
+
+    private record Holder(Node node, long cutOffNs) {}
 
     Successors(Catalog catalog, Placement placement, BrokerWatch brokers, Coverage coverage) {
         this.catalog = catalog;
@@ -37,8 +39,9 @@ final class Successors {
         this.coverage = coverage;
     }
 
-    void onHeld(Slot slot, Node holder) {
-        lastHolders.put(slot.id(), holder);
+    /** @param cutOffNs for how long no bridge has reached the holder */
+    void onHeld(Slot slot, Node holder, long cutOffNs) {
+        lastHolders.put(slot.id(), new Holder(holder, cutOffNs));
     }
 
     /**
@@ -46,7 +49,7 @@ final class Successors {
      * rooms' other lanes, steady, not the one just deposed, idle but for main rooms, wholly idle, and where the last holder was.
      */
     Optional<Node> of(Slot slot, long steadyNs) {
-        Node last = lastHolders.get(slot.id());
+        Holder last = lastHolders.get(slot.id());
         boolean mayJoinMainRooms = slot.isMain() || last == null || isGone(last);
         return catalog.nodes(Role.BROKER).stream()
                 .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
@@ -59,7 +62,8 @@ final class Successors {
                         .thenComparing(node -> node.name().equals(slot.deposed()))
                         .thenComparingLong(this::standardSlotsOf)
                         .thenComparingLong(this::slotsOf)
-                        .thenComparing(node -> last == null || !node.region().equals(last.region())));
+                        .thenComparing(node -> last == null
+                                || !node.region().equals(last.node().region())));
     }
 
     /**
@@ -129,8 +133,10 @@ final class Successors {
     }
 
     /** A broker that is only overloaded can miss probes for a second or two, and its rooms would bring that overload to the next. */
-    private boolean isGone(Node broker) {
-        return broker.drainByMs() != 0 || brokers.silentNs(broker.name()) >= PATIENCE_NS;
+    private boolean isGone(Holder last) {
+        return last.node().drainByMs() != 0
+                || coverage.isUnheard(last.node())
+                || Math.max(brokers.silentNs(last.node().name()), last.cutOffNs()) >= PATIENCE_NS;
     }
 
     private boolean hasOnlyMainRooms(Node broker) {

@@ -91,9 +91,9 @@ public final class Warden {
         for (Slot slot : catalog.slots()) {
             Node holder = catalog.node(slot.broker());
             if (holder != null && slot.isHeldBy(holder.name())) {
-                successors.onHeld(slot, holder);
                 Tenure tenure = tenure(slot);
                 tenure.reachedCellsNs = coverage.isCutOff(holder) ? tenure.reachedCellsNs : env.nowNs();
+                successors.onHeld(slot, holder, env.nowNs() - tenure.reachedCellsNs);
                 if (leading && (hasFailed(slot) || reachesNoCell(slot))) {
                     deposeUnlessNeeded(slot);
                 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,7 @@ public final class Attendance {
         watched.putAll(sightings);
     }
 
-    boolean hasHolderToItself(Slot slot) {
+    boolean hasHolderToItself(Slot slot, Predicate<Room> counts) {
         long nowNs = env.nowNs();
         return watched.entrySet().stream().anyMatch(each -> {
             Report here = each.getValue().reportOf(slot.broker(), nowNs);
@@ -111,6 +112,7 @@ public final class Attendance {
                     ? catalog.room(each.getKey().room())
                     : null;
             if (room == null
+                    || !counts.test(room)
                     || room.slot(slot.lane()) != slot.id()
                     || !room.floor().isHeldBy(each.getKey().participant())) {
                 return false;

@@ -113,7 +113,7 @@ public final class Rolls {
 
     /** Whether the holder of one of a slot's rooms has had the time to reach both brokers, and has reached only this one. */
     public boolean hasHolderToItself(Slot slot, Predicate<Room> counts) {
-        return speakers.hasHolderToItself(slot);
+        return speakers.hasHolderToItself(slot, counts);
     }
 
     /** Forgets who has gone. The leader also proposes what the records have yet to show. */
