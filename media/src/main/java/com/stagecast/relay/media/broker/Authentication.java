@@ -72,8 +72,9 @@ final class Authentication {
     }
 
     private void check(Session session, SpeakMessage.Hello hello, Consumer<Boolean> onChecked) {
-        if (checking >= MAX_CHECKING) { // only a long token can find it so, and its speaker calls again
+        if (checking >= MAX_CHECKING) { // its speaker calls again
             statuses.refuse(session, Reason.OVERLOADED);
+            onChecked.accept(true); // or its turn in the queue would never end
             return;
         }
         long wallMs = env.wallMs();
