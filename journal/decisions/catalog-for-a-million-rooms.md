@@ -78,3 +78,18 @@ The default budget stays worst-case: it sets 128 bytes aside for each room's spe
 `bench catalog` opened its 1,000,000 rooms, and then no hand-off finished. Both brokers had stopped following the catalog at about 240,000 rooms.
 A broker kept a record for every floor holder, connected or not, and visited them all twice a second. Packed rooms made each visit dearer.
 Now no timer visits a holder who is away, and one who never connected is forgotten like any speaker who has left.
+
+## The second run
+
+`./stagecast bench catalog`, once, with all nine nodes and the callers on four cores of a very busy machine, and with soft heap limits of 1,300 MiB for members and 500 for other nodes. It listed all 1,000,000 rooms with their holders at the end.
+
+| | Voice server | Bridge | Directory | Broker | Member |
+|---|---|---|---|---|---|
+| Live heap, MiB | 101 | 150 | 155 | 156 | 245 |
+| Restart, s | 13.8 | 19.3 | 15.6 | 16.3 | 10.9 |
+
+With 30,000 rooms the same nodes restarted in 2.3 to 5.7 s. A whole copy is packed, sent and unpacked one after the other, so the next step is to overlap those.
+
+Of 2,000 hand-offs offered a second, 1,437 were done: p50 87 ms, p99 2.0 s, the worst 5.1 s. The leader's worst stall was 537 ms. These cores cannot tell a snapshot's share of that from starvation.
+
+The voice thread was 2.72% busy, and 2.33% when idle, so other rooms' hand-offs took 0.39%. With 30,000 rooms and about 950 hand-offs a second they took 0.53%, and 2.24% before this design.
