@@ -22,3 +22,8 @@ All four were void, because simulated listeners on three to five hosts lagged by
 - **By resumption, the cell collapsed and stayed down.** Voice hosts went from 58% to 90% busy, and the queue towards the listeners grew to 3 s. Each listener then sent 15 to 20 datagrams a second, where it sends 0.7 at rest, and that kept the queue full.
   4,140 joins were neither seated nor refused within 10 s. Resuming is so quick that everybody is seated at once, and nothing in the simulation had limited a machine's network.
 - The second pair was meant to bring profiles. They were too large to be copied, and the machines were given back before that was noticed.
+
+## The second question
+
+The storm has been reproduced in the simulation and fixed there, and a server that is short of CPU now sends its queue on. Do the collapse and the tail go on real machines too?
+This time 52 machines are started, and the eight slowest in a short test are left out.
