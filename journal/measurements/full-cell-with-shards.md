@@ -27,3 +27,19 @@ All four were void, because simulated listeners on three to five hosts lagged by
 
 The storm has been reproduced in the simulation and fixed there, and a server that is short of CPU now sends its queue on. Do the collapse and the tail go on real machines too?
 This time 52 machines are started, and the eight slowest in a short test are left out.
+
+## The second runs, at 2a578a76
+
+These hosts lost little time to their hypervisors, so part of the gain is theirs. The cluster cost 81 core-hours.
+
+| Scenario | Plain | Leader killed | Half replaced | Verdict |
+|---|---|---|---|---|
+| By token | 4.0 s | 5.4 s | 8.8 s | failed |
+| Seated after 3 s | 99.9% | 98.8% | 63% | |
+| By resumption | 3.9 s | 1.6 s | 5.0 s | void: simulated listeners lagged 248 ms |
+| Seated after 2 s | 99.3% | all | 94.6% | |
+
+- The collapse is gone. No run broke order, age, fencing, joins or records.
+- The last 0.1% take a second or two more than the rest. With half replaced, the survivors seat only 25,000 to 35,000 a second from the third second on.
+- `final-one-cell.toml` failed, and was not void. The worst listener got 94.9% (limit 99), and the rejoin took 5.6 s (limit 5). The worst gap was 475 ms, and the hand-off's silence 483 ms.
+  The rig's trunks took up to 1.3 s, and servers left out 1.5 million deliveries because they took that for a full network. Most of the lost frames came while the registry's leader was down, which touches no audio.
