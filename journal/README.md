@@ -107,10 +107,13 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 
 ## Measurements
 
+- [A crowd of WHEP players on one core](measurements/a-crowd-of-whep-players.md)
+- [A voice server on many cores](measurements/a-voice-server-on-many-cores.md)
 - [Cell rehearsals and tunnel failovers on 0.1.0](measurements/cells-and-tunnels-on-0.1.0.md)
 - [Climbing from one machine to a full cell](measurements/climbing-to-a-cell.md)
 - [The roll call on real processes](measurements/failover-on-real-processes.md)
 - [Faults when the servers are nearly full](measurements/faults-near-capacity.md)
+- [One full cell, with shards and one queue for joins](measurements/full-cell-with-shards.md)
 - [Inside the drill: its constants, and figures from past runs](measurements/inside-the-drill.md)
 - [Where a failover's 200 ms go](measurements/margin-in-a-failover.md)
 - [The outside check's own faults](measurements/outside-check.md)
@@ -119,10 +122,12 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The runs of 0.1.0](measurements/runs-of-0.1.0.md)
 - [The runs of 0.1.0 and 0.2.0, in full](measurements/runs-up-to-0.2.0.md)
 - [Making a leak show in two hours](measurements/soak.md)
+- [Talking rooms on 32 cores](measurements/talking-rooms.md)
 - [Ten thousand rooms on real sockets](measurements/ten-thousand-rooms.md)
 - [The cost of a join](measurements/the-cost-of-a-join.md)
 - [The final at its full size, and the stampede that was in its way](measurements/the-final-at-full-size.md)
 - [What the fixes of 0.4.0 cost in speed](measurements/what-the-root-fixes-cost.md)
+- [Why runs of a full cell are void](measurements/why-full-cells-are-void.md)
 
 ## Bugs
 

@@ -21,13 +21,16 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 
 ## Browsers and WebRTC
 
+- [A listener whose UDP was blocked took 5 s to turn to WebSocket](browsers/blocked-udp-noticed-late.md)
 - [A step of a browser's clock cost over a second of audio](browsers/browser-clock-step.md)
 - [A proxy's 429 ended browser listeners for good](browsers/browser-ends-on-proxy-429.md)
 - [A browser that lost UDP after connecting never turned to WebSocket](browsers/browser-no-fallback.md)
 - [A browser speaker stayed on a node that reached no broker](browsers/browser-speaker-never-moves.md)
 - [A browser speaker was handed a pass that was already old](browsers/browser-speakers-old-pass.md)
 - [A browser on WebSocket stayed, silent, in a cell without a feed](browsers/browser-stays-in-unfed-cell.md)
+- [A browser caster without UDP stayed with a lost cell](browsers/caster-without-udp-stays-in-a-lost-cell.md)
 - [A browser caster that loses UDP leaves its room silent for about 10 s](browsers/caster-without-udp-waits.md)
+- [A voice node could die as its edge was set up](browsers/edge-set-up-on-the-wrong-thread.md)
 - [A WebSocket listener behind a proxy had no standby](browsers/no-standby-behind-a-proxy.md)
 - [A browser speaker that had lost UDP was told that it was on air](browsers/on-air-without-udp.md)
 - [A listener whose `onFrame` kept the audio's pace lost its seat every 7 s](browsers/paced-reader-loses-seat.md)
@@ -38,6 +41,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A stock WHEP player outlived one lost server and no second](browsers/stock-player-outlives-one-loss.md)
 - [A stock WHEP player went silent after its standby had adopted it](browsers/stock-player-shut-out.md)
 - [Twelve takeovers in one silence can leave a stock player deaf](browsers/takeovers-in-a-silence.md)
+- [A browser that heard two servers played a twin's packets twice](browsers/twins-repeat-across-servers.md)
 - [A neighbour without a feed kept browsers out of a healthy server](browsers/unfed-neighbour-locks-browsers-out.md)
 - [A WebRTC listener was left without a standby, sometimes unawares](browsers/webrtc-without-standby.md)
 - [After a takeover, a WHEP session could not be deleted](browsers/whep-delete-after-takeover.md)
@@ -45,10 +49,12 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 ## The floor and fencing
 
 - [A bad cell kept moving the registry's lead](floor/bad-cell-moves-the-leader.md)
+- [A rush of speakers stopped a broker from admitting any more](floor/broker-stops-admitting-speakers.md)
 - [A broker that answered the registry but reached no cell was never replaced](floor/broker-that-reaches-no-cell.md)
 - [Removing a cell while a bridge elsewhere was down froze every floor](floor/cell-removal-freezes-the-floor.md)
 - [A node that was behind took a name for the ended room](floor/ended-room-by-name.md)
 - [The end of a room succeeded while its holder stayed on air](floor/ended-room-plays-on.md)
+- [A grant that only the registry knew of was acknowledged](floor/grant-known-only-to-the-registry.md)
 - [A hand-off among thousands of speakers stalled both brokers](floor/hand-off-told-to-every-speaker.md)
 - [A broker that came during a pending grant did not carry the holder](floor/late-broker-carries-no-holder.md)
 - [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](floor/leader-and-broker-lost-in-a-hand-off.md)
@@ -321,6 +327,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Browser tests could fail when a server was busy for a moment](testing/browser-tests-and-busy-servers.md)
 - [The demo ended void on two cores](testing/demo-void-on-two-cores.md)
 - [Tests that were eased after a failure](testing/eased-tests.md)
+- [The fan-out benchmark failed with 1,500 rooms](testing/fanout-with-many-rooms.md)
 - [The drill's judge reported an assignment lost that the directory had](testing/judge-takes-unlisted-for-lost.md)
 - [A test could wait for ever, and the build with it](testing/test-waits-for-ever.md)
 - [Two tests of joins passed by their seeds' luck](testing/two-tests-of-luck.md)

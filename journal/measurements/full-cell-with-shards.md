@@ -43,3 +43,4 @@ These hosts lost little time to their hypervisors, so part of the gain is theirs
 - The last 0.1% take a second or two more than the rest. With half replaced, the survivors seat only 25,000 to 35,000 a second from the third second on.
 - `final-one-cell.toml` failed, and was not void. The worst listener got 94.9% (limit 99), and the rejoin took 5.6 s (limit 5). The worst gap was 475 ms, and the hand-off's silence 483 ms.
   The rig's trunks took up to 1.3 s, and servers left out 1.5 million deliveries because they took that for a full network. Most of the lost frames came while the registry's leader was down, which touches no audio.
+  Outside the rejoin, only one voice host had trunks later than 250 ms, in 12 periods. So one slow machine may explain the worst listener, and its listeners did not move away.
