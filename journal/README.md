@@ -20,6 +20,11 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [One checkpoint numbers a speaker's sources](decisions/source-numbering.md)
 - [RTP twins are declared, and replayed audio is dropped where the lanes meet](decisions/rtp-twins.md)
 - [The operator sets the catalog's budget](decisions/catalog-budget.md)
+- [One hub and several shards in a voice server](decisions/hub-and-shards.md)
+- [A broker on several cores](decisions/broker-threads.md)
+- [Main rooms get the spares](decisions/main-slots.md)
+- [The catalog for a million rooms](decisions/catalog-for-a-million-rooms.md)
+- [The player](decisions/the-player.md)
 
 ## The floor and the records
 
@@ -40,6 +45,9 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Snapshots are tagged rows](decisions/tagged-snapshots.md)
 - [The directory commits assignments, and keeps seats in memory](decisions/seats-in-memory.md)
 - [Drains and moves: what is unknown is refused, or waited for](decisions/unknown-means-wait.md)
+- [A base says when its source began](decisions/bases-carry-their-birth.md)
+- [Barriers and calls wait in queues](decisions/barrier-queues.md)
+- [The registry refuses overload in one line](decisions/registry-overload.md)
 
 ## Finding and keeping a server
 
@@ -58,6 +66,13 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Turning nine in ten away must cost almost nothing](decisions/a-flood-of-joins.md)
 - [Gaps on bad links](decisions/gaps-on-bad-links.md)
 - [Reaching a phone that has only one IP family](decisions/both-ip-families.md)
+- [One admission queue for each thread](decisions/admission-queue.md)
+- [A resumption that an app can save](decisions/saved-resumption.md)
+- [An app that restores what it saved is a new device](decisions/restored-app-is-a-new-device.md)
+- [A crowd's requests for help kept a resumed stampede from ending](decisions/settling-after-a-join.md)
+- [Racing the probes, and a door that makes an offer](decisions/racing-probes.md)
+- [Doors that know regions and dead cells](decisions/doors-know-regions.md)
+- [Can a listener do with fewer failover mechanisms?](decisions/fewer-failovers.md)
 
 ## Speed
 
@@ -71,6 +86,13 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Audio on a core that the JVM also wants](decisions/sharing-a-core.md)
 - [A survivor that stands still: audio had starved the compiler](decisions/a-survivor-stands-still.md)
 - [A voice server's first seconds](decisions/start-up.md)
+- [One send schedule for three transports](decisions/one-send-schedule.md)
+- [Whole waves to the outlet, and the pings that stayed](decisions/whole-waves.md)
+- [AF_XDP by default](decisions/af-xdp-by-default.md)
+- [Compact bodies, and what repairs cost](decisions/compact-bodies-and-repairs.md)
+- [A directory's seats lie in flat tables](decisions/flat-directory.md)
+- [What a talking room costs a broker](decisions/cheaper-brokers.md)
+- [A voice server that is short of CPU](decisions/short-of-cpu.md)
 
 ## Browsers
 
@@ -82,6 +104,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A room page that tells the truth, and the way through proxies](decisions/room-page-and-proxies.md)
 - [A browser caster has two ways in](decisions/browser-caster-two-ways.md)
 - [A browser notices a change of network by asking](decisions/browser-change-of-network.md)
+- [A rush of browsers on one core](decisions/a-rush-of-browsers.md)
+- [A browser's resumption, and its change of room](decisions/browser-resumption.md)
 
 ## Running it
 
@@ -104,6 +128,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A drill on many hosts with no conductor](decisions/drills-on-hosts.md)
 - [An access network for a million simulated listeners](decisions/trunks.md)
 - [A quick test loop](decisions/quick-test-loop.md)
+- [A crowd whose audio is dropped](decisions/a-deaf-crowd.md)
 
 ## Measurements
 
