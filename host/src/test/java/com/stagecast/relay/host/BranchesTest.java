@@ -3,7 +3,9 @@ package com.stagecast.relay.host;
 import static com.stagecast.relay.sim.Probe.LOOPBACK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -13,6 +15,9 @@ import com.stagecast.relay.sim.Probe;
 import com.stagecast.relay.testing.RealTime;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,6 +54,33 @@ class BranchesTest {
                 Probe expected = probes.get(Steering.socketOf(new Reader(datagram), count));
                 assertThat(expected.next().bytes()).isEqualTo(datagram);
                 client.receive(new DatagramPacket(new byte[32], 32));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.0.0.0", "::"})
+    void everyThreadOfAWildcardPortAnswersFromWhicheverAddressWasCalled(String bind) throws Exception {
+        Address any = Address.of(new InetSocketAddress(InetAddress.ofLiteral(bind), 0));
+        assumeTrue(any.isIpv4() || NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null);
+        Random random = new Random(1);
+        try (MachineLoop loop = MachineLoop.bind("hub", any);
+                DatagramSocket client = new DatagramSocket()) {
+            client.setSoTimeout(10_000);
+            loop.start(Probe::echoing);
+            for (Env.Branch branch : loop.ask(() -> loop.branch(3)).get()) {
+                branch.start().accept(Probe.echoing(branch.env()));
+            }
+            for (String ip : List.of("127.0.0.77", "127.0.0.1", "127.0.0.78")) {
+                InetSocketAddress called = new InetSocketAddress(InetAddress.ofLiteral(ip), loop.address().port());
+                for (int socket = 0; socket <= 3; socket++) {
+                    byte[] datagram = new Writer().u8(4).u64(Steering.idFor(socket, random)).toBytes();
+                    client.send(new DatagramPacket(datagram, datagram.length, called));
+
+                    DatagramPacket answer = new DatagramPacket(new byte[32], 32);
+                    client.receive(answer);
+                    assertThat(answer.getSocketAddress()).isEqualTo(called);
+                }
             }
         }
     }
