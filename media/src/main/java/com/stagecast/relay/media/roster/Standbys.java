@@ -53,7 +53,8 @@ public final class Standbys {
     private final Allowance replacements = new Allowance(Timing.SECOND / 8000, 64 * Timing.MS);
 
     private final Map<String, Reservation> byServer = new LinkedHashMap<>();
-    private List<Reservation> candidates = List.of();
+    private List<Reservation> sound = List.of();
+    private List<Reservation> candidates = List.of(); // those of them on other machines, if there are any
     private Predicate<String> isSuspect = _ -> false;
     private long evenOutAtNs;
 
@@ -112,8 +113,9 @@ public final class Standbys {
     /** The same, for a listener that has this other server besides. */
     public @Nullable Node spare(long room, String other, String avoid) {
         Node known = mesh.catalog().node(other);
-        List<Reservation> wanted = new ArrayList<>(candidates);
+        List<Reservation> wanted = new ArrayList<>(sound);
         wanted.removeIf(each -> each.server.name().equals(other));
+        wanted = prefer(wanted, each -> each.preferred);
         wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
         wanted = prefer(wanted, each -> known == null || !each.server.machine().equals(known.machine()));
         wanted = ofRoom(room, wanted);
@@ -177,10 +179,10 @@ public final class Standbys {
                 byServer.computeIfAbsent(link.node(), _ -> new Reservation(link, server, env.nowNs()));
             }
         }
-        candidates = byServer.values().stream().filter(each -> !each.lost).toList();
+        sound = byServer.values().stream().filter(each -> !each.lost).toList();
         // A server that has just started reaches its peers before they report to it, and may be about to crash again.
-        candidates = prefer(candidates, each -> peers.isLive(each.server.name()));
-        candidates = prefer(candidates, each -> !each.server.machine().equals(self.machine()));
+        sound = prefer(sound, each -> peers.isLive(each.server.name()));
+        candidates = prefer(sound, each -> !each.server.machine().equals(self.machine()));
         byServer.values().forEach(each -> each.preferred = false);
         candidates.forEach(each -> each.preferred = true);
         return anyLost;

@@ -2,6 +2,7 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -50,6 +51,24 @@ class SpareTest {
             show.kill(show.serverOf(phone));
         }
         show.run(2000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 120, 200})
+    void aThirdServerOnTheSameMachineIsTheSpareIfThereIsNoOther(int rttMs) {
+        Show show = new Show(Scale.of(1, 3, 500).with(new Servers(List.of(2, 1), 0, 0, 1)), rttMs);
+        List<Phone> crowd = show.seat(150, rttMs);
+        SimNode alone = show.nodes(Role.VOICE, 0).getLast();
+        Phone phone = crowd.stream()
+                .filter(each -> alone.node().name().equals(each.machine.standby()))
+                .findFirst()
+                .orElseThrow();
+
+        show.kill(show.serverOf(phone));
+        show.kill(alone);
+        show.run(3000);
 
         assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
     }
