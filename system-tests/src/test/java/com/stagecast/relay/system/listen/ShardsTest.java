@@ -33,6 +33,57 @@ class ShardsTest {
     }
 
     @Test
+    void listenersOfAShardThatStandsStillGetCoverSoonerByAsking() {
+        show.serverOf(show.seat(120, 20).getFirst()).process().branches().getLast().pause();
+        show.run(1500);
+
+        assertThat(show.worstGapMs()).isBetween(40L, 100L);
+        assertThat(show.mostMissed()).isZero();
+    }
+
+    @Test
+    void listenersLeaveAServerWhoseHubStandsStillWhileItsShardsRun() {
+        List<Phone> crowd = show.seat(120, 20);
+        SimNode server = show.serverOf(crowd.getFirst());
+
+        pauseHub(server);
+        show.run(2000);
+
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(180);
+        assertThat(show.mostMissed()).isZero();
+        assertThat(crowd).map(show::serverOf).doesNotContain(server);
+    }
+
+    @Test
+    void aHubThatStandsStillDoesNotPassForASilentSpeaker() {
+        Phone phone = show.seat(1, 20).getFirst();
+
+        show.kill(show.cluster.node(phone.machine.standby()));
+        pauseHub(show.serverOf(phone));
+        show.run(5000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+    }
+
+    @Test
+    void aHubThatWakesIsHeardAgainAtOnce() {
+        Show alone = new Show(Scale.of(1, 1, 500).with(new Servers(List.of(), 0, 0, SHARDS)), 1);
+        SimNode server = alone.serverOf(alone.seat(12, 20).getFirst());
+
+        pauseHub(server);
+        alone.run(250);
+        server.process().resume();
+        alone.run(2000);
+
+        assertThat(alone.worstGapMs()).isLessThanOrEqualTo(300);
+    }
+
+    private static void pauseHub(SimNode server) {
+        server.process().pause();
+        server.process().branches().forEach(SimProcess::resume);
+    }
+
+    @Test
     void shardsThatAreLateInTurnStartNoFailover() {
         SimNode server = show.serverOf(show.seat(120, 20).getFirst());
 

@@ -35,6 +35,9 @@ public final class FanOut {
     private final List<FrameBuffer> bundle = new ArrayList<>();
     private long stampUs;
 
+    /** See {@link Sender#setHearsHub}. */
+    boolean sendsBeacons = true;
+
     // The head of the next body.
     private int flags;
     private int nextMs;
@@ -91,6 +94,9 @@ public final class FanOut {
      * @return the index of the first frame that was left out
      */
     long send(Recipients recipients, int count, byte[] roomKey, Backlog backlog, long from, long to, int repeats) {
+        if (from >= to && !sendsBeacons) {
+            return from;
+        }
         int copies = copiesDue(repeats, to - from, from - backlog.start());
         long next = recipients.readCompact && copies == 0 && writeCompact(backlog, from, to) ? to : from;
         while (next < to && add(backlog.get(next), next + 1 == to && copies == 0)) {

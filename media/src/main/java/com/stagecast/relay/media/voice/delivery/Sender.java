@@ -23,6 +23,11 @@ public final class Sender {
         wards = new Wards(env);
     }
 
+    /** A beacon says that there are no frames to send. A shard cannot know that while its hub stands still, so it sends none. */
+    public void setHearsHub(boolean hears) {
+        fanOut.sendsBeacons = hears;
+    }
+
     /** Call it every {@link Pace#STEP_NS}, with the thread's own load and listeners. */
     public Strain step(double cpu, int seated, int joining, Outlook outlook, long nowNs) {
         pace.share.onOwed(seated / pace.framesPerDatagram());

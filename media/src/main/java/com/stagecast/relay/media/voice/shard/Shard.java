@@ -46,6 +46,7 @@ public final class Shard implements Machine {
     private Vacancy vacancy = new Vacancy(true, false, true, 0);
     private Report report = Report.EMPTY;
     private long stepAtNs;
+    private long hubSilentNs; // counted in steps, so a pause of the whole process adds nothing
 
     /** How a shard fares, and how many listeners it has. */
     public record Report(Strain strain, int seated, int joining, QueueState queue) {
@@ -78,6 +79,7 @@ public final class Shard implements Machine {
         audio.offer(() -> {
             outlook = newOutlook;
             vacancy = newVacancy;
+            setHubSilentNs(0);
             Report last = report;
             echoes.send(() -> atHub.accept(last));
         });
@@ -114,7 +116,13 @@ public final class Shard implements Machine {
         return hasMore ? nowNs : connections.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
     }
 
+    private void setHubSilentNs(long ns) {
+        hubSilentNs = ns;
+        sender.setHearsHub(ns <= Shards.STALLED_AFTER_NS);
+    }
+
     private void step(long nowNs) {
+        setHubSilentNs(hubSilentNs + Pace.STEP_NS);
         int seated = connections.seated();
         int joining = connections.joining();
         report = new Report(

@@ -13,7 +13,7 @@ import java.util.function.Function;
 /** The hub's side of its shards: it sends them what concerns all, and keeps their last reports. There may be none. */
 public final class Shards implements Absences.Watcher {
     /** On a busy machine some thread is often a little late, and that must start no failover. */
-    private static final long STALLED_AFTER_NS = 80 * Timing.MS;
+    static final long STALLED_AFTER_NS = 80 * Timing.MS;
 
     private final List<Shard> all = new ArrayList<>();
     private final List<Shard.Report> reports = new ArrayList<>();
