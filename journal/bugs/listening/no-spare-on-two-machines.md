@@ -8,7 +8,9 @@ With no spare, the listener had to go through a door. The fault is as old as the
 
 **Fix.** If no other machine has a spare, a server of the same machine is named. It costs nothing until it is dialled.
 
-The listener could also ping its standby for a spare as soon as that plays. That was not built: in a cell of two servers it would send the survivor a ping from everybody, at its busiest moment.
-So a listener still has no spare for up to 3.5 s after the only third server has restarted.
+**A second cause.** With that fix on the failing commit, the same seed gave another listener 1,191 ms. It had just made its spare its standby, and its server fell mute before it could name another.
+A standby that plays names a spare in its pong, but no ping fell due in the 600 ms for which this one played. Now a listener whose spare is used up pings its standby as soon as that starts to play.
+One that was never named a spare does not, or the survivor of a cell of two would get a ping from everybody at its busiest moment. With both fixes the seed's worst gap on that commit is 428 ms.
 
-**Test.** `SpareTest.aThirdServerOnTheSameMachineIsTheSpareIfThereIsNoOther`. Without the fix its gaps are 533, 1,117 and 1,168 ms, at round trips of 20, 120 and 200 ms.
+**Tests.** Without its fix, `SpareTest.aThirdServerOnTheSameMachineIsTheSpareIfThereIsNoOther` has gaps of 533, 1,117 and 1,168 ms, at round trips of 20, 120 and 200 ms.
+`aListenerWhoseSpareHasBecomeItsStandbyGetsAnotherWhileItIsCovered` has one of 740 ms at 120 ms.

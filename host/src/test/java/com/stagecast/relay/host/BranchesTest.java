@@ -72,9 +72,13 @@ class BranchesTest {
                 branch.start().accept(Probe.echoing(branch.env()));
             }
             for (String ip : List.of("127.0.0.77", "127.0.0.1", "127.0.0.78")) {
-                InetSocketAddress called = new InetSocketAddress(InetAddress.ofLiteral(ip), loop.address().port());
+                InetSocketAddress called = new InetSocketAddress(
+                        InetAddress.ofLiteral(ip), loop.address().port());
                 for (int socket = 0; socket <= 3; socket++) {
-                    byte[] datagram = new Writer().u8(4).u64(Steering.idFor(socket, random)).toBytes();
+                    byte[] datagram = new Writer()
+                            .u8(4)
+                            .u64(Steering.idFor(socket, random))
+                            .toBytes();
                     client.send(new DatagramPacket(datagram, datagram.length, called));
 
                     DatagramPacket answer = new DatagramPacket(new byte[32], 32);

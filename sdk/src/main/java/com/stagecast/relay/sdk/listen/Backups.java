@@ -17,6 +17,7 @@ final class Backups {
     private long nextAnsweredNs;
     private long spareTriedNs;
     private boolean mayStepIn; // for a missing standby, once each time that it is named
+    private boolean lacksSpare;
     private String failed = "";
     private long failedId;
 
@@ -93,6 +94,7 @@ final class Backups {
      * play stays. A spare that was dialled for nothing is left.
      */
     void settle(@Nullable Line server, long nowNs) {
+        replaceUsedSpare(nowNs);
         if (next == null || standby == null) {
             return;
         }
@@ -195,6 +197,15 @@ final class Backups {
         standby = null;
         next = null;
         spare = null;
+    }
+
+    /** The server may have failed before it could name another, so a standby that starts to play is asked for one. */
+    private void replaceUsedSpare(long nowNs) {
+        boolean lacked = lacksSpare;
+        lacksSpare = spare != null && !hasSpare() && standby != null && standby.heard.isPlaying(nowNs);
+        if (standby != null && lacksSpare && !lacked) {
+            standby.pingSoon();
+        }
     }
 
     private void promote() {

@@ -34,7 +34,11 @@ class ShardsTest {
 
     @Test
     void listenersOfAShardThatStandsStillGetCoverSoonerByAsking() {
-        show.serverOf(show.seat(120, 20).getFirst()).process().branches().getLast().pause();
+        show.serverOf(show.seat(120, 20).getFirst())
+                .process()
+                .branches()
+                .getLast()
+                .pause();
         show.run(1500);
 
         assertThat(show.worstGapMs()).isBetween(40L, 100L);

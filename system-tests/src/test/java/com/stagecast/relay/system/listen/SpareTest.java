@@ -2,12 +2,12 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.nio.ByteBuffer;
@@ -68,6 +68,28 @@ class SpareTest {
 
         show.kill(show.serverOf(phone));
         show.kill(alone);
+        show.run(3000);
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 120})
+    void aListenerWhoseSpareHasBecomeItsStandbyGetsAnotherWhileItIsCovered(int rttMs) {
+        Show show = new Show(1, 4, rttMs);
+        Phone phone = show.seat(1, rttMs).getFirst();
+        SimNode server = show.serverOf(phone);
+        show.loses = (from, to, datagram) -> from.equals(server.process().address())
+                && to.equals(phone.process.address())
+                && datagram[0] == Datagram.SEALED;
+        String first = phone.machine.standby();
+        show.kill(show.cluster.node(first));
+        show.world.runUntil(() -> !first.equals(phone.machine.standby()), 5 * Timing.SECOND);
+        assertThat(phone.machine.standby()).isNotNull().isNotEqualTo(first);
+
+        show.impose(server, Show.MUTE);
+        show.world.runUntil(() -> phone.moves > 0, 5 * Timing.SECOND);
+        show.kill(show.serverOf(phone));
         show.run(3000);
 
         assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
