@@ -31,6 +31,10 @@ At first a ping or a hole closed the flow until the hub had admitted another fra
 With 14,000 rooms on four cores the broker delivered 22% and used only 2.5 cores. I infer this cause from those figures and the code, and have no profile of that run. Flows now stay open while the hub is behind.
 **The ratio of four cores to one has not been measured since.**
 
+The hub's mail was bounded only by its length, with a main room's frames at the back of the same queue. In the simulation, 5,000 idle speakers whose pings took 120% of both hubs' time then silenced
+a main room, and a standard room whose flow was not yet open: 0 of 100 frames each. Every frame had expired when the hub read it, so no flow could open. Main rooms now have mailboxes of their own, and the hub drops other mail
+that has waited 150 ms. Both rooms are then heard. A speaker who dialled again also lost its flow, and pinged five times as often, until its former connection was forgotten. Since an overloaded hub makes speakers dial again, that fed itself.
+
 Forwarders also woke for each datagram that was not audio, and each then woke the hub. They now all gather datagrams until the same moments, 4 ms apart.
 
 ## Bridges

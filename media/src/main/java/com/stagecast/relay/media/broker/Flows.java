@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Steering;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Flows {
     /** Datagrams from one forwarder that wait for the hub: some tens of milliseconds of its work. */
     private static final int MOST_WAITING = 4096;
+
+    /** A hub that is behind must still get frames that are young enough to admit, or it would open no flow and stay behind. */
+    private static final long LONGEST_WAIT_NS = 150 * Timing.MS;
 
     private final Env env;
     private final Catalog catalog;
@@ -64,7 +68,7 @@ final class Flows {
         Triage triage = new Triage(env);
         if (threads == 1) {
             env.readNodesFirst();
-            onHubThread = new Forwarder(env, 0, lane, lease, triage, new ToHub(Mailbox.DIRECT));
+            onHubThread = new Forwarder(env, 0, lane, lease, triage, new ToHub(env, Mailbox.DIRECT, Mailbox.DIRECT));
             shards.add(new Shard(onHubThread, Mailbox.DIRECT));
         } else {
             onHubThread = null;
@@ -75,7 +79,7 @@ final class Flows {
                         lane,
                         lease,
                         triage.on(branch.env()),
-                        new ToHub(Mailbox.to(env)));
+                        new ToHub(branch.env(), Mailbox.to(env), Mailbox.to(env)));
                 shards.add(new Shard(forwarder, Mailbox.to(branch.env())));
                 branch.start().accept(forwarder);
             }
@@ -160,25 +164,29 @@ final class Flows {
     }
 
     private final class ToHub implements Forwarder.Hub {
+        private final Env thread;
         private final Mailbox mailbox;
+        private final Mailbox ofMainRooms;
 
-        ToHub(Mailbox mailbox) {
+        ToHub(Env thread, Mailbox mailbox, Mailbox ofMainRooms) {
+            this.thread = thread;
             this.mailbox = mailbox;
+            this.ofMainRooms = ofMainRooms;
         }
 
         @Override
-        public void onDatagram(Address from, Reader whole, boolean isUrgent) {
+        public void onDatagram(@Nullable Flow flow, Address from, Reader whole) {
             if (mailbox.isDirect()) {
                 mesh.onDatagram(from, whole);
             } else {
-                mail(whole, isUrgent, copy -> mesh.onDatagram(from, copy));
+                mail(flow, from, whole, copy -> mesh.onDatagram(from, copy));
             }
         }
 
         @Override
         public void onMessage(Connection connection, Address from, Reader whole) {
             if (!mailbox.isDirect()) {
-                mail(whole, false, copy -> speakers.onMessage(connection, from, copy));
+                mail(connection.flow, from, whole, copy -> speakers.onMessage(connection, from, copy));
                 return;
             }
             try {
@@ -202,19 +210,33 @@ final class Flows {
                             shards.size(), 2); // each thread sees fewer frames, so it takes longer to fill a datagram
         }
 
-        private void mail(Reader whole, boolean isUrgent, Consumer<Reader> read) {
-            if (mailbox.size() >= (isUrgent ? 2 * MOST_WAITING : MOST_WAITING)) {
-                shed.increment();
+        private void mail(@Nullable Flow flow, Address from, Reader whole, Consumer<Reader> read) {
+            boolean isMain = flow != null && Triage.isNeverShed(flow.patienceNs);
+            Mailbox queue = isMain ? ofMainRooms : mailbox;
+            if (queue.size() >= MOST_WAITING) {
+                drop(flow, from, thread.nowNs());
                 return;
             }
             Reader copy = new Reader(whole.raw(whole.remaining()));
-            mailbox.send(() -> {
+            long readByNs = isMain ? Long.MAX_VALUE : thread.nowNs() + LONGEST_WAIT_NS;
+            queue.send(() -> {
+                if (env.nowNs() > readByNs) {
+                    drop(flow, from, env.nowNs());
+                    return;
+                }
                 try {
                     read.accept(copy);
                 } catch (MalformedException e) {
                     malformed.increment();
                 }
             });
+        }
+
+        private void drop(@Nullable Flow flow, Address from, long nowNs) {
+            shed.increment();
+            if (flow != null) {
+                flow.onShed(from, nowNs);
+            }
         }
     }
 }

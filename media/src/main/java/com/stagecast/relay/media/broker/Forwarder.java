@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one socket of a broker's speakers. It passes on the audio of open {@link Flow}s, and hands everything else to the hub. */
 final class Forwarder implements Machine {
@@ -34,7 +35,8 @@ final class Forwarder implements Machine {
 
     /** The broker's first thread. A forwarder calls it on its own, with readers that are only lent. */
     interface Hub {
-        void onDatagram(Address from, Reader whole, boolean isUrgent);
+        /** The flow is that of the session which the datagram names. */
+        void onDatagram(@Nullable Flow flow, Address from, Reader whole);
 
         void onMessage(Connection connection, Address from, Reader whole);
 
@@ -73,8 +75,7 @@ final class Forwarder implements Machine {
         if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
             flow.onShed(from, nowNs);
         } else if (flow == null || !take(flow, from, datagram, nowNs)) {
-            hub.onDatagram(
-                    from, datagram.wrap(datagram.array(), length), flow != null && Triage.isNeverShed(flow.patienceNs));
+            hub.onDatagram(flow, from, datagram.wrap(datagram.array(), length));
         }
     }
 

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.speak.Origin;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -337,6 +338,26 @@ final class Microphone {
 
     boolean isLive(Connection connection) {
         return hasSource && connection.hello.source() == source;
+    }
+
+    /** Whether an application has no rival here. One that has dialled again leaves its former connection behind for seconds. */
+    boolean isSoleApplication(Connection connection) {
+        for (int i = 0; i < connections.size(); i++) {
+            SpeakMessage.Hello hello = connections.get(i).hello;
+            if (hello.yields() || hello.source() != connection.hello.source()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Brings what has been admitted up to date, before this connection's frames are judged by it. */
+    void closeFlowsBeside(Connection connection) {
+        for (int i = 0; i < connections.size(); i++) {
+            if (!connections.get(i).equals(connection)) {
+                connections.get(i).flow.close();
+            }
+        }
     }
 
     long highest() {

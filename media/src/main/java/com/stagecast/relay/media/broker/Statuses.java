@@ -194,7 +194,8 @@ final class Statuses {
     /** Not with a twin, which must notice its death at once, nor before its frames can be dated. */
     private boolean mayRest(Connection connection) {
         return connections.size() > CROWDED_ABOVE
-                && connection.microphone.connections.size() == 1
+                && (connection.microphone.connections.size() == 1
+                        || connection.microphone.isSoleApplication(connection))
                 && connection.clock.isKnown();
     }
 

@@ -42,6 +42,7 @@ final class Uplinks {
             env.counters().dropped("replaced_source").increment();
             return;
         }
+        microphone.closeFlowsBeside(connection);
         boolean endsAdmitted = false;
         while (in.remaining() > 0) {
             endsAdmitted = false;
@@ -62,7 +63,7 @@ final class Uplinks {
             }
         }
         // Sources that may share the air are weighed against each other frame by frame.
-        if (endsAdmitted && !connection.hello.yields() && microphone.connections.size() == 1) {
+        if (endsAdmitted && microphone.isSoleApplication(connection)) {
             gate.offerFlow(connection, frame);
         }
     }

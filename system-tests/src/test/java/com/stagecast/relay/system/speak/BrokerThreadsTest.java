@@ -5,6 +5,8 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -14,12 +16,17 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.Slow;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Brokers that read their speakers on four threads beside the hub. */
 class BrokerThreadsTest {
+    private static final int GUESTS = 5000;
+
     private final Stage stage = new Stage(1, Scale.of(2, 2, 100).with(new Servers(List.of(), 0, 0, 4)));
     private final Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
 
@@ -52,6 +59,69 @@ class BrokerThreadsTest {
         stage.run(500 * MS);
 
         assertThat(admitted(Lane.A) - before).isGreaterThan(20);
+    }
+
+    @Test
+    void aHolderWhoHasDialledAgainNeedsTheHubNoMoreThanBefore() {
+        stage.run(2 * SECOND);
+        SimNode broker = stage.cluster.node(stage.broker(Lane.A).name());
+        long[] deafSession = {0};
+        stage.cluster.world().setNetwork((from, to, datagram, arrive) -> {
+            boolean isToHer = from.equals(broker.process().address()) && to.equals(ann.device.address());
+            long session = ByteBuffer.wrap(datagram).getLong(1);
+            deafSession[0] = isToHer && deafSession[0] == 0 ? session : deafSession[0];
+            if (!isToHer || session != deafSession[0]) {
+                arrive.accept(MS);
+            }
+        });
+        stage.run(2 * SECOND);
+        assertThat(broker.counter("speakers")).isEqualTo(2);
+        long before = admitted(Lane.A);
+
+        broker.process().pause();
+        broker.process().branches().forEach(SimProcess::resume);
+        stage.run(500 * MS);
+
+        assertThat(admitted(Lane.A) - before).isGreaterThan(20);
+    }
+
+    @Test
+    @Slow
+    void aMainRoomsFramesDoNotWaitBehindWhatOtherSpeakersSendTheHub() {
+        stage.cluster.nodes(Role.BROKER).stream()
+                .filter(broker -> broker.node().spare())
+                .forEach(spare -> spare.process().pause());
+        stage.run(SECOND);
+        stage.cluster.ok(new Write.CreateRoom("semi", Tier.MAIN));
+        stage.cluster.ok(new Write.GrantFloor("semi", "cy"));
+        List<Long> agesNs = new ArrayList<>();
+        stage.listen(
+                "fan",
+                "semi",
+                frame -> agesNs.add(
+                        stage.now() - ByteBuffer.wrap(frame.payload()).getLong()));
+        Stage.Caster cy =
+                stage.new Caster(stage.cluster.token("cy", "semi", Claims.Access.SPEAKER), SpeakerOptions.DEFAULT);
+        cy.talking = false;
+        overloadHubs();
+
+        cy.talking = true;
+        stage.run(2 * SECOND);
+
+        var _ = stage.finish(cy);
+        assertThat(agesNs).hasSize(100).allMatch(ageNs -> ageNs < 150 * MS);
+    }
+
+    @Test
+    @Slow
+    void aHolderWhoStartsToTalkWhileTheHubsAreOverloadedIsHeard() {
+        ann.talking = false;
+        overloadHubs();
+
+        ann.talking = true;
+        stage.run(2 * SECOND);
+
+        assertThat(stage.finish(ann)).containsAll(ann.sent.subList(25, 100));
     }
 
     @Test
@@ -90,6 +160,20 @@ class BrokerThreadsTest {
         long admitted = broker.counter("frames_admitted_total");
         stage.run(500 * MS);
         assertThat(broker.counter("frames_admitted_total")).isEqualTo(admitted);
+    }
+
+    /** Answering the guests' pings takes more than all of a hub's time. */
+    private void overloadHubs() {
+        for (int i = 0; i < GUESTS; i++) {
+            String token = stage.cluster.token("guest" + i, Stage.ROOM, Claims.Access.SPEAKER);
+            stage.new Caster(token, SpeakerOptions.DEFAULT).talking = false;
+            stage.run(MS / 4);
+        }
+        stage.run(2 * SECOND);
+        for (Lane lane : Lane.values()) {
+            stage.cluster.node(stage.broker(lane).name()).process().setDatagramCostsNs(1200 * MS / GUESTS, 0);
+        }
+        stage.run(3 * SECOND);
     }
 
     /** Any other message would take her connection to the hub, which judges it afresh. */
