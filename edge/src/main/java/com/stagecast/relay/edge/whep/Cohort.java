@@ -49,6 +49,7 @@ final class Cohort extends Wave implements Tempo {
 
     private Sent sent = Sent.NOTHING;
     private int leastPacking = 1;
+    private boolean awaitsTransmitter;
 
     /** How far a server has got, and how it packs. */
     record Mark(long index, int framesPerPacket, Timeline timeline) {
@@ -98,6 +99,7 @@ final class Cohort extends Wave implements Tempo {
 
     void remove(Track track) {
         players.remove(track.sealer);
+        track.sealer.close();
         sealers = null;
     }
 
@@ -113,6 +115,10 @@ final class Cohort extends Wave implements Tempo {
 
     void packAtLeast(int frames) {
         leastPacking = frames;
+    }
+
+    boolean awaitsTransmitter() {
+        return awaitsTransmitter;
     }
 
     Sent sent() {
@@ -197,7 +203,9 @@ final class Cohort extends Wave implements Tempo {
         packets.forEach(packet -> sent = sent.and(packet));
         Dispatch dispatch = new Dispatch(transmitter.port(), scratch, packets, voice.pace());
         setAway();
+        awaitsTransmitter = true;
         transmitter.courier().carry(() -> dispatch.sendTo(all), () -> {
+            awaitsTransmitter = false;
             dispatch.count(env.counters());
             marked = timeline;
             onBack(env.nowNs());

@@ -139,14 +139,19 @@ final class OwnedCohort {
         return claim != null && claim == shown;
     }
 
-    /** An owner that can serve takes its players back from a standby that has started, by overtaking it. */
+    /**
+     * An owner that can serve takes its players back from a standby that has started, by overtaking it. The mark stops the
+     * standby, so it waits for packets that the transmitter still has: that thread may be the reason why the standby plays.
+     */
     void onReport(Reader in, boolean isDraining) {
         if (isClaim(in.u64()) && !isDraining && voice.local().isFeedAlive(stream.room)) {
             long lent = in.varint();
             Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
             stream.numbering.onReport(mark.index(), lent);
             stream.follow(mark.timeline());
-            marks.moved(this);
+            if (!stream.awaitsTransmitter()) {
+                marks.moved(this);
+            }
         }
     }
 

@@ -19,6 +19,11 @@ final class Sealer {
     private @Nullable Packet last;
     private @Nullable Writer copyOfLast;
 
+    // The voice server's thread reads the counts, and closes.
+    private volatile int packets;
+    private volatile int bytes;
+    private volatile boolean closed;
+
     Sealer(Format format) {
         this.format = format;
         srtp = new Srtp(format.keys().sending());
@@ -30,8 +35,24 @@ final class Sealer {
         lossyUntilNs = repairUntilNs;
     }
 
+    /** Takes effect at once, even for packets that wait for a stalled transmitter. */
+    void close() {
+        closed = true;
+    }
+
+    int packets() {
+        return packets;
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // only this thread writes the counts
     void send(Dispatch dispatch, Packet packet, long nowNs) {
-        if (path == null) {
+        if (closed) {
+            return;
+        } else if (path == null) {
             dispatch.pathless += packet.frames();
             return;
         }
@@ -47,8 +68,11 @@ final class Sealer {
         Timeline place = packet.place();
         Writer out = dispatch.scratch.clear();
         new RtpHeader(false, place.afterSilence(), type, (int) index, place.timestamp(), Track.SSRC).write(out);
-        srtp.seal(out, red == null ? packet.payload() : red, index);
+        byte[] payload = red == null ? packet.payload() : red;
+        srtp.seal(out, payload, index);
         dispatch.send(path, out);
+        packets++;
+        bytes += payload.length;
         dispatch.redundant += red == null ? 0 : 1;
         dispatch.frames += packet.frames();
         dispatch.datagrams++;

@@ -7,16 +7,14 @@ package com.stagecast.relay.edge.whep;
  * @param afterSkip the index of the first packet since indexes were last skipped
  * @param place of the last packet
  */
-record Sent(long index, long afterSkip, Timeline place, int packets, int bytes) {
-    static final Sent NOTHING = new Sent(0, 0, Timeline.EMPTY, 0, 0);
+record Sent(long index, long afterSkip, Timeline place) {
+    static final Sent NOTHING = new Sent(0, 0, Timeline.EMPTY);
 
     Sent and(Packet packet) {
         long next = packet.index();
         return new Sent(
                 next,
                 next == index + 1 ? afterSkip : next,
-                packet.place(),
-                packets + 1,
-                bytes + packet.payload().length);
+                packet.place());
     }
 }

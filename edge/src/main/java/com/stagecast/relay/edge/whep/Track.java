@@ -22,7 +22,6 @@ final class Track {
     private final Cohort cohort;
     private final Reports reports;
     private final Losses losses;
-    private final Sent before;
 
     Track(Env env, Connection connection, Format format, Cohort cohort) {
         this.env = env;
@@ -31,7 +30,6 @@ final class Track {
         this.cohort = cohort;
         reports = connection.reports(format.keys(), new Reports.Share(cohort.numbering.ownShare(), format.sinceNs()));
         losses = new Losses(env);
-        before = cohort.sent();
         sealer = new Sealer(format);
         aim();
     }
@@ -62,7 +60,7 @@ final class Track {
     }
 
     int packets() {
-        return cohort.sent().packets() - before.packets();
+        return sealer.packets();
     }
 
     boolean isStrained() {
@@ -79,15 +77,14 @@ final class Track {
 
     /** The stream's clock is tied to the time of capture, so a player can work out how far behind the speaker it is. */
     void report(boolean isLast) {
-        Sent all = cohort.sent();
         int packets = packets();
         Rtcp.Sent sent = packets == 0
                 ? null
                 : new Rtcp.Sent(
                         Rtcp.ntpOf(env.wallMs()),
-                        all.place().timestampAt(env.nowNs()),
+                        cohort.sent().place().timestampAt(env.nowNs()),
                         packets,
-                        all.bytes() - before.bytes());
+                        sealer.bytes());
         connection.send(reports.seal(new Rtcp(SSRC, sent, List.of()), isLast));
     }
 }

@@ -81,8 +81,12 @@ final class Show implements Client {
 
     /** The lines are added to the player's offer. */
     Show(long seed, int framesPerDatagram, String offerLines) throws Exception {
+        this(seed, new Servers(List.of(), framesPerDatagram, 0), offerLines);
+    }
+
+    Show(long seed, Servers servers, String offerLines) throws Exception {
         this.offerLines = offerLines;
-        cluster = SimCluster.start(Scale.of(1, 3, 100).with(new Servers(List.of(), framesPerDatagram, 0)), seed);
+        cluster = SimCluster.start(Scale.of(1, 3, 100).with(servers), seed);
         edges = new SimEdges(cluster);
         cluster.ok(new Write.CreateRoom(ROOM));
         talk("ana");

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -112,7 +113,15 @@ final class SimEdges {
                 new SharedThread(node.process(), socket),
                 machine -> socket.run(ticked(machine, socket)),
                 socket::kill,
-                List.of(new SendingThread(node.process(), socket)));
+                shardsOf(node.process(), socket));
+    }
+
+    private List<Env> shardsOf(SimProcess hub, SimProcess socket) {
+        return hub.branches().isEmpty()
+                ? List.of(new SendingThread(hub, socket, Runnable::run))
+                : hub.branches().stream()
+                        .<Env>map(shard -> new SendingThread(hub, socket, shard::post))
+                        .toList();
     }
 
     /** A real loop ticks all of its machines in every turn, whichever of them had work. */
@@ -148,16 +157,19 @@ final class SimEdges {
 
     /** A shard that sends from the socket. */
     private final class SendingThread extends SharedThread {
-        SendingThread(SimProcess owner, SimProcess socket) {
+        private final Executor thread;
+
+        SendingThread(SimProcess owner, SimProcess socket, Executor thread) {
             super(owner, socket);
+            this.thread = thread;
         }
 
         @Override
         public void post(Runnable task) {
             if (sendQueueNs == 0) {
-                task.run();
+                thread.execute(task);
             } else {
-                cluster.world().after(sendQueueNs, task);
+                cluster.world().after(sendQueueNs, () -> thread.execute(task));
             }
         }
     }
