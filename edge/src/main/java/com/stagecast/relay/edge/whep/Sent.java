@@ -12,9 +12,6 @@ record Sent(long index, long afterSkip, Timeline place) {
 
     Sent and(Packet packet) {
         long next = packet.index();
-        return new Sent(
-                next,
-                next == index + 1 ? afterSkip : next,
-                packet.place());
+        return new Sent(next, next == index + 1 ? afterSkip : next, packet.place());
     }
 }

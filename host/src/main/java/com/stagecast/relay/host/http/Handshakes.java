@@ -1,6 +1,5 @@
 package com.stagecast.relay.host.http;
 
-import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.FairQueue;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -16,7 +15,7 @@ final class Handshakes {
     private final ThreadPoolExecutor pool;
     private final int mostWaiting;
 
-    Handshakes(int threads, Stack stack) {
+    Handshakes(int threads, Stack stack, Runnable onEachThread) {
         mostWaiting = threads * stack.mostWaitingHandshakes();
         ThreadFactory named = new DefaultThreadFactory("tls", true);
         pool = new ThreadPoolExecutor(
@@ -26,7 +25,7 @@ final class Handshakes {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 work -> named.newThread(() -> {
-                    Priority.NEWCOMERS.take();
+                    onEachThread.run();
                     work.run();
                 }));
         pool.allowCoreThreadTimeOut(true);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.http;
 
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import io.netty.bootstrap.ServerBootstrap;
@@ -62,12 +63,30 @@ public final class HttpServer implements AutoCloseable {
     /** Serves plain HTTP if {@code tls} is null. The counters that it writes all have "http" in their names. */
     public static HttpServer start(InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
             throws IOException {
-        return start(Stack.JDK, 1, local, tls, routes, counters, MAX_CONNECTIONS, Budget.ofHeap(counters));
+        return start(Stack.JDK, 1, local, tls, routes, counters, MAX_CONNECTIONS, Budget.ofHeap(counters), () -> {});
     }
 
     /** For a crowd. Connections are dealt round the threads, so the routes' handlers may run at the same time. */
     public static HttpServer startOnThreads(
             int threads, InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
+            throws IOException {
+        return startOnThreads(threads, local, tls, routes, counters, () -> {});
+    }
+
+    /** For a crowd of listeners. Its TLS handshakes get little of a busy core, so that joins which have begun are finished first. */
+    public static HttpServer startBesideAudio(
+            int threads, InetSocketAddress local, @Nullable TlsFiles tls, Routes routes, Counters counters)
+            throws IOException {
+        return startOnThreads(threads, local, tls, routes, counters, Priority.NEWCOMERS::take);
+    }
+
+    private static HttpServer startOnThreads(
+            int threads,
+            InetSocketAddress local,
+            @Nullable TlsFiles tls,
+            Routes routes,
+            Counters counters,
+            Runnable onTlsThread)
             throws IOException {
         return start(
                 Stack.fastest(tls != null),
@@ -77,7 +96,8 @@ public final class HttpServer implements AutoCloseable {
                 routes,
                 counters,
                 threads * MAX_CONNECTIONS,
-                Budget.ofHeap(counters));
+                Budget.ofHeap(counters),
+                onTlsThread);
     }
 
     static HttpServer start(
@@ -88,7 +108,8 @@ public final class HttpServer implements AutoCloseable {
             Routes routes,
             Counters counters,
             int maxConnections,
-            Budget budget)
+            Budget budget,
+            Runnable onTlsThread)
             throws IOException {
         if (tls != null) {
             tls.prepare(stack);
@@ -111,7 +132,7 @@ public final class HttpServer implements AutoCloseable {
                         counters,
                         new Places(maxConnections, counters),
                         budget,
-                        new Handshakes(threads, stack)))
+                        new Handshakes(threads, stack, onTlsThread)))
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {

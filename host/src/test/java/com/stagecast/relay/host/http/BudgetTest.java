@@ -68,7 +68,7 @@ class BudgetTest {
                 });
         InetSocketAddress local = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = HttpServer.start(
-                Stack.NATIVE, 2, local, null, routes, counters, 1000, new Budget(LIMIT_BYTES, counters));
+                Stack.NATIVE, 2, local, null, routes, counters, 1000, new Budget(LIMIT_BYTES, counters), () -> {});
     }
 
     @AfterEach

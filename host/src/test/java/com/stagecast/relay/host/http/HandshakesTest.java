@@ -18,7 +18,7 @@ class HandshakesTest {
     private static final Address HONEST = Address.ipv4(2, 0);
     private static final int MOST = Stack.JDK.mostWaitingHandshakes();
 
-    private final Handshakes handshakes = new Handshakes(1, Stack.JDK);
+    private final Handshakes handshakes = new Handshakes(1, Stack.JDK, () -> {});
     private final CompletableFuture<Void> released = new CompletableFuture<>();
 
     @BeforeEach

@@ -92,7 +92,8 @@ class HttpServerTest {
                 routes,
                 counters,
                 3,
-                Budget.ofHeap(counters));
+                Budget.ofHeap(counters),
+                () -> {});
         try (Socket seated = ask("127.0.0.1", UPGRADE, "kept");
                 Socket oldest = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");
                 Socket _ = ask("127.0.0.1", "GET / HTTP/1.1\r\n\r\n", "\r\n\r\n");

@@ -19,15 +19,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,25 +35,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 @RealTime
 class ShortcutTest {
-    private static final char[] PASSWORD = "secret".toCharArray();
     private static final int MESSAGE_BYTES = 3001;
 
     @TempDir
     static Path folder;
+
+    private static TestKeys keys;
 
     private final BlockingQueue<Channel> opened = new LinkedBlockingQueue<>();
     private HttpServer server;
 
     @BeforeAll
     static void makeKeys() throws Exception {
-        for (String algorithm : new String[] {"EC", "RSA", "Ed25519"}) {
-            String arguments =
-                    "-J-XX:TieredStopAtLevel=1 -genkeypair -storepass secret -dname CN=test -keystore keys -alias %1$s -keyalg %1$s"
-                            .formatted(algorithm);
-            ProcessBuilder keytool = new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool");
-            keytool.command().addAll(Arrays.asList(arguments.split(" ")));
-            assertThat(keytool.directory(folder.toFile()).start().waitFor()).isZero();
-        }
+        keys = new TestKeys(folder, "EC", "RSA", "Ed25519");
     }
 
     @AfterEach
@@ -70,7 +59,7 @@ class ShortcutTest {
     @CsvSource({"NATIVE,,", "NATIVE,EC,TLSv1.3", "NATIVE,RSA,TLSv1.2", "NATIVE,Ed25519,TLSv1.3", "JDK,EC,TLSv1.3"})
     void whatAStalledClientWasPromisedArrivesWholeAndInOrder(Stack stack, String key, String protocol)
             throws Exception {
-        start(stack, key == null ? null : new TlsFiles(install(key), folder.resolve("key.pem")));
+        start(stack, key == null ? null : keys.files(key));
         try (Socket client = connect(key, protocol)) {
             Channel channel = opened.take();
             Shortcut shortcut = new Shortcut(channel);
@@ -89,11 +78,11 @@ class ShortcutTest {
 
     @Test
     void aNewCertificateServesNewClientsAndLeavesTheOthersConnected() throws Exception {
-        TlsFiles tls = new TlsFiles(install("EC"), folder.resolve("key.pem"));
+        TlsFiles tls = new TlsFiles(keys.install("EC"), folder.resolve("key.pem"));
         start(Stack.fastest(true), tls);
         try (Socket early = connect("EC", "TLSv1.3")) {
             Channel first = opened.take();
-            install("RSA");
+            keys.install("RSA");
             tls.reload();
 
             try (Socket _ = connect("RSA", "TLSv1.3")) {
@@ -167,23 +156,16 @@ class ShortcutTest {
                 routes,
                 new Counters(),
                 10,
-                Budget.ofHeap(new Counters()));
+                Budget.ofHeap(new Counters()),
+                () -> {});
     }
 
-    /** It trusts only the certificate of that key. */
     private Socket connect(String key, String protocol) throws Exception {
         Socket socket = new Socket();
         socket.setReceiveBufferSize(8192);
         socket.connect(server.address());
         if (key != null) {
-            KeyStore trusted = KeyStore.getInstance("JKS");
-            trusted.load(null, null);
-            trusted.setCertificateEntry(key, keys().getCertificate(key));
-            TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-            trust.init(trusted);
-            SSLContext context = SSLContext.getInstance(protocol);
-            context.init(null, trust.getTrustManagers(), null);
-            socket = context.getSocketFactory().createSocket(socket, "127.0.0.1", socket.getPort(), true);
+            socket = keys.secure(socket, key, protocol);
         }
         socket.getOutputStream()
                 .write(HttpServerTest.UPGRADE.replace("/ws/final", "/").getBytes(ISO_8859_1));
@@ -192,25 +174,5 @@ class ShortcutTest {
             answer.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
         }
         return socket;
-    }
-
-    /** Writes a key's two files, and returns that of its certificate. */
-    private static Path install(String key) throws Exception {
-        KeyStore keys = keys();
-        Files.writeString(
-                folder.resolve("key.pem"),
-                pem("PRIVATE KEY", keys.getKey(key, PASSWORD).getEncoded()));
-        return Files.writeString(
-                folder.resolve("chain.pem"),
-                pem("CERTIFICATE", keys.getCertificate(key).getEncoded()));
-    }
-
-    private static KeyStore keys() throws Exception {
-        return KeyStore.getInstance(folder.resolve("keys").toFile(), PASSWORD);
-    }
-
-    private static String pem(String label, byte[] der) {
-        return "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
-                .formatted(label, Base64.getMimeEncoder().encodeToString(der));
     }
 }

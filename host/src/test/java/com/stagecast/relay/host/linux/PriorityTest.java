@@ -12,7 +12,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 @RealTime
-class PriorityTest {
+public class PriorityTest {
     private static final int NICE_FIELD_AFTER_NAME = 17;
 
     @Test
@@ -26,11 +26,11 @@ class PriorityTest {
         assertThat(nice()).isEqualTo(before);
     }
 
-    static int nice() throws IOException {
+    public static int nice() throws IOException {
         return nice("thread-self");
     }
 
-    static int nice(String thread) throws IOException {
+    public static int nice(String thread) throws IOException {
         String stat = Files.readString(Path.of("/proc", thread, "stat"));
         return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[NICE_FIELD_AFTER_NAME]);
     }

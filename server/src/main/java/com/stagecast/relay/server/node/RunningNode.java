@@ -278,7 +278,7 @@ public final class RunningNode implements AutoCloseable {
         }
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
         HttpServer server =
-                keep(HttpServer.startOnThreads(voiceThreads(), config.bindOf(Service.EDGE), tls, routes, counters));
+                keep(HttpServer.startBesideAudio(voiceThreads(), config.bindOf(Service.EDGE), tls, routes, counters));
         keep(loop); // again, so that it stops before the server, whose threads it hands work to
         if (hooks.putsAudioFirst()) {
             server.execute(Priority.MIXED::take);
