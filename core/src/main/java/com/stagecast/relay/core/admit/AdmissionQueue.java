@@ -1,5 +1,7 @@
 package com.stagecast.relay.core.admit;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import com.stagecast.relay.core.Suspects;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -25,6 +27,9 @@ public final class AdmissionQueue {
     /** A join is dropped if the queue has slowed down this much. Its client may do better elsewhere. */
     public static final long DEADLINE_NS = 2 * LONGEST_WAIT_NS;
 
+    /** Far longer than any check of a token. A turn that a bug has left open ends then, or a few would stop the queue for good. */
+    private static final long LONGEST_TURN_NS = 4 * Timing.SECOND;
+
     /** Bounds the memory, at about a kilobyte each. One host can fill only half of it. */
     private static final int MAX_WAITING = 16_384;
 
@@ -40,6 +45,7 @@ public final class AdmissionQueue {
     private final Supplier<Passage> passage;
     private final FairQueue<Place> displaced = new FairQueue<>();
     private final FairQueue<Place> newcomers = new FairQueue<>();
+    private final SequencedSet<Place> underWay = new LinkedHashSet<>();
     private final ServiceRate rate = new ServiceRate();
     private final RetryDelay retry = new RetryDelay();
     private final Suspects suspects = new Suspects();
@@ -47,7 +53,6 @@ public final class AdmissionQueue {
 
     private int finishedSince;
     private long sweepAtNs;
-    private int underWay;
     private int startedInStep;
     private boolean isServing;
 
@@ -130,6 +135,9 @@ public final class AdmissionQueue {
     /** Call it every 20 ms. */
     public void step(long nowNs) {
         startedInStep = 0;
+        while (!underWay.isEmpty() && nowNs - underWay.getFirst().startedNs >= LONGEST_TURN_NS) {
+            underWay.getFirst().finish(true);
+        }
         retry.step(state().welcome(), nowNs);
         if (size() == 0) {
             rate.restart(nowNs);
@@ -169,7 +177,7 @@ public final class AdmissionQueue {
         try {
             while (size() > 0 && mayStart()) {
                 Place next = (displaced.isEmpty() ? newcomers : displaced).next();
-                underWay++;
+                underWay.add(next);
                 startedInStep++;
                 next.start();
             }
@@ -180,7 +188,7 @@ public final class AdmissionQueue {
 
     /** The rate is a guess at first, so more are put under way only as others finish. */
     private boolean mayStart() {
-        return underWay < LEAST_UNDER_WAY + Math.min(finishedSince, rate.joinsIn(UNDER_WAY_NS))
+        return underWay.size() < LEAST_UNDER_WAY + Math.min(finishedSince, rate.joinsIn(UNDER_WAY_NS))
                 && switch (passage.get()) {
                     case OPEN -> true;
                     case SLOW -> startedInStep < SLOW_JOINS_PER_STEP;
@@ -192,7 +200,7 @@ public final class AdmissionQueue {
         final Address from;
         final Join join;
         final long sinceNs;
-        private boolean isDone;
+        long startedNs;
 
         Place(Address from, Join join, long sinceNs) {
             this.from = from;
@@ -201,18 +209,17 @@ public final class AdmissionQueue {
         }
 
         void start() {
+            startedNs = env.nowNs();
             try {
                 join.start(this::finish);
             } catch (RuntimeException bug) {
-                finish(true); // or a few such would stop the queue for good
+                finish(true);
                 throw bug;
             }
         }
 
         private void finish(boolean wasGenuine) {
-            if (!isDone) {
-                isDone = true;
-                underWay--;
+            if (underWay.remove(this)) {
                 finishedSince = Math.min(MAX_WAITING, finishedSince + 1);
                 suspects.onChecked(from, wasGenuine);
                 if (size() > 0) {

@@ -106,6 +106,22 @@ class AdmissionQueueTest {
         assertThat(visitors).filteredOn(Visitor::wasServed).hasSizeGreaterThan(PER_SECOND * 9 / 10);
     }
 
+    @Test
+    void turnsThatAreNeverEndedDoNotStopItForGood() {
+        for (int n = 0; n < 8; n++) {
+            new Visitor(host(n + 1), false) {
+                @Override
+                public void start(Consumer<Boolean> done) {}
+            };
+        }
+        world.runFor(10 * SECOND);
+
+        Visitor next = new Visitor(host(9), false);
+        world.runFor(60 * MS);
+
+        assertThat(next.wasServed()).isTrue();
+    }
+
     private List<Visitor> flood(int seconds, IntFunction<Address> from) {
         List<Visitor> visitors = new ArrayList<>();
         for (int n = 0; n < 10 * PER_SECOND * seconds; n++) {
