@@ -23,3 +23,11 @@ The last was left out: it helped in one case of four, and adds a rule to the ser
 It takes two slow round trips to begin, so that a link's stall does not switch off repair. A listener that has no seat yet still sends 5 a second against a queue of 3 s.
 
 A restored ticket is also no longer dropped when its hello goes unanswered, since overload then turned the cheapest joins into the dearest.
+
+## A queue in front of one server
+
+`Settling` at first kept a listener from its standby even when only the path from its own server was slow. A queue of 450 ms that began within a second of the join cost 8.1 to 8.7 s of silence, against 0.15 s without the rule.
+A settling listener that hears nothing now pings its standby once, and a prompt answer ends the settling (`SettlingTest`).
+
+It still costs some repairs. With settling off and on, 40 listeners who had just joined slowly missed 120 and 305 frames in 5 s when one server lost 30% of its datagrams.
+With round trips of 300 to 460 ms and 3% loss, they missed 4,600 and 9,400 of 24,000 in their first 12 s. On links of up to 200 ms plus jitter it made little difference.

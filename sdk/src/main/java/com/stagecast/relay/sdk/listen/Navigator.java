@@ -136,9 +136,13 @@ final class Navigator {
     /** Only keeps the sessions that there are. */
     private long settle(long nowNs) {
         Line server = lines.server();
-        boolean hears = hears(server, nowNs) || hears(lines.standby(), nowNs);
+        Line standby = lines.standby();
+        boolean hears = hears(server, nowNs) || hears(standby, nowNs);
         if (server != null && !hears) {
             server.readClockAgain(nowNs); // it was read through the queue, which makes frames look older
+        }
+        if (!hears && standby != null && standby.keys() != null && gate.jam.settling.tryAskStandby()) {
+            standby.pingSoon();
         }
         long nextNs = Math.min(lines.onTick(nowNs), gate.repair(null, null, nowNs));
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;

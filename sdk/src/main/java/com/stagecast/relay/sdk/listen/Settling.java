@@ -5,7 +5,8 @@ import com.stagecast.relay.protocol.wire.Timing;
 /**
  * Whether a listener has just joined amid a crowd. Its server's audio then comes, but late, since all the joins stand in
  * one queue with it. That queue drains by itself unless the crowd adds to it, and a failover sends ten times as much as the
- * join did. So a listener that is settling asks nobody for help for as long as its server is heard at all.
+ * join did. So a listener that is settling asks nobody for help for as long as its server is heard at all, unless its standby shows
+ * that the queue is not in front of every server.
  */
 final class Settling {
     /** After this long, late audio is no longer put down to the joins. */
@@ -21,12 +22,14 @@ final class Settling {
     private long calmAtNs;
     private long lateUntilNs;
     private long endsAtNs;
+    private boolean hasAskedStandby;
 
     /** Takes how long an answer takes on this link when no queue is in its way. */
     void onJoined(long usualAnswerNs, long nowNs) {
         usualNs = usualAnswerNs;
         calmAtNs = nowNs + CALM_NS;
         lateUntilNs = 0;
+        hasAskedStandby = false;
         endsAtNs = nowNs + LONGEST_NS;
     }
 
@@ -35,6 +38,21 @@ final class Settling {
         if (nowNs < calmAtNs && delayNs - usualNs > Reception.FLAW_NS) {
             calmAtNs = Math.min(endsAtNs, nowNs + CALM_NS);
             lateUntilNs = calmAtNs;
+        }
+    }
+
+    /** Whether to ping the standby out of turn, which is so once for each join. */
+    boolean tryAskStandby() {
+        boolean isFirst = !hasAskedStandby;
+        hasAskedStandby = true;
+        return isFirst;
+    }
+
+    /** The standby of a listener who hears nothing has answered after this long. */
+    void onStandbyAnswer(long delayNs) {
+        if (delayNs - usualNs <= Reception.FLAW_NS) {
+            calmAtNs = 0;
+            lateUntilNs = 0;
         }
     }
 

@@ -1,0 +1,47 @@
+package com.stagecast.relay.system.listen;
+
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.protocol.wire.Timing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A queue builds up between a listener and its server alone, just after the join, when a crowd could explain it. */
+class SettlingTest {
+    private final Show show = new Show(1, 4, 1);
+    private long queueMs;
+    private boolean isReleasing;
+
+    @ParameterizedTest
+    @CsvSource({"40, 25", "40, 450", "120, 25", "120, 450"})
+    void aListenerTurnsToAStandbyThatIsNotBehindTheQueue(long rttMs, long growthMs) {
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, rttMs);
+        phone.awaitFirstFrameMs();
+        show.run(200);
+        queue(show.serverOf(phone).process().address(), phone.process.address());
+
+        while (queueMs < 450) {
+            queueMs += growthMs;
+            show.run(50);
+        }
+        show.run(3000);
+
+        assertThat(phone.gapMs()).isLessThan(500);
+    }
+
+    private void queue(Address server, Address phone) {
+        show.loses = (from, to, datagram) -> {
+            if (isReleasing || !from.equals(server) || !to.equals(phone)) {
+                return false;
+            }
+            show.world.after(queueMs * Timing.MS, () -> {
+                isReleasing = true;
+                show.world.send(from, to, datagram);
+                isReleasing = false;
+            });
+            return true;
+        };
+    }
+}
