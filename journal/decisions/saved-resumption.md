@@ -37,3 +37,17 @@ Seconds until all of 10,000 real listeners hear again, on six servers and an idl
 | `stampede-resumed.toml`, two runs | 0.47, 0.42 | 0.62, 0.58 | 1.54, 1.83 |
 
 The first resumed run was void, since the drill's own listeners fell 239 ms behind.
+
+## The token is saved too
+
+A restored ticket gives receipts for the token that the first listener showed. An app that had fetched a new token therefore held receipts that did not stand in for it.
+At its next change of cell it counted as a new device and ended a newer one, and if that token had expired it ended with `TOKEN_EXPIRED` in the middle of a show.
+
+| Option | Why not |
+|---|---|
+| The hello names the new token's digest | A receipt vouches for its token unchecked, so it would vouch for a forged one |
+| Join by the token whenever it differs | Most apps fetch a token at each start, and would lose the cheap join |
+| The first renewal has the new token checked | The fault remains until then, and it costs a signature check |
+| **Save the token, and go on with it** | Chosen |
+
+The app's own token is shown, alone, once the saved one is refused. That also lets an app with an unchanged token into a new room of the same name, from which its old receipt had barred it.

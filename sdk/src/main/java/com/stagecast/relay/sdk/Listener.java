@@ -85,7 +85,7 @@ public final class Listener implements AutoCloseable {
         return loop.ask(current -> current.machine.stats());
     }
 
-    /** For {@link ListenerOptions#resuming}. It is renewed every minute or two, and each stands in for the token for five. */
+    /** For {@link ListenerOptions#resuming}. It is renewed every minute or two, and each stands in for the token for five. After {@link ListenerOptions#restoring}, that may be the earlier listener's token. */
     public byte[] receipt() {
         return loop.ask(current -> current.machine.receipt());
     }

@@ -17,23 +17,45 @@ final class Credentials {
     private static final int SHOWINGS = 2;
 
     private final Env env;
+    private final String ownToken;
     private byte[] receipt;
     private @Nullable Ticket ticket;
+    private @Nullable String earlierToken;
     private boolean hasJoined;
     private long dueNs;
     private long dueWallMs; // the monotonic clock stops while the device sleeps
     private long quietUntilNs;
     private int showingsLeft;
 
-    Credentials(Env env, byte[] receipt) {
+    Credentials(Env env, String token, byte[] receipt) {
         this.env = env;
+        ownToken = token;
         this.receipt = receipt.clone();
     }
 
     /** Takes over what an earlier listener had. */
-    void restore(byte[] savedReceipt, @Nullable Ticket savedTicket) {
+    void restore(String savedToken, byte[] savedReceipt, @Nullable Ticket savedTicket) {
+        earlierToken = savedToken;
         receipt = savedReceipt;
         ticket = savedTicket;
+    }
+
+    /** The one that the receipt stands in for. A restored ticket gives receipts for the earlier listener's token, not for ours. */
+    String token() {
+        return earlierToken == null ? ownToken : earlierToken;
+    }
+
+    /** Falls back on the listener's own token alone, and says whether there was anything to give up. */
+    boolean dropRestored() {
+        if (earlierToken == null) {
+            return false;
+        }
+        earlierToken = null;
+        if (!hasJoined) {
+            receipt = new byte[0];
+            ticket = null;
+        }
+        return true;
     }
 
     /** Whether a join of this very listener has been acknowledged. */

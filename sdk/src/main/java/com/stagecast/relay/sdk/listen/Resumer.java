@@ -76,8 +76,7 @@ final class Resumer {
         }
         noteServers();
         return new Resumption(
-                        TokenRoom.of(token),
-                        TokenRoom.participantOf(token),
+                        credentials.token(),
                         env.wallMs(),
                         Receipt.read(new Reader(credentials.receipt())),
                         credentials.ticket(),

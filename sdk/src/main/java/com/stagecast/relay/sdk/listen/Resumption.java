@@ -17,15 +17,15 @@ import org.jspecify.annotations.Nullable;
  * What a listener knows that gets its successor hearing sooner, and safely. It is only ever a hint: a listener that cannot
  * use it joins by its token. Its text is the unpadded base64url of:
  *
- * <pre>version | room | participant | saved (8) | receipt | ticket? | round trip | servers | doors | fences | CRC-32 (8)</pre>
+ * <pre>version | token | saved (8) | receipt | ticket? | round trip | servers | doors | fences | CRC-32 (8)</pre>
  *
+ * @param token the one that the receipt and the ticket stand in for
  * @param savedMs on the device's own wall clock
  * @param servers of the receipt's cell, with the listener's own first
  * @param doors of other cells too, for when that one is lost with the doors of the URL
  */
 record Resumption(
-        String room,
-        String participant,
+        String token,
         long savedMs,
         Receipt receipt,
         @Nullable Ticket ticket,
@@ -35,8 +35,12 @@ record Resumption(
         Fences fences) {
     private static final int VERSION = 1;
 
+    String room() {
+        return TokenRoom.of(token);
+    }
+
     String toText() {
-        Writer out = new Writer().u8(VERSION).text(room).text(participant).u64(savedMs);
+        Writer out = new Writer().u8(VERSION).text(token).u64(savedMs);
         out.bytes(receipt.toBytes()).bool(ticket != null);
         if (ticket != null) {
             ticket.write(out);
@@ -50,7 +54,7 @@ record Resumption(
     static @Nullable Resumption restore(String text, String token, long wallMs) {
         Resumption saved = text.isEmpty() ? null : parse(text);
         return saved == null
-                        || !saved.participant.equals(TokenRoom.participantOf(token))
+                        || !TokenRoom.participantOf(saved.token).equals(TokenRoom.participantOf(token))
                         || Renewal.hasLapsed(saved.savedMs, wallMs)
                 ? null
                 : saved;
@@ -64,7 +68,6 @@ record Resumption(
             }
             Resumption read = new Resumption(
                     in.text(),
-                    in.text(),
                     in.u64(),
                     Receipt.read(new Reader(in.bytes())),
                     in.bool() ? Ticket.read(in) : null,
@@ -72,6 +75,7 @@ record Resumption(
                     in.list(Reader::address),
                     in.list(Reader::address),
                     Fences.read(in));
+            ListenerMachine.checkToken(read.token);
             return checksum(in.array(), in.position()) == in.u64() ? read : null;
         } catch (MalformedException | IllegalArgumentException e) {
             return null;

@@ -40,7 +40,6 @@ final class Search implements Locator.Events, Race.Owner {
     private final Env env;
     private final Jam jam;
     private final Relay relay;
-    private final String token;
     private final Locator locator;
     private final Race race = new Race(this);
     private final BiConsumer<Cause, Boolean> onSetback;
@@ -77,9 +76,8 @@ final class Search implements Locator.Events, Race.Owner {
         this.env = env;
         this.jam = jam;
         this.relay = relay;
-        this.token = token;
         this.onSetback = onSetback;
-        credentials = new Credentials(env, options.receipt());
+        credentials = new Credentials(env, token, options.receipt());
         preferredCell = options.preferredCell();
         locator = new Locator(env, relay, TokenRoom.of(token), this);
         JoinRequest.checkFits(token, options.receipt());
@@ -89,7 +87,7 @@ final class Search implements Locator.Events, Race.Owner {
     void resume(Resumption saved) {
         String savedCell = saved.receipt().cell();
         boolean stays = preferredCell.isEmpty() || preferredCell.equals(savedCell);
-        credentials.restore(saved.receipt().toBytes(), stays ? saved.ticket() : null);
+        credentials.restore(saved.token(), saved.receipt().toBytes(), stays ? saved.ticket() : null);
         locator.recall(saved.doors(), null);
         if (stays) {
             cell = savedCell;
@@ -218,8 +216,14 @@ final class Search implements Locator.Events, Race.Owner {
 
     void onRefused(Line line, Reason reason, long retryNs, long nowNs) {
         race.remove(line);
+        if (mayNotHoldForOwnToken(line, reason) && credentials.dropRestored()) {
+            tokenDoubted = false;
+            startOver();
+            return;
+        }
         if (isRestoredTicket(line) && isAboutTheListener(reason)) {
-            joinByToken();
+            credentials.dropTicket();
+            startOver();
             return;
         }
         if (line.showsTicket && (reason == Reason.REPLACED || reason == Reason.TOKEN_EXPIRED)) {
@@ -385,9 +389,16 @@ final class Search implements Locator.Events, Race.Owner {
         return reason != Reason.OVERLOADED && reason != Reason.DRAINING && reason != Reason.UNAVAILABLE;
     }
 
-    /** What is held against a saved ticket need not hold against the token, which may be newer. */
-    private void joinByToken() {
-        credentials.dropTicket();
+    /** The app's token may be newer than what it restored. But a listener that has been in ends with its room, or its removal. */
+    private boolean mayNotHoldForOwnToken(Line line, Reason reason) {
+        return switch (reason) {
+            case ROOM_ENDED, REMOVED -> !credentials.hasJoined();
+            case BAD_TOKEN, TOKEN_EXPIRED -> tokenDoubted && !line.showsTicket;
+            default -> false;
+        };
+    }
+
+    private void startOver() {
         race.stop();
         askAtNs = env.nowNs();
     }
@@ -414,7 +425,7 @@ final class Search implements Locator.Events, Race.Owner {
                     new Writer().text(server).bool(!credentials.hasJoined()).toBytes());
         }
         Dialer.Greeting greeting =
-                Dialer.Greeting.withToken(new JoinRequest(token, credentials.receiptToShow()).toBytes());
+                Dialer.Greeting.withToken(new JoinRequest(credentials.token(), credentials.receiptToShow()).toBytes());
         return credentials.hasJoined() ? greeting.displaced() : greeting;
     }
 

@@ -11,12 +11,13 @@ import org.junit.jupiter.api.Test;
 class ResumptionTextTest {
     /** Saved by the first release that had resumptions, for "fan0" in "final". */
     private static final String SAVED =
-            "AQVmaW5hbARmYW4wAAABos6L4gHOAQLwyauS7f6YAxfEPnJSLyF5gdnb2QYOY2VsbC0xLXZvaWNlLTIBAAZjZWxsLTEp82cdIuLf"
-                    + "vix5NHqLEfy41uNQ3fhFeroME7Fxe0zCi6KdPq_VP7yvQ8w6GHHH9-jFace8A2hPXXYuvJlQu5pgskh32COaJRv9YRxtil2LWYRp"
-                    + "JYDkeBHlLdR7YGS0awSfA1FTyepgqBUOgVCo_Bk7dRetzfFnbY5yD8UDtK5sqN7mnJ1raDn9l2M9aE-aZBnPbXx1Qy084hnRIOJv"
-                    + "WKAGAUYkyYZ3SXaqDonAC8LLEftq1OI4iW2Phu3_H5WRlpz_o-UuVKI1V41YzSJp3oHAfR5j3whJjagZUKVHzSzjSKS9e3scQGXz"
-                    + "cBI7mGUV6y-N_PFAUtoyF13gYMVQDVFiJGPzU7Frme6c1MQJAwQKAAAQG1gECgAAEhtYBAoAAA8bWAQECgAAERtYBAoAAA8bWAQK"
-                    + "AAAZG1gECgAAGxtYA5qBgBgBAAAAAAB4JW95";
+            "ATBlMzAuZXlKemRXSWlPaUptWVc0d0lpd2ljbTl2YlNJNkltWnBibUZzSW4wLmIyeGsAAAGizoviAc4BAvDJq5Lt_pgDF8Q-"
+ + "clIvIXmB2dvZBg5jZWxsLTEtdm9pY2UtMgEABmNlbGwtMSnzZx0i4t--LHk0eosR_LjW41Dd-EV6ugwTsXF7TMKLop0-r9U_"
+ + "vK9DzDoYccf36MVpx7wDaE9ddi68mVC7mmCySHfYI5olG_1hHG2KXYtZhGklgOR4EeUt1HtgZLRrBJ8DUVPJ6mCoFQ6BUKj8"
+ + "GTt1F63N8WdtjnIPxQO0rmyo3uacnWtoOf2XYz1oT5pkGc9tfHVDLTziGdEg4m9YoAYBRiTJhndJdqoOicALwssR-2rU4jiJ"
+ + "bY-G7f8flZGWnP-j5S5UojVXjVjNImnegcB9HmPfCEmNqBlQpUfNLONIpL17exxAZfNwEjuYZRXrL4388UBS2jIXXeBgxVAN"
+ + "UWIkY_NTsWuZ7pzUxAkDBAoAABAbWAQKAAASG1gECgAADxtYBAQKAAARG1gECgAADxtYBAoAABkbWAQKAAAbG1gDmoGAGAEA"
+ + "AAAAAM4cJdY";
 
     private static final String TOKEN = "e30."
             + Base64.getUrlEncoder().encodeToString("{\"sub\":\"fan0\",\"room\":\"final\"}".getBytes(UTF_8)) + ".c2ln";

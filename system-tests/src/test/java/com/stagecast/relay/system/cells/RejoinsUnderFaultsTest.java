@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.cells;
 
+import java.util.HashMap;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
@@ -39,6 +40,11 @@ class RejoinsUnderFaultsTest {
     private final Set<Fan> older = new HashSet<>();
 
     private final List<Fan> removed = new ArrayList<>();
+
+    /** All that each participant's devices have saved. */
+    private final Map<String, List<ListenerOptions>> saves = new HashMap<>();
+
+    private boolean restoresSaves;
     private Show show;
     private SplittableRandom random;
 
@@ -49,6 +55,17 @@ class RejoinsUnderFaultsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void onlyAnOlderDeviceIsEverReplacedAndAllWhoHearAreListed(long seed) {
+        play(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void appsThatRestoreAnythingEverSavedAreListedAndGetPastNoRemoval(long seed) {
+        restoresSaves = true;
+        play(seed);
+    }
+
+    private void play(long seed) {
         random = new SplittableRandom(seed);
         show = new Show(Scale.of(CELLS, 3, pick(List.of(12, 100))), seed);
         fans.addAll(show.seat(24, anyCell()));
@@ -113,7 +130,15 @@ class RejoinsUnderFaultsTest {
             return; // A device that has yet to join has no rank.
         }
         int draw = random.nextInt(20);
-        if (draw < 9) {
+        if (draw < 9 && restoresSaves) {
+            older.addAll(devices);
+            if (draw < 7) {
+                fan.phone.kill();
+                fans.remove(fan);
+            }
+            ListenerOptions saved = anySave(fan);
+            fans.add(random.nextBoolean() ? fan.startAnotherApp(saved) : show.join(fan.name, saved));
+        } else if (draw < 9) {
             Fan restarted = fan.restart(fan.receiptOfTheSameDevice());
             fans.set(fans.indexOf(fan), restarted);
             if (older.contains(fan)) {
@@ -130,8 +155,19 @@ class RejoinsUnderFaultsTest {
             show.cluster.ok(new Write.RemoveParticipant(ROOM, fan.name));
             fans.removeAll(devices);
             removed.addAll(devices);
+            if (restoresSaves) {
+                removed.add(fan.startAnotherApp(anySave(fan)));
+            }
             fans.addAll(show.join(1, anyCell()));
         }
+    }
+
+    /** Saves a receipt and a resumption, and picks one of those or of the participant's earlier ones, used or not. */
+    private ListenerOptions anySave(Fan fan) {
+        List<ListenerOptions> own = saves.computeIfAbsent(fan.name, _ -> new ArrayList<>());
+        own.add(ListenerOptions.DEFAULT.resuming(fan.machine.receipt()));
+        own.add(ListenerOptions.DEFAULT.restoring(fan.machine.resumption()));
+        return pick(own).preferring(random.nextInt(4) == 0 ? anyCell() : "");
     }
 
     private void forgetTheReplaced() {

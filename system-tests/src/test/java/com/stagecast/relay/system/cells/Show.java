@@ -123,6 +123,10 @@ final class Show {
                     name, ListenerOptions.DEFAULT.preferring(preferredCell).resuming(receipt), token);
         }
 
+        Fan startAnotherApp(ListenerOptions options) {
+            return new Fan(name, options, token);
+        }
+
         void leave() {
             phone.post(machine::leave);
         }

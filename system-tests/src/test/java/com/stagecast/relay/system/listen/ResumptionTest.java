@@ -1,5 +1,10 @@
 package com.stagecast.relay.system.listen;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.stagecast.relay.testing.Slow;
+import com.stagecast.relay.protocol.door.Renewal;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,8 +65,10 @@ class ResumptionTest {
         assertThat(second.awaitFirstFrameMs()).isLessThan(2000);
     }
 
-    @Test
-    void playsNothingThatWasPlayedAfterItWasSaved() {
+    /** Only the longer lag outlasts the wait for its dead server, so that the next has frames to repeat. */
+    @ParameterizedTest
+    @CsvSource({"200, 1000", "300, 1300"})
+    void playsNothingThatWasPlayedAfterItWasSaved(long lagMs, long listenMs) {
         first.uplinkNs = first.downlinkNs = MS;
         List<Long> played = new ArrayList<>();
         first.onPlay = frame -> played.add(frame.sequence());
@@ -73,7 +80,7 @@ class ResumptionTest {
         List<Address> bridges = show.nodes(Role.BRIDGE, 0).stream()
                 .map(bridge -> bridge.node().addressOf(Role.BRIDGE))
                 .toList();
-        show.delayNs = (from, to) -> bridges.contains(from) && lagging.contains(to) ? 200 * MS : MS / 10;
+        show.delayNs = (from, to) -> bridges.contains(from) && lagging.contains(to) ? lagMs * MS : MS / 10;
         show.run(8000);
         String stale = first.machine.resumption();
         show.run(1000);
@@ -82,7 +89,7 @@ class ResumptionTest {
         show.kill(own);
         Phone second = show.phone(token, ListenerOptions.DEFAULT.restoring(stale), 2);
         second.onPlay = first.onPlay;
-        show.run(1000);
+        show.run(listenMs);
 
         assertThat(second.played).isGreaterThan(30);
         assertThat(played).isSorted().doesNotHaveDuplicates();
@@ -144,8 +151,12 @@ class ResumptionTest {
         assertThat(show.listed()).isZero();
     }
 
-    @Test
-    void ofAnEndedRoomLeadsIntoTheNewRoomOfThatName() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofAnEndedRoomLeadsIntoTheNewRoomOfThatName(boolean withTheSameToken) {
+        Phone other = restart(token, "");
+        other.awaitFirstFrameMs();
+        String resumption = other.machine.resumption();
         show.cluster.ok(new Write.EndRoom(Show.ROOM));
         show.run(2000);
         show.cluster.ok(new Write.CreateRoom(Show.ROOM));
@@ -153,7 +164,7 @@ class ResumptionTest {
         show.connectCaster("caster", SpeakerOptions.DEFAULT);
         show.run(1000);
 
-        assertThat(restart(show.token("fan0"), saved).awaitFirstFrameMs()).isLessThan(1000);
+        assertThat(restart(withTheSameToken ? token : show.token("fan0"), resumption).awaitFirstFrameMs()).isLessThan(1000);
     }
 
     @Test
@@ -166,6 +177,62 @@ class ResumptionTest {
 
         show.run(60_000); // tokens of the next minute are barred too
         assertThat(restart(show.token("fan0"), saved).awaitFirstFrameMs()).isLessThan(1000);
+    }
+
+    @Test
+    void withAnotherTokenStillMovesToAnotherCellOnceThatTokenHasExpired() {
+        long nowMs = show.cluster.wallMs();
+        Phone second = restart(
+                show.cluster.token(new Claims("fan0", Show.ROOM, Claims.Access.LISTENER, nowMs, nowMs + 1000)), saved);
+        show.run(Claims.LEEWAY_MS + 5000);
+
+        show.nodes(Role.VOICE, 0).forEach(show::kill);
+        show.run(5000);
+
+        assertThat(second.machine.state()).as("after %s", second.causes).isEqualTo(ListenerState.LISTENING);
+    }
+
+    @Test
+    void withAnotherTokenKeepsItsRankWhenItMoves() {
+        Phone older = restart(show.token("fan0"), saved);
+        show.run(2000);
+        Phone newer = show.phone(show.token("fan0"), ListenerOptions.DEFAULT.preferring(show.cell(1)), RTT_MS);
+        show.run(2000);
+
+        show.cluster.ok(new Write.Drain(Write.Target.CELL, show.cell(0), 60_000, false));
+        show.run(4000);
+
+        assertThat(newer.machine.state()).isEqualTo(ListenerState.LISTENING);
+        assertThat(older.machine.cause()).isEqualTo(Cause.REPLACED);
+    }
+
+    @Test
+    void standsInForItsTokensAfterTheirKeyIsRetiredAndTwoRestarts() {
+        String next = show.token("fan0");
+        Phone second = restart(next, saved);
+        second.awaitFirstFrameMs();
+        second.process.kill();
+        show.cluster.replaceTokenKey();
+        show.nodes(Role.VOICE, 0).forEach(show::kill);
+
+        assertThat(restart(next, second.machine.resumption()).awaitFirstFrameMs()).isLessThan(2000);
+    }
+
+    @Test
+    @Slow
+    void fallsBackOnItsOwnTokenOnceTheEarlierOneAndItsReceiptAreNoGood() {
+        show.cluster.replaceTokenKey();
+        Phone second = restart(show.token("fan0"), saved);
+        second.awaitFirstFrameMs();
+        second.offline = true;
+        show.talking = false;
+        show.run(Renewal.LIFE_MS + 10_000);
+
+        second.offline = false;
+        show.talking = true;
+        second.startCounting();
+
+        second.awaitFirstFrameMs();
     }
 
     /** Kills the first listener, and notes the kinds of hello that the next one says until it is seated. */
