@@ -29,4 +29,11 @@ The rule also fits what a user means: starting the app again takes the seat, as 
 
 - A restored app's join is committed, where a rejoin of the same device is not. So it needs a directory, as any start of an app does.
 - If it lands in another cell than its killed predecessor, both are listed until the old seat's lease ends, as after a join with a token alone.
-- The SDK of 0.3.0 does not mark what it restores. For its apps, and for a client that lies, lists still stop hiding the older seat after 10 s, and an outdated receipt can still give a lower generation.
+- The SDK of 0.3.0 does not mark what it restores. For its apps, and for a client that lies, lists still stop hiding the older seat after 10 s, and an outdated receipt can still give a lower generation in another cell.
+
+## What a server can do for unmarked receipts
+
+Within a cell it can prevent the second fault. The server that carries a device past its last generation knows that it has, and tells its peers as it does of a replaced session. The device's earlier receipts then join as new devices.
+Raising a rejoin above any nearby generation would have needed no message, but could merge two devices that first joined in the same millisecond.
+
+The first fault stays. The only other rule is to list both seats whenever a receipt is unmarked, and that would list every listener of 0.3.0 twice in each drain.

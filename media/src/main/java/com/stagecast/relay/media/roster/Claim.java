@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -98,5 +99,10 @@ public final class Claim {
 
     Seat seat() {
         return new Seat(room, participant);
+    }
+
+    /** Whether it is a rejoin, not yet taken up, for which its device had no generation left. */
+    public boolean outgrowsItsDevice() {
+        return kind == Kind.REJOIN && !Generations.areOfOneDevice(generation - 1, generation);
     }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.system.cells;
 
+import java.util.function.Function;
+import com.stagecast.relay.testing.KnownIssue;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -171,6 +173,18 @@ class SecondDeviceTest {
     }
 
     @Test
+    @KnownIssue("seats listed for two apps")
+    void twoAppsThatShareAnUnmarkedReceiptAreBothListedFromTheStart() {
+        Fan first = show.seat(1, ONE).getFirst();
+        first.startAnotherApp(first.receiptOfTheSameDevice(), TWO);
+        show.runFor(5 * SECOND);
+
+        assertThat(show.cluster.ok(new Read.ListListeners(ROOM, "", 10)).listeners())
+                .as("seats listed for two apps")
+                .hasSize(2);
+    }
+
+    @Test
     void oneSavedReceiptRestoredInEachCellInTurnGivesRisingGenerations() {
         Fan fan = show.seat(1, ONE).getFirst();
         byte[] saved = fan.machine.receipt();
@@ -185,22 +199,27 @@ class SecondDeviceTest {
 
     @Test
     void aDevicesGenerationsRiseBeyondItsHundred() {
-        restartOverAHundredTimes(true);
+        restartOverAHundredTimes(true, Fan::receiptOfTheSameDevice);
     }
 
     @Test
     void aDevicesGenerationsRiseBeyondItsHundredEvenFromAnEarlierReceipt() {
-        restartOverAHundredTimes(false);
+        restartOverAHundredTimes(false, fan -> fan.machine.receipt());
     }
 
-    private void restartOverAHundredTimes(boolean savesEach) {
+    @Test
+    void aDevicesGenerationsRiseBeyondItsHundredEvenFromAnEarlierUnmarkedReceipt() {
+        restartOverAHundredTimes(false, Fan::receiptOfTheSameDevice);
+    }
+
+    private void restartOverAHundredTimes(boolean savesEach, Function<Fan, byte[]> save) {
         Fan fan = show.seat(1, ONE).getFirst();
-        byte[] saved = fan.machine.receipt();
+        byte[] saved = save.apply(fan);
         for (int restarts = 0; restarts < Generations.PER_DEVICE + 10; restarts++) {
             long before = fan.seat().generation();
             fan.leave();
             show.runFor(SECOND / 2);
-            fan = fan.restart(savesEach ? fan.receiptOfTheSameDevice() : saved);
+            fan = fan.restart(savesEach ? save.apply(fan) : saved);
             show.runFor(SECOND / 4);
 
             assertThat(fan.hears())

@@ -90,6 +90,7 @@ public final class Credentials {
         if (receipt.isRestored()
                 || receipt.stamp().token() != joining.token()
                 || receipt.stamp().hasLapsed(clock.nowMs())
+                || replacements.isOutgrown(seat.at(receipt.generation()))
                 || replacements.contains(seat.at(receipt.generation()))) {
             return 0;
         }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.voice.credential;
 
+import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.mesh.Link;
@@ -63,11 +65,33 @@ public final class Replacements {
             forStandbys.computeIfAbsent(standby, _ -> new ArrayList<>()).add(pass.assignment());
         }
         remember(pass.assignment());
+        tell(pass.assignment());
+    }
+
+    private void tell(At replaced) {
         if (untold.size() < MAX_UNTOLD) {
-            untold.add(new Notice(pass.assignment(), TELLINGS));
+            untold.add(new Notice(replaced, TELLINGS));
         } else {
             env.counters().dropped("replacement_untold").increment();
         }
+    }
+
+    /**
+     * A device has used up its generations, and goes on under the given one. An app that does not say that it restores may still
+     * show one of its earlier receipts, which would rank it below its last session.
+     */
+    public void addOutgrown(At next) {
+        remember(device(next.seat(), next.generation() - 1));
+        tell(device(next.seat(), next.generation() - 1));
+    }
+
+    boolean isOutgrown(At session) {
+        return contains(device(session.seat(), session.generation()));
+    }
+
+    /** Stands for all of a device's sessions. Its number is far below any generation, so it ends no ticket. */
+    private static At device(Seat seat, long generation) {
+        return seat.at(generation / Generations.PER_DEVICE);
     }
 
     boolean contains(At session) {

@@ -92,6 +92,9 @@ public final class Seats implements Seat.Owner {
             // It was never in that room, and another may have the name by now.
             close(seat, objection == Reason.ROOM_ENDED ? Reason.UNAVAILABLE : objection);
         } else {
+            if (seat.claim != null && seat.claim.outgrowsItsDevice()) {
+                credentials.replacements.addOutgrown(seat.pass().assignment());
+            }
             notTakenUp.add(seat);
             table.setState(seat, Seat.State.SEATED);
             env.counters().get("joins_total").add(SeatTable.weight(seat));
