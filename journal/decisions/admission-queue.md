@@ -42,3 +42,11 @@ The records do not say where the last listeners waited. These changes followed, 
 - `admission_ms_total` says why queues stood.
 
 `FullCellTest` with half of its servers replaced takes 6.4 s. Its survivors run out of seats at 4 s, and the new servers need until about 5.8 s for the 300 who are left, so no queue can meet its limit of 5 at that cost of a join.
+
+## Freed seats in a sold-out cell
+
+The queue orders only those who reach it, and a sold-out cell's doors send nobody there. So freed seats went to whoever asked first, and displaced listeners waited behind newcomers.
+Doors now count the displaced whom they turn away, share the counts in the load reports, and keep that many seats from newcomers for 3 s.
+
+Counting only refusals was not enough: 7 of the 10 in `SoldOutTest` got a seat. Once a seat is kept, the door refuses none of them, and those who lose the race for it were not counted.
+So they go on being counted while seats are kept and at most a tenth of the cell is free. All 10 then get one. The tenth bounds what false claims can keep empty for longer than 3 s.

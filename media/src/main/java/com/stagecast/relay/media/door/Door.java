@@ -157,13 +157,19 @@ public final class Door {
             toThisCell.add(room.id(), referred ? 1 : 2);
         }
         long listeners = Math.max(rush, peers.listeners(room.id()));
-        List<Node> picked = placement.pick(room.id(), listeners, Route.MAX_SERVERS, random);
+        boolean isDisplaced = locate.isDisplaced() || locate.purpose() == Locate.Purpose.RESUME;
+        List<Node> picked = isDisplaced || !peers.keepsSeatsForDisplaced()
+                ? placement.pick(room.id(), listeners, Route.MAX_SERVERS, random)
+                : List.of();
+        if (isDisplaced) {
+            peers.onDisplaced(picked.isEmpty() && placement.size() > 0);
+        }
         if (picked.isEmpty()) {
             Reason refusal = placement.size() > 0 ? Reason.OVERLOADED : Reason.UNAVAILABLE;
             foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);
             return new Route.Seats(cell, refusal, List.of(), referrals);
         }
-        List<Node> welcoming = (locate.isDisplaced() || locate.purpose() == Locate.Purpose.RESUME)
+        List<Node> welcoming = isDisplaced
                 ? picked
                 : peers.welcoming(picked, random);
         if (welcoming.isEmpty()) {

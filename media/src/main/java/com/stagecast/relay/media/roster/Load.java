@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  * @param seatsTaken which passes its seats when it has inherited listeners
  * @param forJoins how many newcomers it asks the doors for
  * @param forTickets how many listeners of the cell's other servers it asks them for
+ * @param unseated how often its door has lately had no sure seat for a displaced listener
  * @param queue the joins that wait there
  * @param crowds its listeners in each room that has many
  */
@@ -26,6 +27,7 @@ record Load(
         int seatsTaken,
         int forJoins,
         int forTickets,
+        int unseated,
         QueueState queue,
         Long2IntMap crowds) {
     /** As many as fit a datagram, with 8 bytes for a room and 3 for its count. */
@@ -33,7 +35,7 @@ record Load(
 
     Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).bool(busy);
-        queue.write(out.varint(seatsTaken).varint(forJoins).varint(forTickets));
+        queue.write(out.varint(seatsTaken).varint(forJoins).varint(forTickets).varint(unseated));
         return out.list(
                 crowds.long2IntEntrySet(),
                 (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()));
@@ -44,6 +46,7 @@ record Load(
                 in.bool(),
                 in.bool(),
                 in.bool(),
+                in.count(),
                 in.count(),
                 in.count(),
                 in.count(),

@@ -46,6 +46,7 @@ public final class Peers {
     private final Map<String, Report> reports = new LinkedHashMap<>();
     private final Long2IntOpenHashMap listenersByRoom = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap crowdsElsewhere = new Long2IntOpenHashMap();
+    private final Unseated unseated = new Unseated();
     private final Writer out = new Writer();
     private QueueState queue = QueueState.EMPTY;
     private Machines machines = new Machines(List.of());
@@ -60,6 +61,8 @@ public final class Peers {
     private int inheritance;
     private long reportAtNs;
     private boolean stale = true;
+    private boolean keepsSeats;
+    private boolean isNearlyFull;
     private boolean anyFlooded;
     private Placement forJoins = Placement.NONE;
     private Placement forTickets = Placement.NONE;
@@ -131,6 +134,18 @@ public final class Peers {
     public boolean isFullerThanPeers() {
         return seatsTaken > evenSeats * Standbys.UNEVEN + Placement.LISTENERS_PER_SERVER / 4.0
                 || seatsTaken >= seatsForNewcomers();
+    }
+
+    /** This server's door has answered a listener who lost its seat. One that is sent to the last few seats may find them taken. */
+    public void onDisplaced(boolean foundFull) {
+        if (foundFull || (keepsSeats && isNearlyFull)) {
+            unseated.add(env.nowNs());
+        }
+    }
+
+    /** Whether such listeners are likely to come back for all the seats that are free, so that newcomers are to get none. */
+    public boolean keepsSeatsForDisplaced() {
+        return keepsSeats;
     }
 
     /** Whether the doors have another server to offer a newcomer. */
@@ -253,7 +268,7 @@ public final class Peers {
             int joins = offer(Math.min(seatsForNewcomers() - seatsTaken, room));
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
             int tickets = Math.max(seatsWithReserve - seatsTaken, room > 0 ? 1 : 0);
-            Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, queue, crowds());
+            Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, unseated.recent(now), queue, crowds());
             note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
             int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
@@ -293,6 +308,7 @@ public final class Peers {
         long free = freeHere;
         long owed = 0;
         int stray = 0;
+        long wanted = unseated.recent(env.nowNs());
         long cellSeats = seats;
         long cellTaken = seatsTaken;
         for (Map.Entry<String, Report> each : reports.entrySet()) {
@@ -304,12 +320,15 @@ public final class Peers {
                 free += Math.max(0, left);
                 owed += Math.max(0, -left);
                 Load load = each.getValue().load();
+                wanted += load.unseated();
                 cellSeats += node.seats();
                 cellTaken += load.seatsTaken();
                 stray += load.seatsTaken() > 0 && !load.committing() ? 1 : 0;
             }
         }
         seatsOwed = (int) (owed >= free ? freeHere : Math.ceilDiv(owed * freeHere, free));
+        keepsSeats = wanted > 0 && wanted >= free;
+        isNearlyFull = 10 * free <= cellSeats; // Anybody can say that it is displaced, but keeps no more than this empty.
         evenSeats = (double) cellTaken * seats / Math.max(1, cellSeats);
         inheritance = machines.worstLoss(standingBy);
         env.counters().get("inheritance").set(inheritance);
