@@ -1,14 +1,14 @@
 package com.stagecast.relay.core.admit;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import com.stagecast.relay.core.Suspects;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.FairQueue;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 

@@ -169,9 +169,7 @@ public final class Door {
             foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);
             return new Route.Seats(cell, refusal, List.of(), referrals);
         }
-        List<Node> welcoming = isDisplaced
-                ? picked
-                : peers.welcoming(picked, random);
+        List<Node> welcoming = isDisplaced ? picked : peers.welcoming(picked, random);
         if (welcoming.isEmpty()) {
             toldToWait.increment();
             // A client that knows nothing of waits dials these, and is told the same by them.

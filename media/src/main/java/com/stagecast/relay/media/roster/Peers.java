@@ -268,7 +268,8 @@ public final class Peers {
             int joins = offer(Math.min(seatsForNewcomers() - seatsTaken, room));
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
             int tickets = Math.max(seatsWithReserve - seatsTaken, room > 0 ? 1 : 0);
-            Load load = new Load(feedAlive, committing, busy, seatsTaken, joins, tickets, unseated.recent(now), queue, crowds());
+            Load load = new Load(
+                    feedAlive, committing, busy, seatsTaken, joins, tickets, unseated.recent(now), queue, crowds());
             note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
             int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
@@ -328,7 +329,8 @@ public final class Peers {
         }
         seatsOwed = (int) (owed >= free ? freeHere : Math.ceilDiv(owed * freeHere, free));
         keepsSeats = wanted > 0 && wanted >= free;
-        isNearlyFull = 10 * free <= cellSeats; // Anybody can say that it is displaced, but keeps no more than this empty.
+        isNearlyFull =
+                10 * free <= cellSeats; // Anybody can say that it is displaced, but keeps no more than this empty.
         evenSeats = (double) cellTaken * seats / Math.max(1, cellSeats);
         inheritance = machines.worstLoss(standingBy);
         env.counters().get("inheritance").set(inheritance);

@@ -12,12 +12,12 @@ class ResumptionTextTest {
     /** Saved by the first release that had resumptions, for "fan0" in "final". */
     private static final String SAVED =
             "ATBlMzAuZXlKemRXSWlPaUptWVc0d0lpd2ljbTl2YlNJNkltWnBibUZzSW4wLmIyeGsAAAGizoviAc4BAvDJq5Lt_pgDF8Q-"
- + "clIvIXmB2dvZBg5jZWxsLTEtdm9pY2UtMgEABmNlbGwtMSnzZx0i4t--LHk0eosR_LjW41Dd-EV6ugwTsXF7TMKLop0-r9U_"
- + "vK9DzDoYccf36MVpx7wDaE9ddi68mVC7mmCySHfYI5olG_1hHG2KXYtZhGklgOR4EeUt1HtgZLRrBJ8DUVPJ6mCoFQ6BUKj8"
- + "GTt1F63N8WdtjnIPxQO0rmyo3uacnWtoOf2XYz1oT5pkGc9tfHVDLTziGdEg4m9YoAYBRiTJhndJdqoOicALwssR-2rU4jiJ"
- + "bY-G7f8flZGWnP-j5S5UojVXjVjNImnegcB9HmPfCEmNqBlQpUfNLONIpL17exxAZfNwEjuYZRXrL4388UBS2jIXXeBgxVAN"
- + "UWIkY_NTsWuZ7pzUxAkDBAoAABAbWAQKAAASG1gECgAADxtYBAQKAAARG1gECgAADxtYBAoAABkbWAQKAAAbG1gDmoGAGAEA"
- + "AAAAAM4cJdY";
+                    + "clIvIXmB2dvZBg5jZWxsLTEtdm9pY2UtMgEABmNlbGwtMSnzZx0i4t--LHk0eosR_LjW41Dd-EV6ugwTsXF7TMKLop0-r9U_"
+                    + "vK9DzDoYccf36MVpx7wDaE9ddi68mVC7mmCySHfYI5olG_1hHG2KXYtZhGklgOR4EeUt1HtgZLRrBJ8DUVPJ6mCoFQ6BUKj8"
+                    + "GTt1F63N8WdtjnIPxQO0rmyo3uacnWtoOf2XYz1oT5pkGc9tfHVDLTziGdEg4m9YoAYBRiTJhndJdqoOicALwssR-2rU4jiJ"
+                    + "bY-G7f8flZGWnP-j5S5UojVXjVjNImnegcB9HmPfCEmNqBlQpUfNLONIpL17exxAZfNwEjuYZRXrL4388UBS2jIXXeBgxVAN"
+                    + "UWIkY_NTsWuZ7pzUxAkDBAoAABAbWAQKAAASG1gECgAADxtYBAQKAAARG1gECgAADxtYBAoAABkbWAQKAAAbG1gDmoGAGAEA"
+                    + "AAAAAM4cJdY";
 
     private static final String TOKEN = "e30."
             + Base64.getUrlEncoder().encodeToString("{\"sub\":\"fan0\",\"room\":\"final\"}".getBytes(UTF_8)) + ".c2ln";

@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.cells;
 
-import java.util.HashMap;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
@@ -19,6 +18,7 @@ import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.system.cells.Show.Fan;
 import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
 package com.stagecast.relay.system.cells;
 
-import java.util.function.Function;
-import com.stagecast.relay.testing.KnownIssue;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.cells.Show.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,8 +16,10 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** One participant in two cells, which cannot see into each other. */

@@ -1,11 +1,11 @@
 package com.stagecast.relay.system.cells;
 
-import com.stagecast.relay.drill.fault.Fault;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.drill.rig.Scale;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.fault.Fault;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
 import java.util.ArrayList;
 import java.util.List;

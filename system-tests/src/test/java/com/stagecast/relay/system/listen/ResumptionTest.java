@@ -1,16 +1,12 @@
 package com.stagecast.relay.system.listen;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.stagecast.relay.testing.Slow;
-import com.stagecast.relay.protocol.door.Renewal;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -19,9 +15,13 @@ import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application saves its listener's resumption, dies, and starts another listener from it. */
 class ResumptionTest {
@@ -164,7 +164,9 @@ class ResumptionTest {
         show.connectCaster("caster", SpeakerOptions.DEFAULT);
         show.run(1000);
 
-        assertThat(restart(withTheSameToken ? token : show.token("fan0"), resumption).awaitFirstFrameMs()).isLessThan(1000);
+        assertThat(restart(withTheSameToken ? token : show.token("fan0"), resumption)
+                        .awaitFirstFrameMs())
+                .isLessThan(1000);
     }
 
     @Test
@@ -215,7 +217,8 @@ class ResumptionTest {
         show.cluster.replaceTokenKey();
         show.nodes(Role.VOICE, 0).forEach(show::kill);
 
-        assertThat(restart(next, second.machine.resumption()).awaitFirstFrameMs()).isLessThan(2000);
+        assertThat(restart(next, second.machine.resumption()).awaitFirstFrameMs())
+                .isLessThan(2000);
     }
 
     @Test

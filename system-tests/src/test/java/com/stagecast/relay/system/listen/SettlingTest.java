@@ -1,10 +1,10 @@
 package com.stagecast.relay.system.listen;
 
-import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.protocol.wire.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -21,10 +21,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -45,7 +43,6 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
 
     private final Layout layout;
     private final List<Node> firstNodes;
-    private final Set<String> startedOnce = ConcurrentHashMap.newKeySet();
     private final Premises premises;
     private final LocalCluster cluster;
     private final long listeners;
@@ -98,16 +95,15 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     }
 
     /**
-     * A heap that grows in a stampede stops its threads, for 20 µs a page on some virtual machines. A node that is started
+     * A heap that grows in a stampede stops its threads, for 20 µs a page on some virtual machines. A server that is started
      * in the show cannot wait to touch its heap first, and lets it grow as {@code stagecast node} does.
      */
     private String[] heap(Node node) {
-        boolean isInTheShow = !firstNodes.contains(node) || !startedOnce.add(node.name());
         if (!isSpread() || !(node.has(Role.VOICE) || node.has(Role.DIRECTORY))) {
-            return isInTheShow ? new String[] {"-Xms16m", "-XX:-AlwaysPreTouch"} : new String[0];
+            return new String[0];
         }
         String size = node.has(Role.DIRECTORY) ? "1g" : "512m";
-        return !isInTheShow
+        return firstNodes.contains(node)
                 ? new String[] {"-Xms" + size, "-XX:SoftMaxHeapSize=" + size, "-Xmx2g"}
                 : new String[] {"-Xms16m", "-XX:-AlwaysPreTouch", "-XX:SoftMaxHeapSize=" + size, "-Xmx2g"};
     }

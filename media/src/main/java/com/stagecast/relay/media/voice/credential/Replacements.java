@@ -1,8 +1,8 @@
 package com.stagecast.relay.media.voice.credential;
 
-import com.stagecast.relay.core.directory.Seat;
-import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Generations;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
