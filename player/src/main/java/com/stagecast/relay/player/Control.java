@@ -1,11 +1,15 @@
 package com.stagecast.relay.player;
 
 import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Control {
     private static final long FIRST_RETRY_MS = 500;
     private static final long LONGEST_RETRY_MS = 15_000;
+    private static final long LONGEST_FETCH_MS = 15_000;
     private static final long LONGEST_CLOSE_MS = 3000;
 
     private final ExecutorService tasks;
@@ -103,10 +108,10 @@ final class Control {
                     Thread.currentThread().equals(fetcher);
                     waitMs = Math.min(LONGEST_RETRY_MS, 2 * waitMs)) {
                 try {
-                    String token = tokens.fetch();
+                    String token = fetchOnce(tokens);
                     postIfStillWanted(() -> connect(connect, token));
                     return;
-                } catch (IOException e) {
+                } catch (IOException | TimeoutException e) {
                     postIfStillWanted(onSetback);
                     Thread.sleep(ThreadLocalRandom.current().nextLong(waitMs / 2, waitMs));
                 }
@@ -114,6 +119,24 @@ final class Control {
         } catch (Exception e) {
             postIfStillWanted(() -> onFailure.accept(e));
         }
+    }
+
+    /** On a thread of its own, since a request that was under way when the network changed may never end. */
+    private static String fetchOnce(TokenSource tokens) throws Exception {
+        FutureTask<String> request = new FutureTask<>(tokens::fetch);
+        new OwnThread(request, "stagecast-backend").start();
+        try {
+            return request.get(LONGEST_FETCH_MS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw asException(Objects.requireNonNull(e.getCause()));
+        } finally {
+            request.cancel(true);
+        }
+    }
+
+    /** An application's code throws errors too, as when its native library is missing. */
+    static Exception asException(Throwable thrown) {
+        return thrown instanceof Exception exception ? exception : new ExecutionException(thrown);
     }
 
     void connect(Connect connect, String token) {

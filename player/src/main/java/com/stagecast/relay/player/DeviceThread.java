@@ -34,9 +34,9 @@ final class DeviceThread {
     private void run(Work work, Consumer<Exception> onFailure) {
         try {
             work.runWhile(() -> running);
-        } catch (IOException | RuntimeException e) {
+        } catch (Exception | Error e) {
             if (running) {
-                onFailure.accept(e);
+                onFailure.accept(Control.asException(e));
             }
         }
     }

@@ -183,6 +183,7 @@ public final class Player implements AutoCloseable {
 
     private void stop() {
         control.stopFetching();
+        tokenIsUntried = false; // it may expire before the player resumes
         if (device != null) {
             device.stop();
             device = null;

@@ -26,10 +26,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -147,6 +152,57 @@ class PlayerEndToEndTest {
 
         assertThat(fan.cause).isEqualTo(Cause.FAILED);
         assertThat(fan.failure).contains("not a signed JWT");
+    }
+
+    @Test
+    void aPlayerEndsAndSaysWhyIfItsDeviceOrItsSourceThrowsAnError() throws Exception {
+        CompletableFuture<Exception> failure = new CompletableFuture<>();
+        AudioOutput.Opener unlinked = () -> {
+            throw new UnsatisfiedLinkError("no oboe");
+        };
+        started.push(Player.start(dir.relayUrl(), PlayerEndToEndTest::hang, unlinked, new PlayerEvents() {
+            @Override
+            public void onFailure(Exception cause) {
+                failure.complete(cause);
+            }
+        }));
+        Phone fan = new Phone(() -> {
+            throw new NoClassDefFoundError("no backend");
+        });
+
+        assertThat(failure.get(10, TimeUnit.SECONDS)).hasMessageContaining("no oboe");
+        await(() -> fan.state == ListenerState.ENDED);
+        assertThat(fan.failure).contains("no backend");
+    }
+
+    @Test
+    void aPlayerWhoseSourceHangsSaysSoAndAsksAgain() throws Exception {
+        openRoom("hung", "ann", LOW_HZ);
+        AtomicInteger calls = new AtomicInteger();
+        TokenSource good = token("hung", "fan", Access.LISTENER);
+
+        Phone fan = new Phone(() -> calls.incrementAndGet() == 1 ? hang() : good.fetch());
+
+        fan.awaitNote(LOW_HZ);
+        assertThat(fan.causes).startsWith(Cause.UNREACHABLE);
+    }
+
+    @Test
+    void aPlayerWhoseServerIsKilledIsSilentForUnder500Ms() throws Exception {
+        openRoom("crash", "ann", LOW_HZ);
+        Phone fan = new Phone(token("crash", "fan", Access.LISTENER));
+        await(() -> fan.tuner.blocksOf(LOW_HZ) > 300);
+        Matcher server = Pattern.compile("cell-1-\\d").matcher(operator.run("room", "listeners", "crash"));
+        assertThat(server.find()).isTrue();
+        String pid = Files.readString(dir.path().resolve("run/" + server.group() + ".pid"));
+        ProcessHandle process = ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow();
+        started.push(() -> operator.run("up"));
+        fan.tuner.notes.clear();
+
+        assertThat(process.destroyForcibly()).isTrue();
+
+        await(() -> fan.tuner.blocksOf(LOW_HZ) > 200);
+        assertThat(fan.tuner.notes).filteredOn(hz -> hz != LOW_HZ).hasSizeLessThan(50);
     }
 
     @Test
@@ -289,6 +345,11 @@ class PlayerEndToEndTest {
         };
     }
 
+    private static String hang() {
+        new Semaphore(0).acquireUninterruptibly();
+        throw new AssertionError();
+    }
+
     private static void await(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Thread.sleep(20);
@@ -327,6 +388,7 @@ class PlayerEndToEndTest {
     private final class Phone implements PlayerEvents {
         final Tuner tuner = new Tuner();
         final List<String> names = new CopyOnWriteArrayList<>();
+        final List<Cause> causes = new CopyOnWriteArrayList<>();
         final AtomicInteger devicesOpen = new AtomicInteger();
         volatile ListenerState state = ListenerState.JOINING;
         volatile Cause cause = Cause.NONE;
@@ -348,6 +410,7 @@ class PlayerEndToEndTest {
         @Override
         public void onState(ListenerState newState, Cause why) {
             cause = why;
+            causes.add(why);
             state = newState;
         }
 

@@ -61,17 +61,19 @@ final class Decoder {
         }
     }
 
-    void conceal(int samples) {
+    /** The last sound of a turn fades out within these samples. */
+    void conceal(int samples, boolean endsTurn) {
+        int pace = endsTurn ? FADE_OUT / samples : 1;
         int from = pcm.samples;
         if (fadeLeft == 0 || !add(null, samples, false)) {
             Arrays.fill(pcm.values, from * Pcm.CHANNELS, (from + samples) * Pcm.CHANNELS, (short) 0);
             pcm.samples += samples;
         }
         for (int at = from * Pcm.CHANNELS; at < pcm.samples * Pcm.CHANNELS; at++) {
-            int left = Math.max(0, fadeLeft - (at / Pcm.CHANNELS - from));
+            int left = Math.max(0, fadeLeft - pace * (at / Pcm.CHANNELS - from));
             pcm.values[at] = (short) (pcm.values[at] * left / FADE_OUT);
         }
-        fadeLeft = Math.max(0, fadeLeft - samples);
+        fadeLeft = Math.max(0, fadeLeft - pace * samples);
     }
 
     /** The next sound has nothing to do with the last. */

@@ -15,15 +15,18 @@ public final class JitterBuffer {
     private static final int BLOCK = Pcm.samplesIn(10 * Timing.MS);
     private static final long HALF_BLOCK_NS = Pcm.nsOf(BLOCK / 2);
 
-    /** A frame is aimed this far ahead of its expiry, since it starts only about when it is due. */
-    private static final long BEFORE_EXPIRY_NS = 30 * Timing.MS;
+    /** A frame is decoded up to a block sooner or later than it is due, on top of what stretching leaves alone. */
+    private static final long SLACK_NS = Pcm.nsOf(BLOCK);
 
-    private final Playout playout = new Playout();
+    /** With the slack, it hides a failover on a near link. */
+    private static final long RESERVE_NS = 50 * Timing.MS;
+
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final DeviceClock clock = new DeviceClock();
     private final Pcm pcm = new Pcm();
     private final Decoder decoder = new Decoder(pcm);
 
+    private Playout playout = new Playout(RESERVE_NS);
     private @Nullable Frame last;
     private long madeUpSinceLastNs;
     private long recoveredSinceLastNs;
@@ -45,8 +48,9 @@ public final class JitterBuffer {
         dropExpired(nowNs);
         long dueNs = playout.schedule(frame, nowNs);
         if (dueNs != Playout.MISSED) {
-            long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - BEFORE_EXPIRY_NS;
-            waiting.add(new Waiting(frame, Math.min(dueNs, latestNs)));
+            long slackNs = SLACK_NS + clock.leadNs();
+            long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - slackNs - 2 * Stretch.TOLERANCE_NS;
+            waiting.add(new Waiting(frame, Math.min(dueNs + slackNs, latestNs)));
         }
     }
 
@@ -64,15 +68,16 @@ public final class JitterBuffer {
             } else if (earlyNs < HALF_BLOCK_NS) {
                 playNext(nowNs);
             } else if (next == null || !recoverBefore(next.frame, earlyNs)) {
-                decoder.conceal(BLOCK);
+                decoder.conceal(BLOCK, turnEndsBy(nowNs + Pcm.nsOf(pcm.samples + BLOCK)));
                 madeUpSinceLastNs += Pcm.nsOf(BLOCK);
             }
         }
         pcm.takeInto(block);
     }
 
-    /** Drops all that has not been played. */
+    /** Drops all that has not been played, and what it has learnt of the link. */
     public synchronized void clear() {
+        playout = new Playout(RESERVE_NS);
         waiting.clear();
         last = null;
         dropSound();
@@ -80,6 +85,10 @@ public final class JitterBuffer {
 
     public synchronized SoundStats stats() {
         return new SoundStats(playedNs, recoveredNs, concealedNs, delayNs);
+    }
+
+    private boolean turnEndsBy(long atNs) {
+        return last != null && last.lifeUs() < Frame.FULL_LIFE_US && last.hasExpired(atNs);
     }
 
     private void dropSound() {

@@ -6,6 +6,8 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.github.jaredmdobson.concentus.OpusApplication;
 import io.github.jaredmdobson.concentus.OpusEncoder;
@@ -54,6 +56,51 @@ class JitterBufferTest {
 
         assertThat(show.flaws()).isEmpty();
         assertThat(show.buffer.stats().concealedNs()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 10, 14})
+    void aDeviceThatTakesManyBlocksAtOnceIsNotStarvedOnAnUnevenLink(int blocks) {
+        send(1000, i -> (i % 13 == 3 ? 100 : 20) * MS);
+        show.play(2 * SECOND, 10 * MS * blocks, blocks);
+        long learningNs = show.buffer.stats().concealedNs();
+
+        show.play(17 * SECOND, 10 * MS * blocks, blocks);
+
+        assertThat(show.buffer.stats().concealedNs()).isEqualTo(learningNs);
+    }
+
+    @Test
+    void aPhoneWhoseClockStoodStillInItsSleepResumesWithItsUsualDelay() {
+        send(50, i -> 20 * MS);
+        show.play(SECOND + 10 * MS);
+        show.buffer.clear();
+
+        for (int i = 50; i < 150; i++) {
+            show.send(retold(i, 1, 1000 + i, Frame.FULL_LIFE_US, frame(i).payload()), 20 * MS);
+        }
+        show.play(2 * SECOND);
+
+        assertThat(show.longestDelayNs).isLessThan(110 * MS);
+    }
+
+    @Test
+    void aTurnSoundsUntilItsDeadlineAndNothingOfItInTheNext() {
+        long deadlineNs = 2 * SECOND;
+        Encoder quiet = new Encoder();
+        for (int i = 0; i < 150; i++) {
+            int lifeUs = (int) Math.min(Frame.FULL_LIFE_US, (deadlineNs - i * FRAME_NS) / 1000);
+            show.send(
+                    lifeUs > 0
+                            ? retold(i, 1, i, lifeUs, frame(i).payload())
+                            : retold(i, 2, i, Frame.FULL_LIFE_US, quiet.encode(Encoder.newBlock())),
+                    20 * MS);
+        }
+
+        show.play(3 * SECOND);
+
+        assertThat(show.flaws().get(0)).isBetween(200, 201);
+        assertThat(show.peaks.subList(202, 300)).allMatch(peak -> peak < 10);
     }
 
     @Test
@@ -159,6 +206,13 @@ class JitterBufferTest {
             sums[i % 2] += Math.abs(block[i]);
         }
         assertThat(sums[0]).isGreaterThan(20 * sums[1]);
+    }
+
+    /** A frame that was captured at its number's time, and has this place in its take. */
+    private static Frame retold(int number, long grant, int place, int lifeUs, byte[] payload) {
+        long mediaUs = place * FRAME_NS / 1000;
+        long captureNs = frame(number).captureNs();
+        return new Frame(grant, place + 1, false, mediaUs, Encoder.PACKET_US, captureNs, lifeUs, Lane.A, 1, payload);
     }
 
     private void send(int frames, IntToLongFunction delayNs) {

@@ -109,6 +109,7 @@ public final class ClientLoop<M extends Machine> implements Env {
     /** For the loop's thread. Tunnels and translated addresses belong to the network that they were made on. */
     public void forgetNetwork() {
         fallback.dropTunnels();
+        fallback.reachability.onNewNetwork();
         udp.forgetPaths();
     }
 

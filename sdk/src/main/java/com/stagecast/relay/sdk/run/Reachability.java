@@ -70,6 +70,12 @@ final class Reachability {
         of(from).onAnswered();
     }
 
+    /** What another network let through says nothing of this one, which gets as long to answer as at the start. */
+    void onNewNetwork() {
+        ofAll.hasAnswered = false;
+        destinations.values().forEach(each -> each.hasAnswered = false);
+    }
+
     /** The platform has said whether it has a way to any of the destination's addresses. */
     void onSent(Address to, boolean hasRoute) {
         of(to).hasNoRoute = !hasRoute;

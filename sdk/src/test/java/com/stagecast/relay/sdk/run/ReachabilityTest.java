@@ -69,6 +69,16 @@ class ReachabilityTest {
         assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
     }
 
+    @Test
+    void aNewNetworkThatBlocksUdpIsFoundOutInHalfASecond() {
+        askBoth(1000, true);
+
+        reachability.onNewNetwork();
+        askBoth(600, false);
+
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isTrue();
+    }
+
     private void askBoth(int durationMs, boolean oneAnswers) {
         for (int passedMs = 0; passedMs < durationMs; passedMs += 100) {
             reachability.onAsked(LIVE, nowNs);

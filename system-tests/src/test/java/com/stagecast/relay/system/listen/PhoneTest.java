@@ -242,6 +242,20 @@ class PhoneTest {
     }
 
     @Test
+    void aPhoneThatIsToldOfItsNewAddressWaitsOnlyTwoRoundTripsAndAFrame() {
+        Show show = new Show(1, 2, 5);
+        Phone phone = show.seat(1, 40).getFirst();
+
+        for (int change = 0; change < 5; change++) {
+            phone.rebind();
+            phone.process.post(phone.machine::networkChanged);
+            show.run(2013);
+        }
+
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(2 * 40 + 25);
+    }
+
+    @Test
     void aNewAddressIsAsQuickWithNoStandby() {
         Show show = new Show(1, 1, 5);
         show.fixBundle(3);

@@ -1,6 +1,7 @@
 package com.stagecast.relay.system.network;
 
 import static com.stagecast.relay.system.network.TwoHosts.names;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.testing.RealTime;
@@ -9,6 +10,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The SDK on networks that lack an IP family, or pass only some of their traffic, against a real cluster. */
 @RealTime
@@ -17,6 +20,7 @@ class AnyNetworkTest {
     private static final String IPV6 = names("2001:db8::N");
     private static final String GET_IPV4 = "ip addr add 198.18.0.9/24 dev radio\n";
     private static final String GET_IPV6 = "ip addr add 2001:db8::9/64 dev radio nodad\n";
+    private static final String CHANGE_ADDRESS = "ip -4 addr flush dev radio; ip addr add 198.18.0.10/24 dev radio";
 
     @AutoClose
     private TwoHosts hosts;
@@ -105,6 +109,28 @@ class AnyNetworkTest {
         hosts.drop("meta l4proto udp");
 
         hosts.assertAppHears(100);
+        hosts.assertDropped("udp");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tcp", "udp"})
+    void aPlayerAndAMicrophoneThatAreToldOfANewAddressAreSilentForUnder500Ms(String blocked) throws Exception {
+        hosts.startCluster(IPV4);
+        hosts.onPhone(GET_IPV4);
+        hosts.drop("meta l4proto " + blocked);
+        hosts.startPlayer(IPV4);
+
+        assertThat(hosts.silenceMsThrough(CHANGE_ADDRESS)).isLessThan(500);
+    }
+
+    @Test
+    void aPlayerAndAMicrophoneThatAreToldOfANetworkWithoutUdpAreSilentForUnder1500Ms() throws Exception {
+        hosts.startCluster(IPV4);
+        hosts.onPhone(GET_IPV4);
+        hosts.drop("ip saddr 198.18.0.10 meta l4proto udp");
+        hosts.startPlayer(IPV4);
+
+        assertThat(hosts.silenceMsThrough(CHANGE_ADDRESS)).isLessThan(1500);
         hosts.assertDropped("udp");
     }
 

@@ -23,11 +23,15 @@ import javax.net.ssl.SSLContext;
 final class PhoneSide {
     private PhoneSide() {}
 
-    public static void main(String[] args) throws Exception {
+    static void trustClusterIn(String folder) throws Exception {
         SslContextBuilder trust = SslContextBuilder.forClient()
-                .trustManager(Path.of(args[0], "ca.pem").toFile());
+                .trustManager(Path.of(folder, "ca.pem").toFile());
         SSLContext.setDefault(
                 ((JdkSslContext) trust.sslProvider(SslProvider.JDK).build()).context());
+    }
+
+    public static void main(String[] args) throws Exception {
+        trustClusterIn(args[0]);
         String url = Files.readString(Path.of(args[0], "relay.url")).strip();
         Semaphore heard = new Semaphore(0);
         long begunNs = System.nanoTime();

@@ -69,6 +69,19 @@ final class TwoHosts implements AutoCloseable {
         app = java(handset, hostsFile, PhoneSide.class, dir(), token);
     }
 
+    /** Returns once it plays. */
+    void startPlayer(String hostsFile) throws IOException {
+        app = java(handset, hostsFile, PlayerSide.class, dir(), token);
+        assertThat(ask(app, "")).containsOnlyDigits();
+    }
+
+    /** Runs one line of commands on the phone, and tells its player and its microphone that the network has changed. */
+    int silenceMsThrough(String change) throws IOException {
+        int silenceMs = Integer.parseInt(ask(app, change));
+        System.out.println("silent for " + silenceMs + " ms");
+        return silenceMs;
+    }
+
     /** The network loses what the phone sends that matches, in the words of nftables. */
     void drop(String match) throws Exception {
         inCloud("nft add rule inet way in iifname uplink " + match + " counter drop");
