@@ -60,3 +60,10 @@ The aim of 20 s was missed. All players come at once, each with a TLS connection
 These ran on a virtual EPYC of 32 cores, with six benchmarks side by side, and three for 0.3.0. In the first two rounds its cores often waited for their host, so only the third compares with 0.3.0.
 The higher thresholds gained nothing there: 64, 60 and 52 s. What is left is cold Java code: even with no optimising compiler a join costs about four times its curves.
 A server that has been running for a while was not measured.
+
+## The API's port
+
+The lower priority of TLS threads at first applied to the API too, where nothing is gained by it. It now applies only to a voice server's port.
+The fear was that a busy node would starve a backend's new connections, and that was not seen. A registry shared one core with three busy loops, on a busy machine, and 32 clients made a connection for each call.
+In two runs each, it took 250 and 309 a second at nice 8, and 265 and 292 at nice 0. With an RSA certificate it took 101 and 112, and 119 and 138. No call failed.
+Audio threads at nice -15 would press harder, but that machine did not allow them.

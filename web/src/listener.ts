@@ -45,6 +45,8 @@ export class Listener extends Keeper {
   #turn: number;
   /** Where it last got in, and as whom. */
   #seat: { url: string; room: string; participant: string } | undefined;
+  /** The resumption that it began from, so that a second reload in an outage loses nothing. */
+  #restoring: string;
   #dialled = "";
   #entered = "";
   #unfedSinceMs: number | undefined;
@@ -56,6 +58,7 @@ export class Listener extends Keeper {
     const restored = readResumption(options.restoring ?? "");
     super(new Admission(options.token, restored), { spreadMs: SPREAD_MS, quietAttempts: urls.length }, options);
     this.#onStream = options.onStream;
+    this.#restoring = restored ? (options.restoring ?? "") : "";
     this.#urls = urls;
     this.#transports = new Transports(options.transport, urls.length);
     if (restored?.udpBlocked) this.#transports.beginBySocket();
@@ -66,11 +69,12 @@ export class Listener extends Keeper {
 
   /**
    * A text for the option `restoring`. It is good for at least three minutes, so save it with a status now and then, and
-   * when the page is hidden. Keep it as secret as the token. It is empty before the first join.
+   * when the page is hidden. Keep it as secret as the token. Before the first join it is the restored text, or empty.
    */
   resumption(): string {
     const { receipt } = this.admission;
-    return receipt && this.#seat ? writeResumption({ ...this.#seat, receipt, udpBlocked: this.udpBlocked }) : "";
+    if (!receipt || !this.#seat) return this.#restoring;
+    return writeResumption({ ...this.#seat, receipt, udpBlocked: this.udpBlocked });
   }
 
   /**
@@ -82,6 +86,7 @@ export class Listener extends Keeper {
     this.#onStream = events.onStream;
     this.#turn = Math.max(0, this.#urls.indexOf(this.#entered));
     this.#seat = undefined;
+    this.#restoring = "";
     this.#gate = new Gate(performance.now());
   }
 

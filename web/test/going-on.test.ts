@@ -106,3 +106,20 @@ test("only the last of several quick changes of room counts, and none after clos
   await page.evaluate((token) => probe.changeRoom(token), tokens[0] ?? "");
   assert.equal(await page.evaluate(() => probe.listener?.state), "ended");
 });
+
+test("a restored listener that is saved again before it has got in keeps what it was given", async (t) => {
+  const token = await tokenFor(await studio.room());
+  const page = await studio.page(t);
+  const restoring = await join(page, { token });
+
+  const saved = await page.evaluate(
+    (given) => {
+      probe.listen(given);
+      const before = probe.listener?.resumption();
+      probe.changeRoom(given.token);
+      return [before, probe.listener?.resumption()];
+    },
+    { url, token, restoring },
+  );
+  assert.deepEqual(saved, [restoring, ""]);
+});

@@ -46,3 +46,10 @@ test("a listener whose path falls silent comes back by WebSocket, and then retur
   transports.onConnected("websocket");
   assert.equal(transports.next, "webrtc");
 });
+
+test("a restored listener that cannot decode a socket's audio tries WebRTC before it gives up", () => {
+  const transports = new Transports(undefined, 2);
+  transports.beginBySocket();
+  const tried = after(transports, "unsupported_browser", "udp_blocked", "unsupported_browser");
+  assert.deepEqual(tried, ["webrtc", "websocket", "websocket"]);
+});
