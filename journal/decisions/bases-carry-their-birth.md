@@ -15,7 +15,13 @@ Only the last was built.
 - **Put the cluster clock's second into the base's low bits,** with a bit for "given out while the registry was away". Every speaker and every checkpoint already keeps the base.
 
 The time decides only if one of the two bases has that bit, and only between different seconds. So a wrong clock cannot disturb an ordinary change of device.
-The stamp wraps after 24 days; a device that is just that old falls back to the order of the steps.
+The stamp wraps after 24 days. A device that follows one of 23 to 24 days takes over its stamp, so their steps decide.
+
+## Wrong clocks
+
+The first version did let a wrong clock disturb a change of device while the registry was down. A broker that has restarted then has only its own wall clock. With one lane's clocks 5 s ahead or 60 s behind,
+the new device looked the older, and was ended. Now a new source is never stamped earlier than the one that it follows, and a stamp up to a day ahead counts as new.
+A broker whose neighbours outvote its clock repeats the last stamp, and goes by the steps alone.
 
 ## What it cost
 

@@ -10,12 +10,20 @@ final class BaseStamp {
     /** 24 days, in a quarter of a step. */
     private static final long SECONDS = Checkpoint.STEP / 8;
 
+    /** A stamp that is up to a day ahead comes from a clock that is ahead, and not from 23 days ago. */
+    private static final long MOST_AHEAD_S = 24 * 60 * 60;
+
     private BaseStamp() {}
 
-    /** For a source that has this base so far, or 0. */
-    static long of(long formerBase, boolean isUnfiled, long nowS) {
-        long beganS = formerBase == 0 ? nowS % SECONDS : beganS(formerBase);
-        return 2 * beganS + (isUnfiled ? 1 : 0);
+    /** For a source that has this base or stamp so far. */
+    static long of(long former, boolean isUnfiled) {
+        return 2 * beganS(former) + (isUnfiled ? 1 : 0);
+    }
+
+    /** For a new source. Whatever the clocks say, it did not begin before the one that it follows, which has this base, or 0. */
+    static long after(long lastBase, long nowS, boolean trustsClock) {
+        long now = 2 * Math.floorMod(nowS, SECONDS);
+        return lastBase == 0 || (trustsClock && ageS(now, nowS) < ageS(lastBase, nowS)) ? now : lastBase;
     }
 
     /** Whether the first base's source is the later one, whatever their steps. */
@@ -23,9 +31,8 @@ final class BaseStamp {
         return base != 0 && (base % 2 == 1 || other % 2 == 1) && ageS(base, nowS) < ageS(other, nowS);
     }
 
-    /** Another broker's clock may be in the next second. */
     private static long ageS(long base, long nowS) {
-        return Math.floorMod(nowS + 1 - beganS(base), SECONDS);
+        return Math.floorMod(nowS + MOST_AHEAD_S - beganS(base), SECONDS);
     }
 
     private static long beganS(long base) {

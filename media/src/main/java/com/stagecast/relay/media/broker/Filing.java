@@ -99,6 +99,11 @@ final class Filing {
         return mesh.clock().nowMs() / 1000;
     }
 
+    /** While the registry is down, a broker that has restarted has only its own wall clock. */
+    boolean trustsClock() {
+        return mesh.wallClocks().isOwnTrusted();
+    }
+
     Lane lane() {
         return self.lane();
     }

@@ -89,12 +89,15 @@ final class Numbering {
     /** One lane's bases are even steps and the other's odd, so two sources never get the same. A step is left clear. */
     long nextBase(long formerBase) {
         long steps = known.sequence() / Checkpoint.STEP + 2;
+        long former = formerBase != 0
+                ? formerBase
+                : BaseStamp.after(known.application().base(), filing.nowS(), filing.trustsClock());
         return (steps + ((steps ^ filing.lane().ordinal()) & 1)) * Checkpoint.STEP
-                + BaseStamp.of(formerBase, !isRead() || !filing.expectsAnswers(), filing.nowS());
+                + BaseStamp.of(former, !isRead() || !filing.expectsAnswers());
     }
 
     boolean overrules(long base, long other) {
-        return BaseStamp.overrules(base, other, filing.nowS());
+        return filing.trustsClock() && BaseStamp.overrules(base, other, filing.nowS());
     }
 
     void add(Checkpoint news) {

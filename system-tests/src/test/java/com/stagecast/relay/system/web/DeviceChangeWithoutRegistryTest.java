@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A speaker without the floor changes device while the registry is down, at brokers that have restarted since. */
@@ -83,6 +85,28 @@ class DeviceChangeWithoutRegistryTest {
         startRegistry();
 
         assertOnlyTheNewOneIsLeft();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A, 5", "B, 5", "A, -60", "B, -60", "A, 7200", "B, 7200", "A, -40000000", "B, -40000000"})
+    void eachNewDeviceReplacesTheLastThoughOneLanesClocksAreWrong(Lane lane, long wrongByS) throws IOException {
+        studio = new Studio(1);
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        restartBrokers();
+        studio.cluster.nodes(Role.BROKER).stream()
+                .filter(broker -> broker.node().lane() == lane)
+                .forEach(broker -> broker.process().stepWallClock(wrongByS * 1000));
+        current = studio.new App('O', SpeakerOptions.DEFAULT);
+        studio.run(8000);
+
+        for (int i = 0; i < 4; i++) {
+            old = current;
+            current = studio.new App('N', SpeakerOptions.DEFAULT);
+            studio.run(8000);
+
+            assertThat(current.ended).as("the new device's end").isNull();
+            assertThat(old.ended).isEqualTo(Reason.REPLACED);
+        }
     }
 
     /** Earlier devices put the old one's base above any that a broker which has forgotten them gives out. */
