@@ -66,4 +66,4 @@ A server that has been running for a while was not measured.
 The lower priority of TLS threads at first applied to the API too, where nothing is gained by it. It now applies only to a voice server's port.
 The fear was that a busy node would starve a backend's new connections, and that was not seen. A registry shared one core with three busy loops, on a busy machine, and 32 clients made a connection for each call.
 In two runs each, it took 250 and 309 a second at nice 8, and 265 and 292 at nice 0. With an RSA certificate it took 101 and 112, and 119 and 138. No call failed.
-Audio threads at nice -15 would press harder, but that machine did not allow them.
+Audio threads at nice -15 would press harder, and were not tried.

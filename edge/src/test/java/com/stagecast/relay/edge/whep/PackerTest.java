@@ -47,7 +47,7 @@ class PackerTest {
     }
 
     @Test
-    void passesOnAtOnceWhatIsNotOpusOfItsDuration() {
+    void sendsAloneWhatIsNotOpusOfItsDuration() {
         add(frame(0, new byte[] {0x79, 1}), frame(1, new byte[] {0x70, 1}), frame(3, new byte[0]));
 
         assertThat(runs()).hasToString("[[0], [1], [3]]");

@@ -57,6 +57,34 @@ class WhepShardsTest {
         show.assertSafe();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void noShardThatWakesAfterAHandOffSendsTheLastHolder(long seed) throws Exception {
+        start(seed, seed % 2 == 0 ? 1 : 3);
+        Random random = new Random(seed);
+
+        for (int i = 0; i < 8; i++) {
+            int from = show.packets.size();
+            String next = i % 2 == 0 ? "ben" : "ana";
+            long inNs = random.nextLong(150 * Timing.MS);
+            show.cluster.world().after(inNs, () -> shards.forEach(SimProcess::pause));
+            show.cluster
+                    .world()
+                    .after(inNs + random.nextLong(600 * Timing.MS), () -> shards.forEach(SimProcess::resume));
+            show.run(80);
+            show.cluster.ok(new Write.GrantFloor(Show.ROOM, next));
+            show.run(1500);
+
+            String initial = next.substring(0, 1);
+            assertThat(show.packets.stream()
+                            .skip(from)
+                            .map(Show.Packet::speakers)
+                            .dropWhile(who -> !who.equals(initial)))
+                    .containsOnly(initial);
+        }
+        show.assertSafe();
+    }
+
     @Test
     void aShardThatWakesAfterARemovalSendsTheRemovedPlayerNothing() throws Exception {
         start(1, 1);
