@@ -25,6 +25,7 @@ A room moves only to a spare in its broker's region. The catalog does not keep t
 - My first rule let the spare take any deposed broker's slot. An overloaded broker misses six probes now and then, so its rooms followed the final onto both spares. Asking the bridges did no better, since their pings are lost too. The second rule waited for 5 s of silence.
   With no second spare, a dead broker's small rooms then ran on one lane for 6.5 s and not 2.1 s, and a broker that answered the registry but reached no cell was never replaced.
   Bridges now also report the brokers from which anything comes. A full link loses pings but delivers plenty else, so a broker that no bridge hears is dead or cut off, and the spare takes over within 2.5 s.
+- A slot's last holder may always have it back. Otherwise a lane's last broker, paused and deposed from its standard slot, kept only its main slot, and the other stayed vacant for good.
 - A main room that has its slot to itself does not move.
 - Brokers already learn each room's audience from the cells' subscriptions, so they report large rooms. Counting at the registry would page through every room of every cell.
 

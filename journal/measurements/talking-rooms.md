@@ -14,7 +14,9 @@ The machine was a virtual one with 32 AMD EPYC cores, on a shared host. These ru
 
 One earlier run with 5,000 rooms, on a broker that had the whole load while it was cold, delivered 66%. On this one lane the median latency rose from 5 ms to about 20, because speakers serve the lanes in turn.
 
-A spare on one core took 9.3, 6.3 and 4.5 s to carry all of 2,500 rooms. It has never forwarded a frame, so its key exchanges and its compiler probably compete with 60,000 datagrams a second; I did not profile it.
+A spare on one core took 9.3, 6.3 and 4.5 s to carry all of 2,500 rooms. It has never forwarded a frame.
+In one run of 6.9 s on four cores of a busy machine, its first 3.5 s of work went to the cold broker thread (1.7 s), the compilers (1.0 s) and the key exchanges (0.2 s).
+The benchmark's own speakers, which make all 2,500 key exchanges in one process, fell 2.7 s behind in that run, so part of the figure is the benchmark's.
 On a busy machine, 1,000 rooms took 2.3 s, as 100 did.
 
 ## A finals night

@@ -122,6 +122,23 @@ class MainRoomTest {
     }
 
     @Test
+    void aLanesLastBrokerGetsBothOfItsSlotsBackAfterAPause() {
+        openSmallRooms(1);
+        stage.cluster.ok(new Write.CreateRoom("semi", Tier.MAIN));
+        stage.run(8 * SECOND);
+        stage.cluster.fleet().kill(stage.broker(Lane.A));
+        stage.run(8 * SECOND);
+        SimNode last = stage.cluster.node(brokersOf("semi").getFirst());
+
+        last.process().pause();
+        stage.cluster.ok(new Write.GrantFloor("small0", "guest"));
+        last.process().resume();
+        stage.run(3 * SECOND);
+
+        assertThat(brokersOf("small0").getFirst()).isEqualTo(last.node().name());
+    }
+
+    @Test
     void aSmallRoomsHolderWhoReachesOneBrokerDoesNotKeepAMainRoomThere() {
         Address host = openSmallRooms(1).getFirst().device.address();
         Address unreached = stage.broker(Lane.B).addressOf(Role.BROKER);

@@ -54,7 +54,9 @@ final class Successors {
         return catalog.nodes(Role.BROKER).stream()
                 .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
                 .filter(node -> brokers.steadyNs(node.name()) >= steadyNs && !coverage.isCutOff(node))
-                .filter(node -> mayJoinMainRooms || !hasOnlyMainRooms(node))
+                .filter(node -> mayJoinMainRooms
+                        || !hasOnlyMainRooms(node)
+                        || (last != null && node.name().equals(last.node().name())))
                 .min(Comparator.<Node, Boolean>comparing(node -> node.drainByMs() != 0)
                         .thenComparing(this::sharesMachine)
                         .thenComparingInt(node -> roomsInOneRegion(slot, node))
