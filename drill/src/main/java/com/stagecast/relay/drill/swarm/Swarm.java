@@ -182,6 +182,8 @@ public final class Swarm extends Loop {
         }
         if (drained) {
             runChores();
+        } else if (!chores.isEmpty()) { // A short backlog that never ends shows in no lag.
+            worstChoreWaitNs.accumulateAndGet(nowNs() - chores.element().askedNs(), Math::max);
         }
         refused.add(wire.flush());
         long endNs = nowNs();

@@ -75,6 +75,43 @@ class SwarmTest {
         }
     }
 
+    @Test
+    void workThatABacklogNeverLetsRunCountsAsWaiting() throws Exception {
+        try (Swarm swarm = new Swarm("behind", new NeverEmpty())) {
+            swarm.post(() -> swarm.inSpareTime(() -> {}));
+            for (int turn = 0; turn < 3; turn++) {
+                swarm.ask(() -> 0).join();
+            }
+
+            assertThat(swarm.takeWorstSpareTimeWaitNs()).isPositive();
+        }
+    }
+
+    private static final class NeverEmpty implements Wire {
+        @Override
+        public Place place(Receiver receiver) {
+            return new Place(0, LOOPBACK);
+        }
+
+        @Override
+        public boolean receive(Receiver receiver) {
+            return false;
+        }
+
+        @Override
+        public int send(Place from, Address to, byte[] datagram, int length) {
+            return 0;
+        }
+
+        @Override
+        public long drops() {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
+    }
+
     private static String allowedCores() {
         try (Stream<String> status = Files.lines(Path.of("/proc/thread-self/status"))) {
             return status.filter(line -> line.startsWith("Cpus_allowed_list:"))
