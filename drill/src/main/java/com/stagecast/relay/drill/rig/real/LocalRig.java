@@ -33,8 +33,11 @@ public final class LocalRig extends RealRig {
     /** At 50 datagrams a second and up to 20 microseconds each, these leave a thread half of its time for handshakes. */
     private static final int LISTENERS_PER_SHARD = 400;
 
-    private LocalRig(Parts parts, Director director) throws IOException {
+    private final VoiceSetup voice;
+
+    private LocalRig(Parts parts, Director director, VoiceSetup voice) throws IOException {
         super(parts, director);
+        this.voice = voice;
     }
 
     /** Starts the scenario's cluster in an empty folder, and returns when it is ready. Call it on the director. */
@@ -71,7 +74,7 @@ public final class LocalRig extends RealRig {
         Runnable stop = fleet::close;
         try {
             layout.nodes().forEach(fleet::start);
-            LocalRig rig = new LocalRig(new Parts(layout, fleet, dir, dir.apiUrls(), scenario.seed()), director);
+            LocalRig rig = new LocalRig(new Parts(layout, fleet, dir, dir.apiUrls(), scenario.seed()), director, premises.voice());
             stop = rig::close;
             rig.found();
             rig.awaitReady(fleet, director);
@@ -141,6 +144,15 @@ public final class LocalRig extends RealRig {
                 swarm.keepTo(cores.get(i));
             }
         }
+    }
+
+    @Override
+    public List<String> troubles() {
+        List<String> all = new ArrayList<>(super.troubles());
+        if (voice.xdp()) {
+            all.addAll(VoiceSetup.fallbacks(usage()));
+        }
+        return all;
     }
 
     @Override

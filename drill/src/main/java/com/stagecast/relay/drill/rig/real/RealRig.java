@@ -122,7 +122,7 @@ public abstract class RealRig extends ClusterRig {
     }
 
     @Override
-    public final List<String> troubles() {
+    public List<String> troubles() {
         List<String> all = new ArrayList<>(super.troubles());
         all.addAll(fleet.troubles());
         shards.forEach(shard -> all.addAll(shard.troubles()));

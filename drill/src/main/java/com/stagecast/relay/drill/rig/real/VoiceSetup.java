@@ -7,6 +7,8 @@ import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import com.stagecast.relay.drill.rig.Usage;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +43,18 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
     }
 
     /** A server with one core or one queue has one sending thread. */
+    /** A server that cannot use AF_XDP sends by UDP, and a drill of AF_XDP must not pass on that. */
+    static List<String> fallbacks(Map<String, Usage> byNode) {
+        return byNode.entrySet().stream()
+                .filter(node -> {
+                    Map<String, Long> counters = node.getValue().counters();
+                    return 2 * counters.getOrDefault("voice.xdp_sent_total", 0L)
+                            < counters.getOrDefault("voice.audio_datagrams_total", 0L);
+                })
+                .map(node -> node.getKey() + " sent most of its audio by UDP, not through AF_XDP; its log says why")
+                .toList();
+    }
+
     VoiceTuning tuning(int sendThreads) {
         return new VoiceTuning(
                 framesPerDatagram, isPinned() || xdp ? 1 : sendThreads, xdp ? Network.SERVER_INTERFACE : "");
