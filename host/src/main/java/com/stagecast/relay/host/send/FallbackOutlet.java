@@ -24,8 +24,12 @@ final class FallbackOutlet implements Outlet {
     private final Socket socket;
     private final Counters counters;
     private final Outlet udp;
+
+    /** It outlives each self-test, since probes by UDP are still being answered when one fails. */
+    private final long udpProbeId;
+
     private Outlet inUse;
-    private @Nullable TestedXdp xdp;
+    private volatile @Nullable TestedXdp xdp;
     private boolean triesZeroCopy = true;
     private long openAtNs;
     private long retryNs = FIRST_RETRY_NS;
@@ -38,6 +42,15 @@ final class FallbackOutlet implements Outlet {
         udp = new UdpOutlet(socket, counters);
         inUse = udp;
         count(1);
+        udpProbeId = path.await(this::onUdpAnswer);
+    }
+
+    /** For any thread. */
+    private void onUdpAnswer() {
+        TestedXdp tested = xdp;
+        if (tested != null) {
+            tested.test.onAnswer(false);
+        }
     }
 
     @Override
@@ -64,6 +77,7 @@ final class FallbackOutlet implements Outlet {
 
     @Override
     public void close() {
+        path.forget(udpProbeId);
         udp.close();
         if (xdp != null) {
             xdp.close();
@@ -73,7 +87,7 @@ final class FallbackOutlet implements Outlet {
     private void open(long nowNs) {
         try {
             XdpOutlet outlet = XdpOutlet.open(path.device(socket.localAddress()), triesZeroCopy, socket, counters);
-            xdp = new TestedXdp(path, socket, outlet, udp);
+            xdp = new TestedXdp(path, socket, outlet, udp, udpProbeId);
             openAtNs = nowNs;
         } catch (IOException e) {
             retryLater(String.valueOf(e.getMessage()), nowNs);

@@ -16,14 +16,14 @@ final class TestedXdp implements SelfTest.Prober, AutoCloseable {
     private final long xdpId;
     private final long udpId;
 
-    TestedXdp(ShortestPath path, Socket socket, XdpOutlet outlet, Outlet udp) {
+    TestedXdp(ShortestPath path, Socket socket, XdpOutlet outlet, Outlet udp, long udpId) {
         this.path = path;
         this.socket = socket;
         this.outlet = outlet;
         this.udp = udp;
+        this.udpId = udpId;
         test = new SelfTest(this, path.witnesses, path.random.nextInt());
         xdpId = path.await(() -> test.onAnswer(true));
-        udpId = path.await(() -> test.onAnswer(false));
     }
 
     @Override
@@ -44,7 +44,6 @@ final class TestedXdp implements SelfTest.Prober, AutoCloseable {
     @Override
     public void close() {
         path.forget(xdpId);
-        path.forget(udpId);
         outlet.close();
     }
 }
