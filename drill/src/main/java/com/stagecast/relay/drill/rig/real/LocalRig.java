@@ -74,7 +74,8 @@ public final class LocalRig extends RealRig {
         Runnable stop = fleet::close;
         try {
             layout.nodes().forEach(fleet::start);
-            LocalRig rig = new LocalRig(new Parts(layout, fleet, dir, dir.apiUrls(), scenario.seed()), director, premises.voice());
+            LocalRig rig = new LocalRig(
+                    new Parts(layout, fleet, dir, dir.apiUrls(), scenario.seed()), director, premises.voice());
             stop = rig::close;
             rig.found();
             rig.awaitReady(fleet, director);

@@ -3,12 +3,12 @@ package com.stagecast.relay.drill.rig.real;
 import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.Jvm;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import com.stagecast.relay.drill.rig.Usage;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +42,6 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
         return xdp ? Network.veth(2 * servers) : Network.loopback();
     }
 
-    /** A server with one core or one queue has one sending thread. */
     /** A server that cannot use AF_XDP sends by UDP, and a drill of AF_XDP must not pass on that. */
     static List<String> fallbacks(Map<String, Usage> byNode) {
         return byNode.entrySet().stream()
@@ -55,6 +54,7 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
                 .toList();
     }
 
+    /** A server with one core or one queue has one sending thread. */
     VoiceTuning tuning(int sendThreads) {
         return new VoiceTuning(
                 framesPerDatagram, isPinned() || xdp ? 1 : sendThreads, xdp ? Network.SERVER_INTERFACE : "");

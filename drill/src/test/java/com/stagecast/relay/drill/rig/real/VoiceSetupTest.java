@@ -14,6 +14,9 @@ class VoiceSetupTest {
                 "sound", new Usage(Map.of("voice.audio_datagrams_total", 900L, "voice.xdp_sent_total", 890L), 0),
                 "fallen", new Usage(Map.of("voice.audio_datagrams_total", 900L), 0));
 
-        assertThat(VoiceSetup.fallbacks(byNode)).singleElement().asString().startsWith("fallen sent most of its audio by UDP");
+        assertThat(VoiceSetup.fallbacks(byNode))
+                .singleElement()
+                .asString()
+                .startsWith("fallen sent most of its audio by UDP");
     }
 }
