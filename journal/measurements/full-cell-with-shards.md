@@ -44,3 +44,9 @@ These hosts lost little time to their hypervisors, so part of the gain is theirs
 - `final-one-cell.toml` failed, and was not void. The worst listener got 94.9% (limit 99), and the rejoin took 5.6 s (limit 5). The worst gap was 475 ms, and the hand-off's silence 483 ms.
   The rig's trunks took up to 1.3 s, and servers left out 1.5 million deliveries because they took that for a full network. Most of the lost frames came while the registry's leader was down, which touches no audio.
   Outside the rejoin, only one voice host had trunks later than 250 ms, in 12 periods. So one slow machine may explain the worst listener, and its listeners did not move away.
+
+### Where the slowest 200 waited
+
+- **By token,** all waited for a seat, and not for audio. They are spread evenly over the servers and over the listeners' hosts, so no slow machine explains them.
+  Servers turned away 810,000 tries, and were idle while these listeners were still out. That points to the retry delays: the queue takes only a second's work, and whoever is turned away stays away about as long again. This is inferred, not traced.
+- **By resumption, with half replaced,** 155 had their seat on one server and waited over half a second more for audio. Restored tickets pass by the queue, so nothing spreads them.
