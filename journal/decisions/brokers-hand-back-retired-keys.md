@@ -26,3 +26,11 @@ Only the last was built.
 - Waiting for *every* broker gains nothing: `cluster fence` must then be served, and a retired key could end the wait with it.
 
 So the list survives as long as a member or the first broker to answer has kept its disk. Both fixes' tests were seen to fail without them.
+
+## A removed cell that still runs
+
+A restore on real processes, from a backup older than a `remove-cell`, showed a fault of this. The restored catalog lists the cell's nodes, so they took the handed-back removals of each other for those of strangers.
+A voice server without a bridge of its own then shut out its bridges, on its disk, and no `add-node` could reach it again. Its `/readyz` said `ok`.
+
+Now a node that the catalog denies adopts no removals, like one that it does not list. The registry publishes bridges' removals last, so a voice server learns of its own first.
+Not to publish the removal of a listed node is simpler, but a node on a new disk would then trust it.

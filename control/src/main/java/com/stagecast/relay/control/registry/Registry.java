@@ -275,7 +275,9 @@ public final class Registry implements Machine, Operations {
             keys.tend(now, leading, proposer);
             if (state.restoreBarrier().isUp()) {
                 if (leading) {
-                    denials.republishLost(proposer); // ahead of the brokers' answers, which came with them
+                    if (lineage.isFollowedByABroker()) { // so the list is whole
+                        denials.republishLost(proposer); // ahead of the brokers' answers, which came with it
+                    }
                     restoreWatch.tend(now, proposer);
                     foundings.tend(proposer);
                 }

@@ -16,6 +16,7 @@ import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
+import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Slot;
@@ -101,6 +102,35 @@ class RecoveryTest {
         assertThat(state.catalog().removedParticipants())
                 .extracting(RemovedParticipant::participant)
                 .containsExactly("troll");
+    }
+
+    @Test
+    void aCellWhoseRemovalWasHandedBackAfterARestoreCanBeAddedAgain() throws IOException {
+        List<Node> cell = IntStream.range(20, 30)
+                .mapToObj(number -> node(number, number == 20 ? Role.BRIDGE : Role.VOICE, "north", Lane.A))
+                .toList();
+        cell.forEach(node -> apply(new Write.PutNode(node)));
+        run(context(BROKER));
+        List<Node> file = Stream.concat(NODES.stream(), cell.stream()).toList();
+        List<Mesh> meshes = cell.stream()
+                .map(this::context)
+                .map(own -> run(new NodeContext(own.env(), own.self(), own.keys(), file, (_, _) -> null)))
+                .toList();
+        world.runFor(3 * SECOND);
+
+        restore(snapshot(), null, List.of());
+        world.runFor(SECOND);
+        cell.forEach(node -> otherBroker.keys().denyList().add(new Denial(Denial.Kind.NODE, node.name(), 1, true)));
+        world.runFor(3 * SECOND);
+        assertThat(state.catalog().denials()).hasSameSizeAs(cell);
+
+        for (Node node : cell) {
+            UUID id = new UUID(0, world.random().nextLong());
+            state.apply(Command.toLogEntry(List.of(new Command.ChangeNodes(new Command.Call(0, id, 0, new Write.PutNode(node)), false))));
+        }
+        world.runFor(10 * SECOND);
+
+        assertThat(meshes).extracting(mesh -> mesh.catalog().version()).containsOnly(state.catalog().version());
     }
 
     @Test

@@ -64,9 +64,10 @@ final class Vetting {
 
     /** Copies the catalog's denials to the node's own list. */
     void onChange(CatalogFeed.Change change, Catalog catalog) {
-        if (change.entry() instanceof Denial denial) {
+        if (change.entry() instanceof Denial denial && !denial.name().equals(self)) {
             adopt(denial, catalog);
         } else if (change.entry() == null
+                || change.entry() instanceof Denial
                 || (change.entry() instanceof Node node && node.name().equals(self))) {
             catalog.denials().forEach(denial -> adopt(denial, catalog));
         }
@@ -74,11 +75,15 @@ final class Vetting {
 
     /** The nodes of a removed cell must go on trusting each other, or none could tell the rest that it has been added again. */
     private void adopt(Denial denial, Catalog catalog) {
-        if (denial.kind() == Denial.Kind.TOKEN_KEY
-                || !denial.inForce()
-                || (catalog.node(self) != null && !denial.name().equals(self))) {
+        if (denial.kind() == Denial.Kind.TOKEN_KEY || !denial.inForce() || !isRemoved(catalog)) {
             keyring.denyList().add(denial);
         }
+    }
+
+    /** A restored catalog may both list a node and deny it. */
+    private boolean isRemoved(Catalog catalog) {
+        Denial own = catalog.denial(Denial.Kind.NODE, self);
+        return catalog.node(self) == null || (own != null && own.inForce());
     }
 
     boolean isTrusted(Credential peer) {

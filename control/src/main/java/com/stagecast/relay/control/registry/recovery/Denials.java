@@ -1,5 +1,9 @@
 package com.stagecast.relay.control.registry.recovery;
 
+import java.util.Comparator;
+import com.stagecast.relay.core.catalog.Denial;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.registry.log.Proposer;
@@ -60,7 +64,14 @@ public final class Denials {
     public void republishLost(Proposer proposer) {
         own.all().stream()
                 .filter(denial -> !state.isBlank() && denial.supersedes(catalog.denial(denial.kind(), denial.name())))
+                .sorted(Comparator.comparing(this::isOfABridge))
                 .map(Command.Deny::new)
                 .forEach(proposer::propose);
+    }
+
+    /** A voice server must learn of its own removal first. If it shut out its bridges, nobody could tell it that they are back. */
+    private boolean isOfABridge(Denial denial) {
+        Node node = catalog.node(denial.name());
+        return node != null && node.has(Role.BRIDGE);
     }
 }
