@@ -40,6 +40,32 @@ offered three times that it completes 4,666 (93%), and the final's slowest takes
 **The window first followed the quickest trip.** On shared cores it completed 852 and 863 hand-offs a second in two runs, with the leader's thread a third busy or less. That is about what the least window gives.
 In `IntakeTest`, up to 200 ms of delay that has nothing to do with the load cost 18% of a load that fits. With the mean of the unloaded trips it costs under 2%.
 
+## Faults during a flood
+
+These are simulated. Writes at 300 a second were never refused under a slow disk, a far or lossy member, or a paused or lost leader, broker or cell.
+At 2,000 a second, a disk that suddenly took 450 ms cost 11% of 15 s of calls, all in the first 3 s. A leader that was cut off in an overload gave way in a second. Pages had two faults.
+
+**A pause of the directories does not end.** Under 4,000 presence reads a second, 0.7 s of pause opened the gate. The cells woke to a queue in which every question expired, so nothing finished and the gate stayed open.
+The final's hand-offs took up to 2.2 s for as long as the flood lasted.
+
+| Tried | Result |
+|---|---|
+| Count late replies as movement | Still 2.2 s: a directory answers in bursts, and the gaps opened the gate again |
+| Send a stopped cell only 64 questions at once | 1.2 s, and no recovery. Three members each ask five times, and each takes the others' queue for distance |
+| 16 at once; no repeat at the deadline, or while earlier questions are answered; no measure of distance just after a full window | Under 200 ms from 3 s after the pause. But a healthy cell 800 ms away is then named silent (`MoversTest`) |
+
+None was kept, so this is a known issue. At that rate, six times what a directory can write, the members' windows also widen each other with no pause at all.
+A member cannot tell distance from the others' queue, but the directory can: it could tell askers that it is behind. That was not built.
+
+**One lossy cell had everybody's pages refused,** since lost questions held its window for a second. Work that has been overtaken now counts as finished.
+With 70% of loss at one cell of three, refusals fell from 48% to 8% of 400 reads a second. With 80% of loss they are still 32%. The cost: when every directory is suddenly delayed by 220 ms, 2% of 15 s of reads are refused, where none were.
+
+## One handful a turn
+
+`Intake` begins 32 calls a turn, and a busy thread's turns last longer than a millisecond. That limit, and not the thread, sets the simulated peak above.
+[A patch](registry-overload-turns.patch) makes up for long turns. Offered 15,000 hand-offs a second, the registry then completes all of them, where it completes 6,000 now. Offered 40,000, it completes 15,000, but the final's hand-off takes 375 ms.
+This may be why real processes complete only 77% of their peak. The patch is not applied, since it has not been measured on real processes, where a call costs time of its own.
+
 ## The leader
 
 A leader whose thread is 90% busy waits 3 s before it hands over. Never to hand over would keep a leader that is both busy and really cut off.

@@ -126,11 +126,14 @@ class RecoveryTest {
 
         for (Node node : cell) {
             UUID id = new UUID(0, world.random().nextLong());
-            state.apply(Command.toLogEntry(List.of(new Command.ChangeNodes(new Command.Call(0, id, 0, new Write.PutNode(node)), false))));
+            state.apply(Command.toLogEntry(
+                    List.of(new Command.ChangeNodes(new Command.Call(0, id, 0, new Write.PutNode(node)), false))));
         }
         world.runFor(10 * SECOND);
 
-        assertThat(meshes).extracting(mesh -> mesh.catalog().version()).containsOnly(state.catalog().version());
+        assertThat(meshes)
+                .extracting(mesh -> mesh.catalog().version())
+                .containsOnly(state.catalog().version());
     }
 
     @Test

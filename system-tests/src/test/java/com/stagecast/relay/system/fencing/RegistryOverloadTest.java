@@ -15,6 +15,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.HashSet;
 import java.util.Set;
@@ -77,9 +78,28 @@ class RegistryOverloadTest {
         assertOnlyTheExcessWasRefused();
     }
 
+    @Test
+    @Slow
+    @KnownIssue("the final's slowest hand-off")
+    void directoriesThatPauseDuringAFloodOfReadersCatchUpThoughItGoesOn() {
+        slowDown(Role.DIRECTORY, 500_000);
+        IntFunction<Request<?>> read = _ -> new Read.ListPresence(room(0), "");
+        offer(4000, 3, read);
+        cluster.nodes(Role.DIRECTORY).forEach(node -> cluster.fleet().pause(node.node()));
+        offer(4000, 1, read);
+        cluster.nodes(Role.DIRECTORY).forEach(node -> cluster.fleet().resume(node.node()));
+        offer(4000, 5, read);
+
+        slowestOfFinalNs = 0;
+        problems.clear();
+        offer(4000, 6, read);
+
+        assertOnlyTheExcessWasRefused();
+    }
+
     private void assertOnlyTheExcessWasRefused() {
         world.runFor(6 * SECOND);
-        assertThat(slowestOfFinalNs / MS).isLessThan(400);
+        assertThat(slowestOfFinalNs / MS).as("the final's slowest hand-off").isLessThan(400);
         assertThat(problems).containsExactly(Problem.OVERLOADED);
         assertThat(leaders).hasSize(1);
     }

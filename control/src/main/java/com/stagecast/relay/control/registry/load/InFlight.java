@@ -72,8 +72,13 @@ public final class InFlight {
         open.putIfAbsent(nonce, new Begun(nowNs, open.isEmpty(), measures));
     }
 
+    /** Work is done in order. So whatever this has overtaken was lost on the way, waits in no queue, and counts as finished too. */
     public void onFinished(long nonce) {
         movedNs = env.nowNs();
+        while (has(nonce) && open.firstEntry().getKey() != nonce) {
+            open.pollFirstEntry();
+            finishedNs.enqueue(movedNs);
+        }
         Begun begun = open.remove(nonce);
         if (begun != null) {
             long tookNs = movedNs - begun.atNs();

@@ -1,9 +1,5 @@
 package com.stagecast.relay.control.registry.recovery;
 
-import java.util.Comparator;
-import com.stagecast.relay.core.catalog.Denial;
-import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.registry.log.Proposer;
@@ -11,7 +7,11 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.DenyList;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Denial;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Comparator;
 
 /** The registry's part in the deny-list. */
 public final class Denials {

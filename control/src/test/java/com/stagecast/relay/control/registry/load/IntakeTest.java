@@ -26,6 +26,7 @@ class IntakeTest {
     private int capacityPerS = 5000;
     private long distanceMs = 5;
     private long jitterMs;
+    private int lossPercent;
     private long arrivalNs;
     private long idleAtNs;
     private long calls;
@@ -63,6 +64,15 @@ class IntakeTest {
         offer(2500, 20_000);
 
         assertThat(finished).isGreaterThan(49_000);
+    }
+
+    @Test
+    void workThatIsLostOnTheWayIsNotTakenForAQueue() {
+        offer(1000, 2000);
+        lossPercent = 70;
+        offer(1000, 10_000);
+
+        assertThat(refusedRooms.size()).isZero();
     }
 
     @Test
@@ -121,6 +131,9 @@ class IntakeTest {
 
     private void begin(long nonce) {
         inFlight.onBegun(nonce);
+        if (lossPercent > 0 && world.random().nextInt(100) < lossPercent) {
+            return;
+        }
         idleAtNs = Math.max(idleAtNs, world.nowNs()) + SECOND / capacityPerS;
         longestQueueNs = Math.max(longestQueueNs, idleAtNs - world.nowNs());
         long lateMs = new Random(world.nowNs() / (50 * MS) * 0x9E3779B97F4A7C15L).nextLong(jitterMs + 1);
