@@ -42,10 +42,10 @@ final class Cohort extends Wave implements Tempo {
 
     private Runnable beforeSend = () -> {};
     private Runnable onSent = () -> {};
-    private Timeline timeline = Timeline.EMPTY;
+    private Timeline timeline;
 
     /** Behind the timeline while the transmitter has packets, so that a mark never covers a frame that might not be sent. */
-    private Timeline marked = Timeline.EMPTY;
+    private Timeline marked;
 
     private Sent sent = Sent.NOTHING;
     private int leastPacking = 1;
@@ -82,6 +82,8 @@ final class Cohort extends Wave implements Tempo {
         this.transmitter = transmitter;
         this.terms = terms;
         this.numbering = numbering;
+        timeline = Timeline.startingAt(env.nowNs());
+        marked = timeline;
         id = terms.id();
         room = terms.room();
         packer = new Packer(Math.floorMod(id, Packer.PHASES), terms.longestUs());

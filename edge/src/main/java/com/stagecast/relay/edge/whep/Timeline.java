@@ -36,12 +36,17 @@ record Timeline(
     /** A source whose timestamps stray further than this from real time has restarted them. */
     private static final long MAX_SKEW_US = Timing.SECOND / 1000;
 
+    /** Before any frame. The clock already runs, since two servers may each begin with another frame. */
+    static Timeline startingAt(long nowNs) {
+        return new Timeline(0, 0, 0, 0, nowNs - Timing.MAX_AGE_NS, 0, 0, false, TwinProgress.NONE);
+    }
+
     boolean isBefore(Frame frame) {
         return frame.isAfter(grant, sequence) && !twins.hasPassed(frame);
     }
 
     Timeline then(Frame frame) {
-        long elapsedUs = grant == 0 ? 0 : (frame.captureNs() - captureNs) / 1000;
+        long elapsedUs = (frame.captureNs() - captureNs) / 1000;
         long mediaStepUs = frame.mediaUs() - mediaUs;
         long frames = frame.sequence() - sequence;
         // Both servers must give a twin's packet one timestamp, whichever twin each got it from.
@@ -65,8 +70,9 @@ record Timeline(
                 twins.then(frame));
     }
 
+    /** Until it has a frame of its own, it takes the other's clock. */
     Timeline later(Timeline other) {
-        return other.grant > grant || (other.grant == grant && other.sequence > sequence) ? other : this;
+        return grant == 0 || other.grant > grant || (other.grant == grant && other.sequence > sequence) ? other : this;
     }
 
     int timestamp() {

@@ -147,6 +147,17 @@ final class Show implements Client {
         return heardNs;
     }
 
+    /** The fan leaves, and another takes over the list of packets. Returns as soon as that one has its keys. */
+    void replacePlayer() throws Exception {
+        session.close();
+        run(1000);
+        packets.clear();
+        call("next", 98);
+        SimProcess device = cluster.client();
+        WhepPlayer next = device.run(new WhepPlayer(edges.client(device), IDENTITY, 98, answer, this::onPacket));
+        edges.shakeHandsUntil(next::isSecured);
+    }
+
     static Address portOf(Node node) {
         return WebRtcPort.of(node.address());
     }

@@ -82,6 +82,24 @@ class WhepFailoverTest {
         show.assertSafe();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aStandbyThatKnowsOfNoPacketYetKeepsToTheOwnersClock(long seed) throws Exception {
+        Show show = new Show(seed);
+        show.run(5 * seed);
+        show.replacePlayer();
+        Set<String> cut = show.cluster.nodes(Role.VOICE).stream()
+                .map(server -> server.node().name())
+                .collect(Collectors.toSet());
+        show.cluster.fleet().impose(show.owner, new Conditions(0, 0, 0, false, false, false, cut, 0, 0));
+        show.run(60);
+        show.edges.kill(show.owner);
+        show.run(1000);
+
+        assertThat(show.packets.stream().map(Packet::from).distinct()).hasSize(2);
+        show.assertSafe();
+    }
+
     @Test
     void aFalseAlarmIsUndoneAndLeavesThePlayerProtected() throws Exception {
         Show show = new Show(4);
