@@ -54,9 +54,13 @@ final class SocketLine {
         this.setting = setting;
         this.events = events;
         statusNs = env.nowNs();
-        ChannelFuture opening = setting.stack().openSocket(server, path, new Inbound(credential));
+        Inbound inbound = new Inbound(credential);
+        ChannelFuture opening = setting.stack().openSocket(server, path, inbound);
         channel = opening.channel();
-        channel.closeFuture().addListener(_ -> delayed(channel, () -> env.post(() -> end(Cause.SERVER_LOST, 0))));
+        channel.closeFuture().addListener(_ -> {
+            inbound.passOn(channel); // the read that closed it may have brought the reason
+            delayed(channel, () -> env.post(() -> end(Cause.SERVER_LOST, 0)));
+        });
     }
 
     /** The most that can have passed since the server's clock read this. */
@@ -157,10 +161,14 @@ final class SocketLine {
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
+            passOn(context.channel());
+        }
+
+        void passOn(Channel from) {
             if (!read.isEmpty()) {
                 List<Object> messages = read;
                 read = new ArrayList<>();
-                delayed(context.channel(), () -> env.post(() -> onRead(messages)));
+                delayed(from, () -> env.post(() -> onRead(messages)));
             }
         }
 
