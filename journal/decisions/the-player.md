@@ -30,3 +30,9 @@ The same name keeps a participant's own voice out, also when they speak from ano
 
 - After a device had stood still for 5 s, the player dropped the old frames but went on to *conceal* them, so 100 ms of the old voice came out. A break in the device's clock now resets the decoder.
 - The first test of FEC found no copies: Opus takes a steady hum for background noise after 0.4 s. In synthesized speech, 87% of the packets have one.
+- Counting the device's time in samples hid that a device which takes 100 ms at once needs frames 50 ms before they are due. It concealed 6% of a clean link. Each frame now also waits for as long as the device asks ahead.
+- Concealment carried a fenced speaker's voice on past the hand-off's deadline. It now fades out within 10 ms there.
+- A speaker's own player spread its question for the name like any listener's, so in a large room it would have missed the first seconds of each turn. It now asks at once.
+- The catalog forgets the old holder when the next grant is committed, so the name is empty while that is pending. A speaker's player took that for somebody else's, and now plays no such turn.
+
+[The comparison with Chromium](../measurements/the-player-beside-chromium.md) has the figures, and the buffers that lost.

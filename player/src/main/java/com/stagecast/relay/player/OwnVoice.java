@@ -11,7 +11,7 @@ final class OwnVoice {
     private final ObjLongConsumer<Frame> others;
     private final Deque<Arrival> unnamed = new ArrayDeque<>();
     private long namedGrant;
-    private boolean isOwn;
+    private boolean mayBeOwn;
 
     private record Arrival(Frame frame, long atNs) {}
 
@@ -24,14 +24,14 @@ final class OwnVoice {
         if (frame.grant() != namedGrant) {
             unnamed.removeIf(each -> each.frame.hasExpired(nowNs));
             unnamed.add(new Arrival(frame, nowNs));
-        } else if (!isOwn) {
+        } else if (!mayBeOwn) {
             others.accept(frame, nowNs);
         }
     }
 
     void onNamed(long grant, String speaker) {
         namedGrant = grant;
-        isOwn = speaker.equals(participant);
+        mayBeOwn = speaker.isEmpty() || speaker.equals(participant);
         for (Arrival each : unnamed) {
             if (each.frame.grant() == grant) {
                 onFrame(each.frame, each.atNs);

@@ -59,7 +59,7 @@ public final class ListenerMachine implements Machine {
         search = new Search(env, gate.jam, relay, token, options, this::onSetback);
         navigator = new Navigator(gate, lines, search, status);
         resumer = new Resumer(env, relay.trust(), token, gate.succession, lines, search);
-        names = events.wantsSpeakerNames() ? new SpeakerNames(env, status) : null;
+        names = events.wantsSpeakerNames() ? new SpeakerNames(env, status, TokenRoom.maySpeak(token)) : null;
         resumer.restore(options.resumption());
     }
 

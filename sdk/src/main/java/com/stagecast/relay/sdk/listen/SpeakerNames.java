@@ -14,15 +14,22 @@ final class SpeakerNames {
 
     private final Env env;
     private final Status status;
+    private final boolean maySpeak;
     private Reply.Speaker known = new Reply.Speaker(0, "", 0);
     private long toldGrant;
     private long askedGrant;
     private long askAtNs;
     private long retryNs;
 
-    SpeakerNames(Env env, Status status) {
+    SpeakerNames(Env env, Status status, boolean maySpeak) {
+        this.maySpeak = maySpeak;
         this.env = env;
         this.status = status;
+    }
+
+    /** Speakers are few, and their players are silent until they know that a voice is not their own. */
+    static long spreadNs(Reply.Speaker lastAnswer, boolean maySpeak) {
+        return maySpeak ? 0 : lastAnswer.spreadMs() * Timing.MS;
     }
 
     void onAnswer(Reply.Speaker answer) {
@@ -40,8 +47,8 @@ final class SpeakerNames {
         }
         if (playedGrant > askedGrant) {
             askedGrant = playedGrant;
-            retryNs = Math.max(FIRST_RETRY_NS, known.spreadMs() * Timing.MS);
-            askAtNs = nowNs + Jitter.below(env, known.spreadMs() * Timing.MS + 1);
+            retryNs = Math.max(FIRST_RETRY_NS, spreadNs(known, maySpeak));
+            askAtNs = nowNs + Jitter.below(env, spreadNs(known, maySpeak) + 1);
         }
         if (nowNs >= askAtNs) {
             server.send(new Request.WhoSpeaks());
