@@ -23,7 +23,7 @@ class BenchCommandsTest {
             fanout --crowd --listeners 600 --sample 10 --standbys --seconds 1 --warm-up 0 | (?s)served=[1-9][0-9]{2} .* wrong=0
             fanout --crowd --listeners 60 --sample 10 --servers 2 --fault cut --seconds 3 --warm-up 1 --transport xdp | (?s)listeners=120 .* wrong=0
             joins --rates 50 --seconds 1                  | joins_per_s=[1-9]
-            joins --rates 200 --seconds 2 --resume        | joins_per_s=[1-9].* resumed_share=(1|0.[5-9])
+            joins --rates 200 --seconds 2 --resume        | 'joins_per_s=[1-9].* resumed_share=(1|0.[5-9])'
             catalog --rooms 2000 --rate 50 --seconds 1    | listed_with_holder=2000
             idle --seconds 1                              | nodes=7 .* resident_mib=[1-9]
             api --rooms 100 --calls 1                     | rooms=100 call=hand_off callers=64
