@@ -1,5 +1,7 @@
 package com.stagecast.relay.system.listen;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
@@ -77,6 +79,27 @@ class JoinFloodTest {
 
         assertThat(visitors).allMatch(visitor -> visitor.played > 0 && !visitor.causes.contains(Cause.OVERLOADED));
         assertThat(show.count("locates_told_to_wait_total")).isZero();
+    }
+
+    @Test
+    void aQueuedHelloThatIsRepeatedTakesNoSecondTurn() {
+        Set<Address> repeaters = new HashSet<>();
+        show.loses = (from, to, datagram) -> {
+            if (datagram[0] == Datagram.HELLO && repeaters.add(from)) {
+                for (int ms = 1; ms <= 50; ms++) {
+                    show.world.after(ms * Timing.MS, () -> show.world.send(from, to, datagram));
+                }
+            }
+            return false;
+        };
+        for (int n = 0; n < JOINS_PER_SECOND / 5; n++) {
+            visitors.add(new Phone(show, show.token("visitor" + n), ListenerOptions.DEFAULT, 20));
+        }
+        show.run(1000);
+
+        assertThat(repeaters).hasSameSizeAs(visitors);
+        assertThat(visitors).allMatch(visitor -> visitor.played > 0 && !visitor.causes.contains(Cause.OVERLOADED));
+        assertThat(show.count("dropped_total:busy")).isZero();
     }
 
     /** Sends each server 100,000 in the next second. */
