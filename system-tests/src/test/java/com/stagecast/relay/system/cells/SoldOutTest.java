@@ -3,10 +3,13 @@ package com.stagecast.relay.system.cells;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,20 @@ class SoldOutTest {
         free(10);
 
         assertThat(newcomers).filteredOn(Fan::hears).hasSize(10);
+    }
+
+    @Test
+    @KnownIssue("listeners in thirty seats")
+    void appsThatLeftAndRestoreTheirResumptionsTakeNoMoreThanItsSeats() {
+        List<Fan> leavers = List.copyOf(seated.subList(20, 30));
+        free(10);
+
+        leavers.forEach(fan -> fan.startAnotherApp(ListenerOptions.DEFAULT.restoring(fan.machine.resumption())));
+        show.runFor(10 * SECOND);
+
+        assertThat(show.cluster.ok(new Read.GetCounts(Show.ROOM)).listeners())
+                .as("listeners in thirty seats")
+                .isLessThanOrEqualTo(30);
     }
 
     private void free(int seats) {

@@ -1,7 +1,5 @@
 package com.stagecast.relay.system.listen;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
@@ -15,7 +13,9 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Two servers whose workers are so slow that a few hundred joins a second are ten times their capacity. */
