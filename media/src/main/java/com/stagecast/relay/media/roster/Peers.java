@@ -63,6 +63,7 @@ public final class Peers {
     private boolean stale = true;
     private boolean keepsSeats;
     private boolean isNearlyFull;
+    private long longestJoinWaitNs;
     private boolean anyFlooded;
     private Placement forJoins = Placement.NONE;
     private Placement forTickets = Placement.NONE;
@@ -146,6 +147,11 @@ public final class Peers {
     /** Whether such listeners are likely to come back for all the seats that are free, so that newcomers are to get none. */
     public boolean keepsSeatsForDisplaced() {
         return keepsSeats;
+    }
+
+    /** Among the servers that have a seat, by their last reports. */
+    public long longestJoinWaitNs() {
+        return longestJoinWaitNs;
     }
 
     /** Whether the doors have another server to offer a newcomer. */
@@ -378,6 +384,11 @@ public final class Peers {
         });
         anyFlooded = reports.values().stream()
                 .anyMatch(report -> report.load().queue().welcome() < 1);
+        longestJoinWaitNs = reports.values().stream()
+                .filter(report -> report.load().forJoins() > 0)
+                .mapToLong(report -> report.load().queue().waitNs())
+                .max()
+                .orElse(0);
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
         env.counters().get("cell_servers_live").set(serving.size());

@@ -96,7 +96,8 @@ public final class Admission {
                 !seats.isFull(),
                 roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1,
                 !seats.isFullOfStandbys(),
-                seats.table.count(Seat.State.JOINING));
+                seats.table.count(Seat.State.JOINING),
+                Pace.isLate(roster.peers().longestJoinWaitNs()));
     }
 
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */

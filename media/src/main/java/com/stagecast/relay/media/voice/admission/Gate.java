@@ -47,6 +47,9 @@ public final class Gate {
         if (Pace.isLate(queue.waitNs()) && vacancy.get().hasSeat()) {
             pace.onRush();
         }
+        if (vacancy.get().isCellRushed()) {
+            pace.onRushInCell();
+        }
         if (queue.size() > 0) {
             counters.get("admission_ms_total:" + passage().name().toLowerCase(Locale.ROOT))
                     .add(Pace.STEP_NS / Timing.MS);

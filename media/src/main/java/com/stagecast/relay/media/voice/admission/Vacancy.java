@@ -7,5 +7,7 @@ package com.stagecast.relay.media.voice.admission;
  * @param hasSeatElsewhere whether another server may have one
  * @param hasPlaceForStandby whether it can stand by for one more
  * @param joining how many joins wait for their commit
+ * @param isCellRushed whether joins wait for time at any server of the cell
  */
-public record Vacancy(boolean hasSeat, boolean hasSeatElsewhere, boolean hasPlaceForStandby, int joining) {}
+public record Vacancy(
+        boolean hasSeat, boolean hasSeatElsewhere, boolean hasPlaceForStandby, int joining, boolean isCellRushed) {}

@@ -198,6 +198,11 @@ public final class Pace {
         rushNs = nowNs;
     }
 
+    /** Doors send a crowd to the emptier servers, so those that hold the sessions which it left may see no rush themselves. */
+    public void onRushInCell() {
+        rushNs = nowNs;
+    }
+
     /** Whether joins have had to wait so lately that many who are seated may be the sessions which those left behind. */
     public boolean wasRushed() {
         return nowNs - rushNs < Request.LEASE_MS * Timing.MS;

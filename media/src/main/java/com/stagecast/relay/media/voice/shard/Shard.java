@@ -43,7 +43,7 @@ public final class Shard implements Machine {
     private final Connections connections;
     private final Machine reception;
     private Outlook outlook = Outlook.CALM;
-    private Vacancy vacancy = new Vacancy(true, false, true, 0);
+    private Vacancy vacancy = new Vacancy(true, false, true, 0, false);
     private Report report = Report.EMPTY;
     private long stepAtNs;
     private long hubSilentNs; // counted in steps, so a pause of the whole process adds nothing
