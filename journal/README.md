@@ -151,6 +151,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Ten thousand rooms on real sockets](measurements/ten-thousand-rooms.md)
 - [The cost of a join](measurements/the-cost-of-a-join.md)
 - [The final at its full size, and the stampede that was in its way](measurements/the-final-at-full-size.md)
+- [The player beside Chromium](measurements/the-player-beside-chromium.md)
 - [What the fixes of 0.4.0 cost in speed](measurements/what-the-root-fixes-cost.md)
 - [Why runs of a full cell are void](measurements/why-full-cells-are-void.md)
 

@@ -36,7 +36,9 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A listener whose `onFrame` kept the audio's pace lost its seat every 7 s](browsers/paced-reader-loses-seat.md)
 - [A removed WHEP player heard on from its standby](browsers/removed-player-hears-its-standby.md)
 - [A replaced WHEP player heard on after its participant's removal](browsers/removed-player-lingers.md)
+- [A server with a stalled shard took its WHEP players back](browsers/stalled-shard-takes-players-back.md)
 - [A stalled WebSocket was not told its end, or its receipt](browsers/stalled-socket-loses-its-end.md)
+- [A WHEP standby started a clock of its own](browsers/standby-starts-its-own-clock.md)
 - [A run of hand-offs held up the audio of other rooms](browsers/statuses-hold-up-audio.md)
 - [A stock WHEP player outlived one lost server and no second](browsers/stock-player-outlives-one-loss.md)
 - [A stock WHEP player went silent after its standby had adopted it](browsers/stock-player-shut-out.md)
@@ -149,6 +151,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Two browser tests failed now and then with a loss of -1](listening/loss-figure-below-zero.md)
 - [A lossy machine beside a paused server cost over 500 ms](listening/lossy-machine-and-paused-server.md)
 - [Loss between brokers and the registry reported connected speakers lost](listening/lossy-roll-call.md)
+- [A listener had no spare, though its cell had a third server](listening/no-spare-on-two-machines.md)
 - [A far phone that had not reached its standby lost over 500 ms](listening/old-hello-dates-a-standby.md)
 - [One wrong wall clock undid removals and cut drains short](listening/one-clock-dates-all.md)
 - [An overloaded broker dropped the largest room's audio with the small rooms'](listening/overloaded-broker-drops-the-final.md)
@@ -162,6 +165,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [One room's short frames thinned every room](listening/short-frames-thin-everybody.md)
 - [A slow `onFrame` was reported as a lost feed](listening/slow-event-looks-like-a-lost-feed.md)
 - [A listener on a link that was too slow was not told why it heard nothing](listening/slow-link-gives-no-cause.md)
+- [A hub that stood still passed for a silent speaker](listening/stalled-hub-passes-for-silence.md)
 - [In a cell that was being left, listeners redialled a standby without a pause](listening/standby-redial-storm.md)
 - [Wrong wall clocks, and the dating of frames](listening/wrong-wall-clocks.md)
 
