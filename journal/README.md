@@ -141,11 +141,13 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [One full cell, with shards and one queue for joins](measurements/full-cell-with-shards.md)
 - [Inside the drill: its constants, and figures from past runs](measurements/inside-the-drill.md)
 - [Where a failover's 200 ms go](measurements/margin-in-a-failover.md)
+- [An outside check of the promises, with shards and resumptions](measurements/outside-check-with-shards.md)
 - [The outside check's own faults](measurements/outside-check.md)
 - [The runs behind the promises, up to 0.3.0](measurements/promises-up-to-0.3.0.md)
 - [What rehearsing the operator's work found](measurements/rehearsing-operations.md)
 - [The runs of 0.1.0](measurements/runs-of-0.1.0.md)
 - [The runs of 0.1.0 and 0.2.0, in full](measurements/runs-up-to-0.2.0.md)
+- [Side by side, with shards](measurements/side-by-side-with-shards.md)
 - [Making a leak show in two hours](measurements/soak.md)
 - [Talking rooms on 32 cores](measurements/talking-rooms.md)
 - [Ten thousand rooms on real sockets](measurements/ten-thousand-rooms.md)
