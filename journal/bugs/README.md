@@ -330,6 +330,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Four test classes failed now and then](testing/brittle-tests.md)
 - [Browser tests could fail when a server was busy for a moment](testing/browser-tests-and-busy-servers.md)
 - [The demo ended void on two cores](testing/demo-void-on-two-cores.md)
+- [The drill on two hosts was void beside the benchmarks' tests](testing/drill-on-hosts-beside-benchmarks.md)
 - [Tests that were eased after a failure](testing/eased-tests.md)
 - [The fan-out benchmark failed with 1,500 rooms](testing/fanout-with-many-rooms.md)
 - [The drill's judge reported an assignment lost that the directory had](testing/judge-takes-unlisted-for-lost.md)

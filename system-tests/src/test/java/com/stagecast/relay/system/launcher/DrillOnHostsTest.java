@@ -13,11 +13,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/drills-on-hosts.md through the launcher, with two loopback addresses as the hosts. */
 @RealTime
+@Tag("alone")
 class DrillOnHostsTest {
     /** Enough for all the nodes to start on two cores. */
     private static final int START_IN_S = 60;
