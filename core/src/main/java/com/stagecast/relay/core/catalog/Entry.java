@@ -45,11 +45,18 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     }
 
     private static void writeRoom(Writer out, Room room) {
+        if (!room.stage().isEmpty()) {
+            room.stage().write(out.u8(160));
+        }
         Notice notice = room.notice();
         room.write(notice.isGiven() ? out.u8(20).varint(notice.fence()).varint(notice.opensAfterNs()) : out.u8(4));
     }
 
     private static Room readRoom(int tag, Reader in) {
+        if (tag == 160) {
+            Stage stage = Stage.read(in);
+            return readRoom(in.u8(), in).with(stage);
+        }
         if (tag != 4 && tag != 20) {
             throw new MalformedException("only a room has a tier");
         }
@@ -64,7 +71,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in, Tier.STANDARD);
             case 41 -> Slot.read(in, Tier.MAIN);
-            case 4, 20 -> readRoom(tag, in);
+            case 4, 20, 160 -> readRoom(tag, in);
             case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.catalog;
 
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -22,11 +23,12 @@ public record Room(
         boolean fastHandoff,
         Floor floor,
         Notice notice,
-        Tier tier)
+        Tier tier,
+        Stage stage)
         implements Entry {
 
     public Room(long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor) {
-        this(id, name, cells, slotA, slotB, fastHandoff, floor, Notice.NONE, Tier.STANDARD);
+        this(id, name, cells, slotA, slotB, fastHandoff, floor, Notice.NONE, Tier.STANDARD, Stage.NONE);
     }
 
     public int slot(Lane lane) {
@@ -43,23 +45,32 @@ public record Room(
 
     /** With another floor, and no notice. */
     public Room with(Floor newFloor) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor, Notice.NONE, tier);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor, Notice.NONE, tier, stage);
     }
 
     public Room with(Notice newNotice) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, newNotice, tier);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, newNotice, tier, stage);
     }
 
     public Room with(Tier newTier) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, newTier);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, newTier, stage);
+    }
+
+    public Room with(Stage newStage) {
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, tier, newStage);
+    }
+
+    /** The stage, unless the floor is leaving it. */
+    public Stage stageWithFloor() {
+        return floor.speaker().equals(Names.STAGE) ? stage : Stage.NONE;
     }
 
     public Room withCells(List<String> newCells) {
-        return new Room(id, name, newCells, slotA, slotB, fastHandoff, floor, notice, tier);
+        return new Room(id, name, newCells, slotA, slotB, fastHandoff, floor, notice, tier, stage);
     }
 
     public Room withSlots(int newA, int newB) {
-        return new Room(id, name, cells, newA, newB, fastHandoff, floor, notice, tier);
+        return new Room(id, name, cells, newA, newB, fastHandoff, floor, notice, tier, stage);
     }
 
     /** Whether the other differs in nothing but its floor and notice. */
@@ -68,7 +79,7 @@ public record Room(
     }
 
     Room withKey(long newId, String newName) {
-        return new Room(newId, newName, cells, slotA, slotB, fastHandoff, floor, notice, tier);
+        return new Room(newId, newName, cells, slotA, slotB, fastHandoff, floor, notice, tier, stage);
     }
 
     void write(Writer out) {

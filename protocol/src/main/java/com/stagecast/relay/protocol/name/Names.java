@@ -16,6 +16,9 @@ public final class Names {
     /** The longest name of a node or a cell. Both are in a certificate, which must fit the answer to a probe. */
     public static final int MAX_LABEL_LENGTH = 40;
 
+    /** The participant that holds a room's floor for the voices of its stage. No token lets anybody speak under this name. */
+    public static final String STAGE = "@stage";
+
     private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
 
     private Names() {}

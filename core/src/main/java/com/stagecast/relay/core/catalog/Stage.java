@@ -1,0 +1,52 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The voices that are mixed while a room's floor is held by {@link Names#STAGE}. When the floor leaves them, the room keeps
+ * its stage until the barrier has passed, since they may talk on until then.
+ */
+public record Stage(List<Voice> voices) {
+    public static final Stage NONE = new Stage(List.of());
+    public static final int MAX_VOICES = 4;
+
+    /**
+     * One participant's stay on the stage.
+     *
+     * @param id tells it from every other stay in this room
+     * @param grant the floor's grant when it began. The voice speaks under that one throughout, though the floor gets a new
+     *     grant whenever another voice is taken off
+     */
+    public record Voice(long id, long grant, String participant, int gainDb, boolean muted) {}
+
+    public boolean isEmpty() {
+        return voices.isEmpty();
+    }
+
+    public @Nullable Voice voice(String participant) {
+        for (int i = 0; i < voices.size(); i++) {
+            if (voices.get(i).participant().equals(participant)) {
+                return voices.get(i);
+            }
+        }
+        return null;
+    }
+
+    Writer write(Writer out) {
+        return out.list(
+                voices,
+                (to, voice) -> to.varint(voice.id())
+                        .varint(voice.grant())
+                        .text(voice.participant())
+                        .u8(voice.gainDb() & 0xff)
+                        .bool(voice.muted()));
+    }
+
+    static Stage read(Reader in) {
+        return new Stage(
+                in.list(from -> new Voice(from.varint(), from.varint(), from.text(), (byte) from.u8(), from.bool())));
+    }
+}
