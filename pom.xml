@@ -21,6 +21,7 @@
     <module>web</module>
     <module>api</module>
     <module>edge</module>
+    <module>recorder</module>
     <module>server</module>
     <module>cli</module>
     <module>drill</module>
@@ -123,6 +124,11 @@
       <dependency>
         <groupId>com.stagecast</groupId>
         <artifactId>relay-edge</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.stagecast</groupId>
+        <artifactId>relay-recorder</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -2,8 +2,9 @@ package com.stagecast.relay.cli.audio;
 
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.OutputFiles;
-import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.recorder.ogg.OpusWriter;
+import com.stagecast.relay.recorder.ogg.Soundtrack;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -135,7 +136,7 @@ public final class ListenCommand implements Callable<Integer> {
                 ? Recorder.Output.FILE
                 : Files.isRegularFile(Path.of("/dev/stdout")) ? Recorder.Output.REDIRECTED : Recorder.Output.LIVE;
         inbox.closeAfter(seconds);
-        Recording recording;
+        Soundtrack recording;
         try (writer) {
             recording = Recorder.record(inbox, writer, output);
         }

@@ -1,7 +1,7 @@
 package com.stagecast.relay.cli.audio;
 
-import com.stagecast.relay.cli.ogg.OpusReader;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.recorder.ogg.OpusReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

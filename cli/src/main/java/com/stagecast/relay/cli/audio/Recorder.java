@@ -1,7 +1,8 @@
 package com.stagecast.relay.cli.audio;
 
-import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.recorder.ogg.OpusWriter;
+import com.stagecast.relay.recorder.ogg.Soundtrack;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
@@ -22,8 +23,8 @@ final class Recorder {
 
     private Recorder() {}
 
-    static Recording record(Inbox inbox, OpusWriter writer, Output output) throws IOException, InterruptedException {
-        Recording recording = new Recording(writer);
+    static Soundtrack record(Inbox inbox, OpusWriter writer, Output output) throws IOException, InterruptedException {
+        Soundtrack recording = new Soundtrack(writer);
         try (ScheduledExecutorService pulse = Executors.newSingleThreadScheduledExecutor()) {
             var _ = pulse.scheduleWithFixedDelay(inbox::noteRunning, 0, POLL.toMillis(), TimeUnit.MILLISECONDS);
             for (boolean done = false; !done; ) {

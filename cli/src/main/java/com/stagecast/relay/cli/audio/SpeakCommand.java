@@ -1,8 +1,8 @@
 package com.stagecast.relay.cli.audio;
 
-import com.stagecast.relay.cli.ogg.BadAudioException;
-import com.stagecast.relay.cli.ogg.OpusReader;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.recorder.ogg.BadAudioException;
+import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.Speaker;
 import java.io.BufferedInputStream;
 import java.io.IOException;

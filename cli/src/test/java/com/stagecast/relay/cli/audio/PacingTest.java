@@ -3,7 +3,7 @@ package com.stagecast.relay.cli.audio;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.cli.ogg.OpusReader;
+import com.stagecast.relay.recorder.ogg.OpusReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;

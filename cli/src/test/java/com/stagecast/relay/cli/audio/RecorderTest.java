@@ -3,9 +3,10 @@ package com.stagecast.relay.cli.audio;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.recorder.ogg.OpusWriter;
+import com.stagecast.relay.recorder.ogg.Soundtrack;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -47,7 +48,7 @@ class RecorderTest {
         stalls[0] = true;
         hear(1, 0);
 
-        Recording recording = Recorder.record(inbox, writer, Recorder.Output.LIVE);
+        Soundtrack recording = Recorder.record(inbox, writer, Recorder.Output.LIVE);
 
         assertThat(recording.packets()).isEqualTo(3);
         assertThat(writer.endUs()).isEqualTo(2_020_000);

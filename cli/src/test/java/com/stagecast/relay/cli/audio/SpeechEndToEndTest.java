@@ -2,7 +2,7 @@ package com.stagecast.relay.cli.audio;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.cli.ogg.OpusReader;
+import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;

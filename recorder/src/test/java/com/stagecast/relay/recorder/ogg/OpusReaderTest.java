@@ -1,11 +1,11 @@
-package com.stagecast.relay.cli.ogg;
+package com.stagecast.relay.recorder.ogg;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.stagecast.relay.cli.ogg.OpusReader.Packet;
+import com.stagecast.relay.recorder.ogg.OpusReader.Packet;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

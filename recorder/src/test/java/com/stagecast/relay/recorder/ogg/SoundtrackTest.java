@@ -1,9 +1,7 @@
-package com.stagecast.relay.cli.audio;
+package com.stagecast.relay.recorder.ogg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.cli.ogg.OpusReader;
-import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.io.ByteArrayInputStream;
@@ -13,13 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RecordingTest {
+class SoundtrackTest {
     /** 20 ms, and longer than any filling. */
     private static final byte[] SPEECH = {0x48, 1, 2, 3, 4};
 
     private final ByteArrayOutputStream file = new ByteArrayOutputStream();
     private final OpusWriter writer = new OpusWriter(file, 1);
-    private final Recording recording = new Recording(writer);
+    private final Soundtrack recording = new Soundtrack(writer);
 
     @Test
     void followsTheSpeakersTimelineWhateverTheClockJitters() throws IOException {

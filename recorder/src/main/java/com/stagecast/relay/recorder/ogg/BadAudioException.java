@@ -1,4 +1,4 @@
-package com.stagecast.relay.cli.ogg;
+package com.stagecast.relay.recorder.ogg;
 
 /** Input that is not Ogg Opus of a kind that the relay carries. */
 public final class BadAudioException extends RuntimeException {

@@ -1,4 +1,4 @@
-package com.stagecast.relay.cli.ogg;
+package com.stagecast.relay.recorder.ogg;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

@@ -1,4 +1,4 @@
-package com.stagecast.relay.cli.ogg;
+package com.stagecast.relay.recorder.ogg;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;

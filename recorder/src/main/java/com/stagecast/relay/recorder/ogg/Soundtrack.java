@@ -1,6 +1,5 @@
-package com.stagecast.relay.cli.audio;
+package com.stagecast.relay.recorder.ogg;
 
-import com.stagecast.relay.cli.ogg.OpusWriter;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -9,7 +8,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Puts what a listener hears on one timeline, which starts at the first frame and keeps every pause at its length. */
-final class Recording {
+public final class Soundtrack {
     /** A longer loss is left silent, since concealment soon sounds worse. */
     private static final long MAX_CONCEALED_US = 120_000;
 
@@ -21,11 +20,11 @@ final class Recording {
     private long packets;
     private long notOpus;
 
-    Recording(OpusWriter out) {
+    public Soundtrack(OpusWriter out) {
         this.out = out;
     }
 
-    void add(Frame frame) throws IOException {
+    public void add(Frame frame) throws IOException {
         try {
             Opus.durationUs(frame.payload());
         } catch (MalformedException e) {
@@ -54,7 +53,7 @@ final class Recording {
     }
 
     /** Writes the silence that no frame can fill any more, so that a live player does not get it all afterwards. */
-    void catchUp(long nowNs) throws IOException {
+    public void catchUp(long nowNs) throws IOException {
         if (last != null) {
             long sinceLastUs = (nowNs - Timing.MAX_AGE_NS - last.captureNs()) / 1000;
             shortenSilenceBefore(sinceLastUs);
@@ -63,7 +62,7 @@ final class Recording {
     }
 
     /** Leaves out the silence of a stall that has just ended. A live player has waited it out, and would stay behind by it. */
-    void onStall(long sinceNs, long nowNs) {
+    public void onStall(long sinceNs, long nowNs) {
         stalledUs += (nowNs - sinceNs) / 1000;
         missedUntilNs = nowNs - Timing.MAX_AGE_NS;
     }
@@ -74,11 +73,11 @@ final class Recording {
         stalledUs -= cutUs;
     }
 
-    long packets() {
+    public long packets() {
         return packets;
     }
 
-    long notOpus() {
+    public long notOpus() {
         return notOpus;
     }
 }
