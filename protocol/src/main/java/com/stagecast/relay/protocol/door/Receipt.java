@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.Identity;
+import com.stagecast.relay.protocol.secure.Sha256;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * A voice server's word that it had admitted a participant with a token, and still had them when it signed. For a
@@ -48,11 +47,7 @@ public record Receipt(
 
     /** Tells a token from any other that its holder could make while a receipt lasts. */
     public static long digest(String token) {
-        try {
-            return new Reader(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8))).u64();
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every Java platform has SHA-256", e);
-        }
+        return new Reader(Sha256.of(token.getBytes(UTF_8))).u64();
     }
 
     public static Receipt sign(Identity node, long room, String participant, long generation, Stamp stamp) {

@@ -1,13 +1,11 @@
 package com.stagecast.relay.protocol.listen;
 
 import com.stagecast.relay.protocol.secure.ChaCha20;
+import com.stagecast.relay.protocol.secure.Sha256;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.nio.ByteBuffer;
-import java.security.DigestException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.bouncycastle.crypto.macs.SipHash;
 import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.util.Pack;
@@ -36,12 +34,12 @@ public final class AudioCipher {
     public static final int MAX_BODY_BYTES = Datagram.MAX_BYTES - BODY_AT;
 
     private final ChaCha20 stream = new ChaCha20();
-    private final MessageDigest sha256 = newSha256();
+    private final Sha256 sha256 = new Sha256();
     private final SipHash sipHash = new SipHash();
     private final KeyParameter tagKey = new KeyParameter(new byte[16]);
     private final ByteBuffer tagKeyBytes = ByteBuffer.wrap(tagKey.getKey());
     private final ByteBuffer stamp = ByteBuffer.allocate(Long.BYTES);
-    private final byte[] digest = new byte[32];
+    private final byte[] digest = new byte[Sha256.BYTES];
     private final ByteBuffer buffer = ByteBuffer.allocate(Datagram.MAX_BYTES);
     private final Reader body = new Reader(buffer.array());
 
@@ -94,13 +92,9 @@ public final class AudioCipher {
     }
 
     private void hash(long stampUs, byte[] datagram, int bodyBytes) {
-        sha256.update(stamp.putLong(0, stampUs).array());
+        sha256.update(stamp.putLong(0, stampUs).array(), 0, Long.BYTES);
         sha256.update(datagram, BODY_AT, bodyBytes);
-        try {
-            sha256.digest(digest, 0, digest.length);
-        } catch (DigestException e) {
-            throw new AssertionError("a SHA-256 has 32 bytes", e);
-        }
+        sha256.finish(digest);
     }
 
     private long tag(long keyHigh, long keyLow) {
@@ -108,13 +102,5 @@ public final class AudioCipher {
         sipHash.init(tagKey);
         sipHash.update(digest, 0, digest.length);
         return sipHash.doFinal();
-    }
-
-    private static MessageDigest newSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every Java platform has SHA-256", e);
-        }
     }
 }

@@ -3,6 +3,7 @@ package com.stagecast.relay.protocol.secure;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +18,10 @@ public final class Trust {
     private volatile Terms terms;
 
     private record Terms(List<byte[]> clusterKeys, List<byte[]> revokedKeys, Set<ByteBuffer> checked) {
+        Terms(List<byte[]> clusterKeys, List<byte[]> revokedKeys) {
+            this(clusterKeys, revokedKeys, Collections.newSetFromMap(new ConcurrentHashMap<>()));
+        }
+
         boolean allow(Certificate certificate) {
             return revokedKeys.stream()
                             .noneMatch(key -> Arrays.equals(key, Arrays.copyOf(certificate.publicKey(), key.length)))
@@ -31,12 +36,12 @@ public final class Trust {
     /** For a node, which also refuses those that have been removed from its cluster, by name. */
     public Trust(byte[] clusterPublicKey, Predicate<String> isRemoved) {
         this.isRemoved = isRemoved;
-        terms = new Terms(List.of(clusterPublicKey.clone()), List.of(), ConcurrentHashMap.newKeySet());
+        terms = new Terms(List.of(clusterPublicKey.clone()), List.of());
     }
 
     /** From now on, accepts the nodes of any of these cluster keys, but for those whose own keys begin as a revoked one. */
     public void replace(List<byte[]> clusterKeys, List<byte[]> revokedKeys) {
-        terms = new Terms(List.copyOf(clusterKeys), List.copyOf(revokedKeys), ConcurrentHashMap.newKeySet());
+        terms = new Terms(List.copyOf(clusterKeys), List.copyOf(revokedKeys));
     }
 
     public byte[] clusterKey() {
