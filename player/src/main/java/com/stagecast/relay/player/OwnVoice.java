@@ -1,12 +1,15 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a speaker's own voice from their player. A new grant's frames wait for its holder's name, which takes a round trip. */
-final class OwnVoice {
+public final class OwnVoice {
     private final String participant;
     private final ObjLongConsumer<Frame> others;
     private final Deque<Arrival> unnamed = new ArrayDeque<>();
@@ -20,7 +23,14 @@ final class OwnVoice {
         this.others = others;
     }
 
-    void onFrame(Frame frame, long nowNs) {
+    /** Null if the token's holder cannot speak. */
+    public static @Nullable OwnVoice of(String token, ObjLongConsumer<Frame> others) {
+        return TokenRoom.maySpeak(token)
+                ? new OwnVoice(Names.participant(TokenRoom.participantOf(token)), others)
+                : null;
+    }
+
+    public void onFrame(Frame frame, long nowNs) {
         if (frame.grant() != namedGrant) {
             unnamed.removeIf(each -> each.frame.hasExpired(nowNs));
             unnamed.add(new Arrival(frame, nowNs));
@@ -29,7 +39,7 @@ final class OwnVoice {
         }
     }
 
-    void onNamed(long grant, String speaker) {
+    public void onNamed(long grant, String speaker) {
         namedGrant = grant;
         mayBeOwn = speaker.isEmpty() || speaker.equals(participant);
         for (Arrival each : unnamed) {

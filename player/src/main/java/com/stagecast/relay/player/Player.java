@@ -4,7 +4,6 @@ import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.listen.SpeakerState;
-import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
@@ -13,7 +12,6 @@ import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
-import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -207,9 +205,7 @@ public final class Player implements AutoCloseable {
         private final @Nullable OwnVoice ownVoice;
 
         Stay(String itsToken) {
-            ownVoice = TokenRoom.maySpeak(itsToken)
-                    ? new OwnVoice(Names.participant(TokenRoom.participantOf(itsToken)), this::offer)
-                    : null;
+            ownVoice = OwnVoice.of(itsToken, this::offer);
         }
 
         @Override

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,11 @@ public final class Relay {
     /** The same list until the doors change. */
     public List<Address> doors() {
         return doors.addresses();
+    }
+
+    /** The names that {@link #lookUp} asks for. */
+    public List<String> hosts() {
+        return names.stream().map(InetSocketAddress::getHostString).distinct().collect(Collectors.toList());
     }
 
     public Resolver resolver() {

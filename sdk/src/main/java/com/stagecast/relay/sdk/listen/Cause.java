@@ -35,7 +35,7 @@ public enum Cause {
     /** Audio arrives, but too old to be played: the link is too slow. */
     TOO_LATE;
 
-    static Cause of(Reason reason) {
+    public static Cause of(Reason reason) {
         return switch (reason) {
             case BAD_TOKEN -> BAD_TOKEN;
             case TOKEN_EXPIRED -> TOKEN_EXPIRED;

@@ -26,8 +26,9 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.logging.Logger;
 
-/** Runs one client's machine on a daemon thread, with a UDP socket of its own and a {@link Fallback} for it. */
+/** Runs one client's machine on a daemon thread, and lends its {@link Transport} the platform's sockets. */
 public final class ClientLoop<M extends Machine> implements Env {
     private static final int DATAGRAMS_PER_TICK = 256;
 
@@ -43,10 +44,7 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final Lock turn = new ReentrantLock();
     private final Selector selector;
     private final DatagramChannel channel;
-    private final Fallback fallback;
-    private final Lookups lookups;
-    private final Errand nat64Search;
-    private final UdpPaths udp;
+    private final Transport transport;
     private final M machine;
     private final Thread thread;
     private volatile boolean stopped;
@@ -66,10 +64,7 @@ public final class ClientLoop<M extends Machine> implements Env {
      */
     public ClientLoop(String name, Relay relay, Function<ClientLoop<M>, M> build, Consumer<M> onFailure)
             throws IOException {
-        fallback = new Fallback(relay, counters, this::wake);
-        lookups = new Lookups(relay, this::wake);
-        nat64Search = new Errand("stagecast-nat64", () -> fallback.nat64.discover(relay.resolver()));
-        udp = new UdpPaths(fallback.reachability, fallback.nat64, new OwnSocket());
+        transport = new Transport(relay, counters, random, new Sockets());
         machine = build.apply(this);
         selector = Selector.open();
         channel = DatagramChannel.open();
@@ -106,11 +101,9 @@ public final class ClientLoop<M extends Machine> implements Env {
         }
     }
 
-    /** For the loop's thread. Tunnels and translated addresses belong to the network that they were made on. */
+    /** For the loop's thread. */
     public void forgetNetwork() {
-        fallback.dropTunnels();
-        fallback.reachability.onNewNetwork();
-        udp.forgetPaths();
+        transport.forgetNetwork();
     }
 
     /** Runs a last task and ends the thread. From any thread but a client's, it waits for that. */
@@ -146,18 +139,7 @@ public final class ClientLoop<M extends Machine> implements Env {
 
     @Override
     public void send(Address to, byte[] datagram, int length) {
-        if (datagram[0] == Datagram.LOCATE) {
-            lookups.refresh(nowNs());
-        }
-        if (!fallback.send(to, datagram, length, nowNs())) {
-            sendByUdp(to, datagram, length);
-        }
-    }
-
-    private void sendByUdp(Address to, byte[] datagram, int length) {
-        if (!Relay.isStandIn(to)) {
-            udp.send(to, datagram, length, nowNs());
-        }
+        transport.send(to, datagram, length, nowNs());
     }
 
     @Override
@@ -185,7 +167,7 @@ public final class ClientLoop<M extends Machine> implements Env {
         } catch (IOException e) {
             throw new UncheckedIOException("the client's socket failed", e);
         } finally {
-            fallback.close();
+            transport.close();
         }
     }
 
@@ -209,11 +191,11 @@ public final class ClientLoop<M extends Machine> implements Env {
             SocketAddress from;
             for (int i = 0; mayRead(i) && (from = channel.receive(buffer)) != null; i++) {
                 machine.onDatagram(
-                        udp.onReceived(Address.of((InetSocketAddress) from)),
+                        transport.senderAt(Address.of((InetSocketAddress) from)),
                         reader.wrap(buffer.array(), buffer.position()));
                 ((Buffer) buffer).clear(); // the overload that Android 8 has
             }
-            serveFallback();
+            serveTunnels();
             for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
                 task.run();
             }
@@ -224,7 +206,7 @@ public final class ClientLoop<M extends Machine> implements Env {
         long waitNs = Math.min(dueNs, nowNs() + Timing.SECOND) - nowNs();
         turn.unlock();
         try {
-            if (fallback.hasArrivals()) {
+            if (transport.hasArrivals()) {
                 selector.selectNow();
             } else {
                 selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
@@ -239,22 +221,15 @@ public final class ClientLoop<M extends Machine> implements Env {
         return readSoFar == 0 || (readSoFar < DATAGRAMS_PER_TICK && eventsNs < EVENTS_PER_TICK_NS);
     }
 
-    private void serveFallback() {
-        Fallback.Arrival next;
-        for (int i = 0; mayRead(i) && (next = fallback.receive(nowNs())) != null; i++) {
-            machine.onDatagram(next.peer(), new Reader(next.datagram()));
+    private void serveTunnels() {
+        int delivered = 0;
+        while (mayRead(delivered) && transport.deliverArrival(machine, nowNs())) {
+            delivered++;
         }
-        fallback.closeSilent(nowNs());
-        for (Fallback.Arrival trial : fallback.udpTrials(nowNs())) {
-            sendByUdp(trial.peer(), trial.datagram(), trial.datagram().length);
-        }
+        transport.tendTunnels(nowNs());
     }
 
-    private void wake() {
-        selector.wakeup();
-    }
-
-    private final class OwnSocket implements UdpPaths.Platform {
+    private final class Sockets implements Network {
         @Override
         public boolean transmit(Address to, byte[] datagram, int length) {
             try {
@@ -268,13 +243,25 @@ public final class ClientLoop<M extends Machine> implements Env {
         }
 
         @Override
-        public List<Address> knownAddressesOf(Address server) {
-            return fallback.addressesOf(server);
+        public Tunnel open(Tunnel.Plan plan) {
+            return new SocketTunnel(plan);
         }
 
         @Override
-        public void seekNat64() {
-            nat64Search.run(nowNs());
+        public void lookUp(List<String> names, Runnable work) {
+            Thread asker = new Thread(work, "stagecast-names");
+            asker.setDaemon(true);
+            asker.start();
+        }
+
+        @Override
+        public void wake() {
+            selector.wakeup();
+        }
+
+        @Override
+        public void warn(Class<?> source, String text) {
+            Logger.getLogger(source.getName()).warning(text);
         }
     }
 }

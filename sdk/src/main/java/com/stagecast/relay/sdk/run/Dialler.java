@@ -12,9 +12,7 @@ import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.Socket;
 import java.net.URI;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,11 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dialler {
     private static final int SEND_BUFFER_BYTES = 16 * 1024;
-    private static final int CONNECT_MS = 3000;
 
-    private final Nat64 nat64;
+    private final DialOrder order;
     private final List<Socket> sockets = new ArrayList<>();
-    private @Nullable InetAddress lastReached;
     private boolean closed;
 
     /** The proxy answered, and would not connect us. */
@@ -44,7 +40,7 @@ final class Dialler {
     }
 
     Dialler(Nat64 nat64) {
-        this.nat64 = nat64;
+        order = new DialOrder(nat64);
     }
 
     /** Ends the last connection. Without a proxy, {@code known} takes the place of the URL's host. */
@@ -70,47 +66,24 @@ final class Dialler {
     private Socket dial(Proxy way, URI url, @Nullable InetSocketAddress known) throws IOException {
         hangUp();
         String host = url.getHost();
-        int port = url.getPort() >= 0 ? url.getPort() : "https".equals(url.getScheme()) ? 443 : 80;
+        int port = DialOrder.portOf(url);
         return switch (way.type()) {
             case DIRECT ->
                 known != null
-                        ? race(inOrder(known.getPort(), known.getAddress()))
-                        : race(inOrder(port, InetAddress.getAllByName(host)));
+                        ? race(order.of(known.getPort(), known.getAddress()))
+                        : race(order.of(port, InetAddress.getAllByName(host)));
             case SOCKS -> {
                 Socket socket = fresh(way);
-                socket.connect(InetSocketAddress.createUnresolved(host, port), CONNECT_MS);
+                socket.connect(InetSocketAddress.createUnresolved(host, port), DialOrder.CONNECT_MS);
                 yield socket;
             }
             case HTTP -> {
                 InetSocketAddress proxy = (InetSocketAddress) way.address();
-                Socket socket = race(inOrder(proxy.getPort(), InetAddress.getAllByName(proxy.getHostString())));
+                Socket socket = race(order.of(proxy.getPort(), InetAddress.getAllByName(proxy.getHostString())));
                 askProxy(socket, host + ":" + port);
                 yield socket;
             }
         };
-    }
-
-    /** The two families take turns, starting with that of the last connection, or else the one that the platform prefers. */
-    private List<Address> inOrder(int port, InetAddress... ips) {
-        Deque<Address> preferred = new ArrayDeque<>();
-        Deque<Address> others = new ArrayDeque<>();
-        boolean prefersIpv4 = (lastReached == null ? ips[0] : lastReached).getAddress().length == 4;
-        for (InetAddress ip : ips) {
-            Address direct = Address.of(new InetSocketAddress(ip, port));
-            (direct.isIpv4() == prefersIpv4 ? preferred : others).add(direct);
-            Address translated = nat64.translate(direct);
-            if (translated != null) {
-                (prefersIpv4 ? others : preferred).add(translated);
-            }
-        }
-        List<Address> all = new ArrayList<>();
-        while (!preferred.isEmpty() && !others.isEmpty()) {
-            all.add(preferred.remove());
-            all.add(others.remove());
-        }
-        all.addAll(preferred);
-        all.addAll(others);
-        return all;
     }
 
     /** Starts the next attempt when the last has failed or has had its head start, and keeps the first that connects (RFC 8305). */
@@ -121,10 +94,10 @@ final class Dialler {
                 if (begun < addresses.size()) {
                     attempt(fresh(Proxy.NO_PROXY), addresses.get(begun++), finished);
                 }
-                Socket socket = finished.poll(UdpPaths.HEAD_START_NS, TimeUnit.NANOSECONDS);
+                Socket socket = finished.poll(DialOrder.HEAD_START_NS, TimeUnit.NANOSECONDS);
                 if (socket != null && socket.isConnected()) {
                     keepOnly(socket);
-                    lastReached = socket.getInetAddress();
+                    order.onReached(socket.getInetAddress());
                     return socket;
                 }
                 failed += socket == null ? 0 : 1;
@@ -140,7 +113,7 @@ final class Dialler {
         Thread thread = new Thread(
                 () -> {
                     try {
-                        socket.connect(address.toSocketAddress(), CONNECT_MS);
+                        socket.connect(address.toSocketAddress(), DialOrder.CONNECT_MS);
                     } catch (IOException refused) {
                         drop(socket);
                     } finally {

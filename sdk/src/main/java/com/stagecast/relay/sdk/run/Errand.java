@@ -1,29 +1,36 @@
 package com.stagecast.relay.sdk.run;
 
 import com.stagecast.relay.protocol.wire.Timing;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** A look-up that blocks, and so runs on a thread of its own, one at a time. */
+/** A look-up of names, of which one at a time is under way. */
 final class Errand {
     /** The platform caches answers, so this only bounds the threads. */
     private static final long AT_MOST_EVERY_NS = 2 * Timing.SECOND;
 
-    private final String name;
+    private final Network network;
+    private final List<String> names;
     private final Runnable work;
-    private @Nullable Thread running;
+    private volatile boolean running;
     private long allowedAtNs = Long.MIN_VALUE;
 
-    Errand(String name, Runnable work) {
-        this.name = name;
+    Errand(Network network, List<String> names, Runnable work) {
+        this.network = network;
+        this.names = names;
         this.work = work;
     }
 
     void run(long nowNs) {
-        if (nowNs >= allowedAtNs && (running == null || !running.isAlive())) {
+        if (nowNs >= allowedAtNs && !running) {
             allowedAtNs = nowNs + AT_MOST_EVERY_NS;
-            running = new Thread(work, name);
-            running.setDaemon(true);
-            running.start();
+            running = true;
+            network.lookUp(names, () -> {
+                try {
+                    work.run();
+                } finally {
+                    running = false;
+                }
+            });
         }
     }
 }

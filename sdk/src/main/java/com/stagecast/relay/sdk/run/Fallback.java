@@ -5,21 +5,20 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +40,17 @@ final class Fallback {
     private final Relay relay;
     private final Gateways gateways;
     private final Counters counters;
-    private final Runnable wake;
+    private final Random random;
+    private final Network network;
     private final Map<Address, Route> routes = new LinkedHashMap<>(16, 0.75f, true);
-    private final BlockingQueue<Arrival> arrivals = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
-    private final AtomicLong overflowed = new AtomicLong();
+
+    /** A tunnel may add to it on a thread of its own. Its lock also guards the count. */
+    private final Queue<Arrival> arrivals = new ArrayDeque<>();
+
+    private long overflowed;
 
     /** Gateways that have led to a node with another address. Only trying shows to which they lead next. */
-    private final Set<Address> fronts = new HashSet<>();
+    private final Set<Address> fronts = new LinkedHashSet<>();
 
     /** For each server, the last datagram that it answers without changing anything. Every voice server answers a door's. */
     private final Recent<byte[]> probes = new Recent<>();
@@ -84,12 +87,12 @@ final class Fallback {
         }
     }
 
-    /** {@code wake} is called from other threads. */
-    Fallback(Relay relay, Counters counters, Runnable wake) {
+    Fallback(Relay relay, Counters counters, Random random, Network network) {
         this.relay = relay;
         gateways = new Gateways(relay);
         this.counters = counters;
-        this.wake = wake;
+        this.random = random;
+        this.network = network;
     }
 
     /** Returns false if the datagram should go by UDP, as it does too until its tunnel is open: that may never be. */
@@ -136,13 +139,23 @@ final class Fallback {
         return route == null ? List.of() : route.tunnel.farEnd();
     }
 
+    boolean carries(Address server, long nowNs) {
+        Route route = routes.get(server);
+        return route != null && route.tunnel.isOpen() && reachability.isCutOff(server, nowNs);
+    }
+
     boolean hasArrivals() {
-        return !arrivals.isEmpty();
+        synchronized (arrivals) {
+            return !arrivals.isEmpty();
+        }
     }
 
     @Nullable
     Arrival receive(long nowNs) {
-        Arrival arrival = arrivals.poll();
+        Arrival arrival;
+        synchronized (arrivals) {
+            arrival = arrivals.poll();
+        }
         Route route = arrival == null ? null : routes.get(arrival.peer());
         if (route != null) {
             route.heardNs = nowNs;
@@ -166,7 +179,9 @@ final class Fallback {
             gateways.onTunnel(route.to, route.gateway, route.tunnel);
         }
         counters.get("tunnels").set(routes.size());
-        counters.dropped("tunnel_overflow").set(overflowed.get());
+        synchronized (arrivals) {
+            counters.dropped("tunnel_overflow").set(overflowed);
+        }
     }
 
     /**
@@ -204,7 +219,8 @@ final class Fallback {
         safer.removeIf(way -> fronts.contains(way.gateway()));
         if (Way.meet(present) && !fronts.isEmpty()) {
             present.forEach(way -> fronts.forEach(front -> safer.add(new Way(way.to(), front))));
-            Collections.shuffle(safer); // or its turns could keep step with a load balancer's
+            Collections.rotate(
+                    safer, random.nextInt(safer.size())); // or its turns could keep step with a load balancer's
         }
         if (!safer.isEmpty()) {
             Way next = safer.get(moveTurn++ % safer.size()); // in turn, so that a dead gateway is passed over
@@ -285,12 +301,12 @@ final class Fallback {
     private Route open(Address to, Address gateway, Map<Address, String> urls, long nowNs) {
         String target =
                 to.equals(gateway) ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
-        Tunnel tunnel = new Tunnel(
+        Tunnel tunnel = network.open(new Tunnel.Plan(
                 nat64,
                 gateways.socketOf(gateway),
                 Objects.requireNonNull(urls.get(gateway)),
                 "/v1/tunnel/" + target + "?far-end&where",
-                bytes -> onArrival(to, bytes));
+                bytes -> onArrival(to, bytes)));
         return new Route(to, gateway, tunnel, nowNs);
     }
 
@@ -298,18 +314,21 @@ final class Fallback {
     private void reportDistrust(Tunnel tunnel) {
         if (tunnel.distrust() != null && !distrustReported) {
             distrustReported = true;
-            Logger.getLogger(Fallback.class.getName())
-                    .warning("UDP gets no answer, and HTTPS to the relay was refused: "
+            network.warn(
+                    Fallback.class,
+                    "UDP gets no answer, and HTTPS to the relay was refused: "
                             + tunnel.distrust().getMessage());
         }
     }
 
     private void onArrival(Address from, byte[] datagram) {
-        // When the machine is behind, the oldest datagram is the one to lose.
-        while (!arrivals.offer(new Arrival(from, datagram))) {
-            arrivals.poll();
-            overflowed.incrementAndGet();
+        synchronized (arrivals) {
+            if (arrivals.size() == QUEUED_DATAGRAMS) { // When the machine is behind, the oldest is the one to lose.
+                arrivals.remove();
+                overflowed++;
+            }
+            arrivals.add(new Arrival(from, datagram));
         }
-        wake.run();
+        network.wake();
     }
 }

@@ -2,19 +2,18 @@ package com.stagecast.relay.sdk.run;
 
 import com.stagecast.relay.sdk.Relay;
 import java.net.UnknownHostException;
-import java.util.logging.Logger;
 
-/** Keeps a relay's doors up to date, on a thread that neither the application nor the audio waits for. */
+/** Keeps a relay's doors up to date, and keeps neither the application nor the audio waiting. */
 final class Lookups {
-
     private final Relay relay;
-    private final Runnable wake;
-    private final Errand errand = new Errand("stagecast-names", this::lookUp);
+    private final Network network;
+    private final Errand errand;
     private volatile boolean failureReported;
 
-    Lookups(Relay relay, Runnable wake) {
+    Lookups(Relay relay, Network network) {
         this.relay = relay;
-        this.wake = wake;
+        this.network = network;
+        errand = new Errand(network, relay.hosts(), this::lookUp);
     }
 
     /** Call it whenever the client asks a door: a client that needs none looks nothing up. */
@@ -25,12 +24,11 @@ final class Lookups {
     private void lookUp() {
         try {
             relay.lookUp();
-            wake.run();
+            network.wake();
         } catch (UnknownHostException e) {
             if (!failureReported) {
                 failureReported = true;
-                Logger.getLogger(Lookups.class.getName())
-                        .warning("No name in the relay URL resolves; trying on: " + e.getMessage());
+                network.warn(Lookups.class, "No name in the relay URL resolves; trying on: " + e.getMessage());
             }
         }
     }

@@ -9,28 +9,20 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** Datagrams to and from one address, over a WebSocket. Two threads of its own do the blocking. */
-final class Tunnel {
+/** Datagrams to and from one address, over a WebSocket. This class knows how that stands, and a subclass has the connection. */
+public abstract class Tunnel {
     /** About 300 ms of a speaker's datagrams. More would arrive too late to be played. */
-    private static final int QUEUED_DATAGRAMS = 16;
+    protected static final int QUEUED_DATAGRAMS = 16;
 
     private static final int FAMILIES = 2;
-    private static final byte[] END = {};
     private static final Pattern ADDRESS = Pattern.compile("@([0-9.]+|\\[[0-9a-f:]+\\]):([0-9]{1,5})");
 
-    private final BlockingQueue<byte[]> outgoing = new ArrayBlockingQueue<>(QUEUED_DATAGRAMS);
-    private final String path;
-    private final Consumer<byte[]> receiver;
-    private final Thread writer;
-    private final Dialler dialler;
+    private final Plan plan;
     private volatile List<Address> farEnd = List.of();
     private volatile @Nullable IOException distrust;
     private volatile boolean open;
@@ -38,18 +30,73 @@ final class Tunnel {
     private volatile @Nullable Address door;
     private volatile boolean closed;
 
-    /** A gateway's URL gives the name that its certificate must have, which other gateways may share. Without an address, that name is looked up. */
-    Tunnel(Nat64 nat64, @Nullable InetSocketAddress gateway, String url, String path, Consumer<byte[]> receiver) {
-        dialler = new Dialler(nat64);
-        this.path = path;
-        this.receiver = receiver;
-        writer = daemon(() -> write(gateway, url));
-        writer.start();
+    /**
+     * Where a tunnel is to lead.
+     *
+     * @param gateway where to connect. Without it, the URL's host is looked up
+     * @param url gives the name that the gateway's certificate must have, which other gateways may share
+     */
+    public record Plan(
+            Nat64 nat64, @Nullable InetSocketAddress gateway, String url, String path, Consumer<byte[]> receiver) {}
+
+    protected Tunnel(Plan plan) {
+        this.plan = plan;
     }
 
     /** Returns false if the datagram was dropped. */
-    boolean send(byte[] datagram) {
-        return !closed && outgoing.offer(datagram);
+    protected abstract boolean send(byte[] datagram);
+
+    /** Lets a goodbye out first. */
+    protected abstract void closeWhenSent();
+
+    /** Ends the connection, or the attempts to make one. It may be called again. */
+    protected abstract void hangUp();
+
+    /** What to open now. */
+    protected final URI uri() {
+        return URI.create((movedTo == null ? plan.url() : movedTo) + plan.path());
+    }
+
+    /** Where that is, or null if its host must be looked up. */
+    protected final @Nullable InetSocketAddress knownSocket() {
+        return movedTo == null ? plan.gateway() : null;
+    }
+
+    /**
+     * A gateway's first message is empty, or its own address and the far end's, if it carries the tunnel. Otherwise it names the
+     * node that will, and this returns false: connect to the new {@link #uri}.
+     */
+    protected final boolean onGreeting(byte[] message) throws IOException {
+        String elsewhere = new String(message, UTF_8);
+        List<Address> named = new ArrayList<>();
+        for (Matcher each = ADDRESS.matcher(elsewhere); elsewhere.startsWith("@") && each.find(); ) {
+            named.add(Address.of(
+                    new InetSocketAddress(InetAddress.getByName(each.group(1)), Integer.parseInt(each.group(2)))));
+        }
+        if (!named.isEmpty()) {
+            door = named.get(0);
+            farEnd = named.subList(1, Math.min(named.size(), 1 + FAMILIES));
+        }
+        if (elsewhere.isEmpty() || !named.isEmpty()) {
+            open = true;
+            return true;
+        }
+        if (movedTo != null) {
+            throw new IOException("the tunnel has no gateway");
+        }
+        movedTo = elsewhere;
+        return false;
+    }
+
+    /** Takes each message after the greeting. */
+    protected final void onMessage(WebSocketCodec.Message message) {
+        if (message.kind() == WebSocketCodec.BINARY) {
+            plan.receiver().accept(message.bytes());
+        }
+    }
+
+    protected final void onDistrust(IOException why) {
+        distrust = why;
     }
 
     /** Whether the gateway that it was given has agreed to carry it, and has not passed it on to another. */
@@ -57,7 +104,7 @@ final class Tunnel {
         return isOpen() && movedTo == null;
     }
 
-    boolean isOpen() {
+    protected final boolean isOpen() {
         return open && !closed;
     }
 
@@ -83,7 +130,7 @@ final class Tunnel {
         return farEnd;
     }
 
-    boolean isClosed() {
+    protected final boolean isClosed() {
         return closed;
     }
 
@@ -93,80 +140,8 @@ final class Tunnel {
         return distrust;
     }
 
-    /** Lets a goodbye out first. */
-    void closeWhenSent() {
-        if (!open || !outgoing.offer(END)) {
-            close();
-        }
-    }
-
-    void close() {
+    protected final void close() {
         closed = true;
-        writer.interrupt();
-        dialler.close();
-    }
-
-    private void write(@Nullable InetSocketAddress gateway, String url) {
-        try {
-            WebSocket connection = open(gateway, url, true);
-            daemon(() -> read(connection)).start();
-            open = true;
-            for (byte[] datagram = outgoing.take(); datagram.length > 0; datagram = outgoing.take()) {
-                connection.send(datagram);
-            }
-            close();
-        } catch (SSLHandshakeException e) {
-            // A gateway that hangs up in mid-handshake is no matter of trust, and would use up the one warning.
-            distrust = e.getCause() instanceof IOException ? null : e;
-            close();
-        } catch (Dialler.ProxyRefusedException e) {
-            distrust = e;
-            close();
-        } catch (IOException | InterruptedException | IllegalArgumentException e) {
-            close();
-        }
-    }
-
-    /** A gateway's first message is empty, or its own address and the far end's, if it carries the tunnel, and otherwise names the node that will. */
-    private WebSocket open(@Nullable InetSocketAddress gateway, String url, boolean mayMove) throws IOException {
-        URI uri = URI.create(url + path);
-        WebSocket connection = new WebSocket(dialler.dial(uri, gateway), uri);
-        String elsewhere = new String(connection.receive().bytes(), UTF_8);
-        List<Address> named = new ArrayList<>();
-        for (Matcher each = ADDRESS.matcher(elsewhere); elsewhere.startsWith("@") && each.find(); ) {
-            named.add(Address.of(
-                    new InetSocketAddress(InetAddress.getByName(each.group(1)), Integer.parseInt(each.group(2)))));
-        }
-        if (!named.isEmpty()) {
-            door = named.get(0);
-            farEnd = named.subList(1, Math.min(named.size(), 1 + FAMILIES));
-        }
-        if (elsewhere.isEmpty() || !named.isEmpty()) {
-            return connection;
-        }
-        if (!mayMove) {
-            throw new IOException("the tunnel has no gateway");
-        }
-        movedTo = elsewhere;
-        return open(null, elsewhere, false);
-    }
-
-    private void read(WebSocket connection) {
-        try {
-            while (!closed) {
-                WebSocket.Message message = connection.receive();
-                if (message.kind() == WebSocket.BINARY) {
-                    receiver.accept(message.bytes());
-                }
-            }
-        } catch (IOException e) {
-            close();
-        }
-    }
-
-    private static Thread daemon(Runnable work) {
-        Thread thread = new Thread(work, "stagecast-tunnel");
-        thread.setDaemon(true);
-        return thread;
+        hangUp();
     }
 }

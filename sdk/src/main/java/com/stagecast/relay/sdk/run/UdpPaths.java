@@ -27,7 +27,7 @@ final class UdpPaths {
 
         List<Address> knownAddressesOf(Address server);
 
-        void seekNat64();
+        void seekNat64(long nowNs);
     }
 
     UdpPaths(Reachability reachability, Nat64 nat64, Platform platform) {
@@ -40,7 +40,7 @@ final class UdpPaths {
         Address usual = pathByServer.getOrDefault(server, server);
         boolean hasRoute = transmit(server, usual, datagram, length);
         if (!hasRoute || reachability.unansweredNs(server, nowNs) > HEAD_START_NS) {
-            for (Address other : pathsTo(server)) {
+            for (Address other : pathsTo(server, nowNs)) {
                 hasRoute |= !other.equals(usual) && transmit(server, other, datagram, length);
             }
         }
@@ -67,12 +67,12 @@ final class UdpPaths {
         return platform.transmit(path, datagram, length);
     }
 
-    private Set<Address> pathsTo(Address server) {
+    private Set<Address> pathsTo(Address server, long nowNs) {
         Set<Address> paths = new LinkedHashSet<>(platform.knownAddressesOf(server));
         paths.add(server);
         for (Address direct : new ArrayList<>(paths)) {
             if (Nat64.couldReach(direct)) {
-                platform.seekNat64();
+                platform.seekNat64(nowNs);
             }
             Address translated = nat64.translate(direct);
             if (translated != null) {

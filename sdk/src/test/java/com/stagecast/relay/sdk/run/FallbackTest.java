@@ -34,6 +34,27 @@ class FallbackTest {
     private List<Address> brokers = BROKERS;
     private long nowNs;
 
+    private static final class OnlyTunnels implements Network {
+        @Override
+        public Tunnel open(Tunnel.Plan plan) {
+            return new SocketTunnel(plan);
+        }
+
+        @Override
+        public boolean transmit(Address to, byte[] datagram, int length) {
+            return false;
+        }
+
+        @Override
+        public void lookUp(List<String> names, Runnable work) {}
+
+        @Override
+        public void wake() {}
+
+        @Override
+        public void warn(Class<?> source, String text) {}
+    }
+
     /** While it is up, it carries tunnels, and answers whatever comes through them. */
     private static final class Door implements AutoCloseable {
         final ServerSocket server;
@@ -75,7 +96,7 @@ class FallbackTest {
             String request = WebSocket.readHead(client.getInputStream());
             String to = request.replaceAll("(?s).*/tunnel/([^ ?]+).*", "$1");
             String key = request.replaceAll("(?s).*Key: (\\S+).*", "$1");
-            String head = "HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: " + WebSocket.acceptanceOf(key) + "\r\n\r\n";
+            String head = "HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: " + WebSocketCodec.acceptanceOf(key) + "\r\n\r\n";
             client.getOutputStream().write(head.getBytes(ISO_8859_1));
             String node = nodes.isEmpty() || !request.contains("&where ")
                     ? ""
@@ -108,7 +129,7 @@ class FallbackTest {
                     List.of(steady.address, restarted.address),
                     new Trust(SigningKey.generate(new Random(1)).publicKey()),
                     Map.of(steady.address, steady.url, restarted.address, restarted.url));
-            Fallback fallback = new Fallback(relay, new Counters(), () -> {});
+            Fallback fallback = new Fallback(relay, new Counters(), new Random(1), new OnlyTunnels());
             speakUntil(fallback, () -> steady.tunnels.size() == 2);
 
             restarted.up = true;
@@ -125,7 +146,7 @@ class FallbackTest {
         brokers = List.of(Address.ipv4(0x7f000001, 1), Address.ipv4(0x7f000002, 1));
         try (Door first = new Door(firstHost, true);
                 Door second = new Door(secondHost, true)) {
-            Fallback fallback = new Fallback(relayAt(first, second), new Counters(), () -> {});
+            Fallback fallback = new Fallback(relayAt(first, second), new Counters(), new Random(1), new OnlyTunnels());
 
             speakUntil(fallback, () -> carries(second, 0) && carries(first, 1));
             fallback.close();
@@ -139,7 +160,8 @@ class FallbackTest {
                 Door neighbour = new Door(1, true);
                 Door dead = new Door(2, false);
                 Door apart = new Door(3, true)) {
-            Fallback fallback = new Fallback(relayAt(first, neighbour, dead, apart), new Counters(), () -> {});
+            Fallback fallback = new Fallback(
+                    relayAt(first, neighbour, dead, apart), new Counters(), new Random(1), new OnlyTunnels());
 
             speakUntil(fallback, () -> carries(first, 0) && carries(apart, 1) && neighbour.tunnels.isEmpty());
             fallback.close();
@@ -153,7 +175,8 @@ class FallbackTest {
                 Door besideA = new Door(11, true)) {
             besideB.nodes = List.of(Address.ipv4(0x7f000002, 7));
             besideA.nodes = List.of(Address.ipv4(0x7f000001, 7));
-            Fallback fallback = new Fallback(relayAt(besideB, besideA), new Counters(), () -> {});
+            Fallback fallback =
+                    new Fallback(relayAt(besideB, besideA), new Counters(), new Random(1), new OnlyTunnels());
 
             speakUntil(fallback, () -> carries(besideA, 0) && carries(besideB, 1));
             fallback.close();
@@ -167,7 +190,7 @@ class FallbackTest {
         Address besideB = Address.ipv4(0x7f000002, 7);
         try (Door balancer = new Door(11, true)) {
             balancer.nodes = List.of(besideB, besideB, besideB, besideA, besideA);
-            Fallback fallback = new Fallback(relayAt(balancer), new Counters(), () -> {});
+            Fallback fallback = new Fallback(relayAt(balancer), new Counters(), new Random(1), new OnlyTunnels());
             List<String> safe = List.of(brokers.get(0) + "@" + besideA, brokers.get(1) + "@" + besideB);
 
             speakUntil(fallback, () -> balancer.ways.stream().sorted().toList().equals(safe));
@@ -182,7 +205,7 @@ class FallbackTest {
     @Test
     void datagramsGoByUdpTooWhileNoTunnelOpens() throws Exception {
         try (Door dead = new Door(false)) {
-            Fallback fallback = new Fallback(relayAt(dead), new Counters(), () -> {});
+            Fallback fallback = new Fallback(relayAt(dead), new Counters(), new Random(1), new OnlyTunnels());
 
             for (int turn = 0; turn < 200; turn++) {
                 nowNs += 20 * Timing.MS;
@@ -197,7 +220,7 @@ class FallbackTest {
     void tunnelsGoThroughALearnedDoorOnceThoseOfTheUrlAreDown() throws Exception {
         try (Door dead = new Door(false);
                 Door learned = new Door(true)) {
-            Fallback fallback = new Fallback(relayAt(dead), new Counters(), () -> {});
+            Fallback fallback = new Fallback(relayAt(dead), new Counters(), new Random(1), new OnlyTunnels());
             fallback.send(learned.address, new byte[] {Datagram.LOCATE}, 1, nowNs);
 
             speakUntil(fallback, () -> learned.tunnels.size() == 2);

@@ -30,12 +30,12 @@ class TunnelTest {
 
     private static Tunnel afterAnsweringTheHelloWith(byte[] answer) throws IOException, InterruptedException {
         try (ServerSocket gateway = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Tunnel tunnel = new Tunnel(
+            Tunnel tunnel = new SocketTunnel(new Tunnel.Plan(
                     new Nat64(),
                     (InetSocketAddress) gateway.getLocalSocketAddress(),
                     "https://localhost",
                     "/v1/tunnel/door",
-                    datagram -> {});
+                    datagram -> {}));
             try (Socket client = gateway.accept()) {
                 // Closing with bytes unread would be a reset, which the JDK does not report as a failed handshake.
                 DataInputStream hello = new DataInputStream(client.getInputStream());

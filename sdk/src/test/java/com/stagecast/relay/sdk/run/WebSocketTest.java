@@ -27,7 +27,7 @@ class WebSocketTest {
 
     @Test
     void computesTheAcceptanceOfTheRfcsSample() {
-        assertThat(WebSocket.acceptanceOf("dGhlIHNhbXBsZSBub25jZQ==")).isEqualTo("s3pPLMBiTxaQ9kYGzzhZRbK+xOo=");
+        assertThat(WebSocketCodec.acceptanceOf("dGhlIHNhbXBsZSBub25jZQ==")).isEqualTo("s3pPLMBiTxaQ9kYGzzhZRbK+xOo=");
     }
 
     @Test
@@ -44,7 +44,7 @@ class WebSocketTest {
 
         assertThat(socket.receive().bytes()).asString(ISO_8859_1).isEqualTo("ab");
         assertThat(socket.receive())
-                .matches(message -> message.kind() == WebSocket.BINARY && message.bytes().length == 200);
+                .matches(message -> message.kind() == WebSocketCodec.BINARY && message.bytes().length == 200);
         byte[] pong = server.sent.toByteArray();
         assertThat(pong).hasSize(7).startsWith(0x8a, 0x81);
         assertThat(pong[6] ^ pong[2]).isEqualTo(7);
@@ -113,7 +113,7 @@ class WebSocketTest {
                     if (answer == null) {
                         String key = sent.toString(ISO_8859_1).replaceAll("(?s).*Key: (\\S+).*", "$1");
                         String head = "HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: "
-                                + WebSocket.acceptanceOf(accepted.apply(key)) + "\r\n\r\n";
+                                + WebSocketCodec.acceptanceOf(accepted.apply(key)) + "\r\n\r\n";
                         answer = new ByteArrayInputStream(new Writer()
                                 .raw(head.getBytes(ISO_8859_1))
                                 .raw(frames)
