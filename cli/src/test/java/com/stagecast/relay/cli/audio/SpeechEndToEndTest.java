@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The commands as an operator types them, against a cluster of real processes. */
 @RealTime
 class SpeechEndToEndTest {
-    private static final Path SPEECH = Path.of("src/test/resources/ogg/pause.opus");
+    private static final Path SPEECH = Path.of("../recorder/src/test/resources/ogg/pause.opus");
 
     @TempDir
     Path root;

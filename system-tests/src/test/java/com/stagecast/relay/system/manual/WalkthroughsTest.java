@@ -45,7 +45,7 @@ class WalkthroughsTest {
         Files.createSymbolicLink(folder.resolve("target"), Page.ROOT.resolve("target"));
         try (OutputStream speech = Files.newOutputStream(folder.resolve("YOUR-FILE.opus"))) {
             for (int i = 0; i < COPIES_OF_THE_SAMPLE; i++) {
-                Files.copy(Page.ROOT.resolve("cli/src/test/resources/ogg/opusenc.opus"), speech);
+                Files.copy(Page.ROOT.resolve("recorder/src/test/resources/ogg/opusenc.opus"), speech);
             }
         }
     }
