@@ -475,6 +475,45 @@ paths:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/enrolments:
+    post:
+      operationId: Enrol
+      summary: Give a voice server its identity, or renew it
+      description: |
+        `stagecast node --join` makes this call as it starts, and then every 5 s; fleet.md explains it. The bearer is a join token,
+        which is checked only if the catalog does not list the server yet. An admin's token does not open it.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [secret, phase, cell, address, other_addresses, machine, seats, edge_url]
+              properties:
+                secret: { type: string, description: "32 random bytes in base64. The server's name is their digest." }
+                phase: { type: string, enum: [starting, serving, leaving], description: Only a server that is serving is offered to listeners. }
+                cell: { type: string }
+                address: { type: string, description: Its advertised IP address and first port. }
+                other_addresses: { type: array, items: { type: string }, description: The same port in the other IP family. }
+                machine: { type: string, description: "Empty for that of any node at the same IP address, or else the address." }
+                seats: { type: integer }
+                edge_url: { type: string, description: "Where browsers reach it, or empty if they cannot." }
+      responses:
+        "200":
+          description: What a host of the cluster file has in its files.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: { type: string }
+                  region: { type: string }
+                  machine: { type: string }
+                  starting: { type: boolean, description: Whether the registry has yet to hear that it is serving. }
+                  identity: { type: string, description: "The server's secret keys." }
+                  cluster_toml: { type: string }
+                  jwks: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/nodes/{name}/fence:
     parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
     put:

@@ -1,5 +1,5 @@
 import type { Cell, Cluster, Node, Slot } from "./api.js";
-import { drainControl, isCounted, isStopped } from "./drains.js";
+import { drainControl, isCounted, isJoining, isStopped } from "./drains.js";
 import { find } from "./page.js";
 import { seated } from "./seats.js";
 import { type Column, count, fill, toned, verdict } from "./table.js";
@@ -53,10 +53,14 @@ function nodeColumns(cluster: Cluster): Column<Node>[] {
     if (!node.roles.includes("voice") || node.health !== "up") return "";
     return isCounted(node, cluster) ? show(node.vitals) : "?";
   };
+  const health = (node: Node) => {
+    if (isJoining(node)) return toned("warn", "joining");
+    return isStopped(node) ? toned("warn", "stopped") : verdict(node.health === "up", node.health);
+  };
   const mayDrain = (node: Node) => node.roles.includes("voice") || node.roles.includes("broker");
   return [
     ["Node", (node) => node.name],
-    ["Health", (node) => (isStopped(node) ? toned("warn", "stopped") : verdict(node.health === "up", node.health))],
+    ["Health", health],
     ["Roles", (node) => node.roles.join(", ")],
     ["Cell", (node) => node.cell],
     ["Address", (node) => node.address],

@@ -7,9 +7,20 @@ function stopsWhenDrained(node: Node): boolean {
   return node.roles.every((role) => role === "voice" || role === "broker");
 }
 
+/** A server that came with a join token has a deadline of 1 until it is ready. */
+export function isJoining(node: Node): boolean {
+  return node.drain_by_ms === 1;
+}
+
+/** Whether it came with a join token. Such servers come and go with the load, which is no trouble. */
+export function isJoined({ name }: Node): boolean {
+  return /^joined-[0-9a-f]{24}$/.test(name);
+}
+
 /** Whether it is down because its drain has ended. */
 export function isStopped(node: Node): boolean {
-  return node.health === "down" && node.drain_by_ms !== 0 && node.drain_by_ms <= Date.now() && stopsWhenDrained(node);
+  const mayHaveEnded = node.drain_by_ms <= Date.now() || isJoined(node);
+  return node.health === "down" && node.drain_by_ms !== 0 && mayHaveEnded && stopsWhenDrained(node);
 }
 
 /** Only its cell's directory knows a voice server's listeners and figures, and only while it hears that server. */
@@ -23,7 +34,8 @@ export function isCounted(part: Cell | Node, { cells }: Cluster): boolean {
 export function progress(part: Cell | Node, cluster: Cluster): string {
   if (part.drain_by_ms === 0) return "";
   const isNode = "roles" in part;
-  if (isNode && isStopped(part)) return "drained and stopped";
+  if (isNode && isJoining(part)) return "not ready yet";
+  if (isNode && isStopped(part)) return isJoined(part) ? "has left" : "drained and stopped";
   const deadline = new Date(part.drain_by_ms).toLocaleTimeString();
   if (!isCounted(part, cluster)) return `draining by ${deadline}, progress unknown`;
   const slots = cluster.slots.filter(({ broker, deposed }) => isNode && [broker, deposed].includes(part.name));
@@ -47,6 +59,9 @@ function obstacle(slots: Slot[], cluster: Cluster): string {
 
 export function drainControl(part: Cell | Node, cluster: Cluster): HTMLElement {
   if (part.drain_by_ms === 0) return button("Drain", `Drain ${part.name}`, () => askToDrain(part));
+  if ("roles" in part && (isJoining(part) || (isJoined(part) && isStopped(part)))) {
+    return toned("warn", progress(part, cluster));
+  }
   const undo = button("Undrain", `Undrain ${part.name}`, () => askToUndrain(part, cluster));
   return element("span", toned("warn", progress(part, cluster)), " ", undo);
 }

@@ -1,6 +1,6 @@
 import type { Cluster, Overview } from "./api.js";
 import { isOverBitrate, USUAL_KBIT } from "./bitrate.js";
-import { isCounted, isStopped, progress } from "./drains.js";
+import { isCounted, isJoined, isStopped, progress } from "./drains.js";
 import { legible } from "./names.js";
 import { find } from "./page.js";
 import { hasFreeSeat } from "./seats.js";
@@ -99,7 +99,7 @@ function notes(cluster: Cluster, { unusual }: Overview): string[] {
       () => true,
       (names) => `The speaker comes in through one machine only in ${names}. Connect a second encoder to another.`,
     ),
-    ...[...cluster.cells, ...cluster.nodes]
+    ...[...cluster.cells, ...cluster.nodes.filter((node) => !isJoined(node))]
       .filter((part) => part.drain_by_ms !== 0)
       .slice(0, NAMED)
       .map((part) => `${part.name} is ${progress(part, cluster)}.`),

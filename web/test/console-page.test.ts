@@ -63,6 +63,21 @@ test("nothing needs a sideways scroll, with a name of 128 letters or on a phone"
   }
 });
 
+test("servers that are joining or have left are shown as such, and are no trouble", async (t) => {
+  const page = await consoleWith(t);
+  const told = await pretend(page);
+  const voice = told.nodes.find(({ name }) => name === VOICE[0]);
+  assert.ok(voice);
+  const [coming, going] = [`joined-${"a".repeat(24)}`, `joined-${"b".repeat(24)}`];
+  told.nodes.push(
+    { ...voice, name: coming, roles: ["voice"], health: "down", drain_by_ms: 1 },
+    { ...voice, name: going, roles: ["voice"], health: "down", drain_by_ms: Date.now() + 3_600_000 },
+  );
+  await page.getByRole("row").filter({ hasText: coming }).getByText("joining", { exact: true }).waitFor();
+  await page.getByRole("row").filter({ hasText: going }).getByText("has left").waitFor();
+  assert.doesNotMatch(await page.locator("#troubles").innerText(), /joined-/);
+});
+
 test("the focus stays on a room's button when the rooms change places", async (t) => {
   const page = await consoleWith(t, "heat 2");
   await finds(page, "heat", "heat 2");

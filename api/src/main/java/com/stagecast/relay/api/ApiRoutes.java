@@ -25,7 +25,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns HTTP requests into the registry's operations, for callers with an admin's token. */
-final class ApiRoutes {
+public final class ApiRoutes {
     private final Function<String, Operations> operations;
     private final Tokens tokens;
     private final LongSupplier wallMs;
@@ -112,8 +112,12 @@ final class ApiRoutes {
     }
 
     private static Response respond(Endpoint endpoint, Answer<?> answer) {
+        return respond(endpoint.successStatus(), answer);
+    }
+
+    public static Response respond(int successStatus, Answer<?> answer) {
         return switch (answer) {
-            case Answer.Ok<?> ok -> json(endpoint.successStatus(), ok.value());
+            case Answer.Ok<?> ok -> json(successStatus, ok.value());
             case Answer.Failed<?> failed -> {
                 ErrorBody body = new ErrorBody(failed.problem(), failed.message());
                 Response response = json(body.status(), body);

@@ -34,6 +34,17 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(
             NodeContext context, Registry registry, InetSocketAddress local, @Nullable TlsFiles tls)
             throws IOException {
+        return start(context, registry, local, tls, _ -> {});
+    }
+
+    /** The same, with routes that check their callers themselves. */
+    public static ApiServer start(
+            NodeContext context,
+            Registry registry,
+            InetSocketAddress local,
+            @Nullable TlsFiles tls,
+            Consumer<Routes> more)
+            throws IOException {
         Env env = context.env();
         Function<String, Operations> onItsThread = room -> new Operations() {
             @Override
@@ -47,6 +58,7 @@ public final class ApiServer implements AutoCloseable {
         Routes routes = new ApiRoutes(
                         onItsThread, context.tokens(), System::currentTimeMillis, ForkJoinPool.commonPool())
                 .routes();
+        more.accept(routes);
         int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS);
         HttpServer http = HttpServer.startOnThreads(threads, local, tls, Console.addTo(routes), env.counters());
         return new ApiServer(http, WebhookSender.start(env, registry.outbox()));

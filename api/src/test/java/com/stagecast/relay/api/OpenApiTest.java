@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.stagecast.relay.api.wire.Endpoint;
 import com.stagecast.relay.api.wire.Endpoints;
+import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.api.wire.ErrorBody;
 import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.ops.Read;
@@ -47,9 +48,18 @@ class OpenApiTest {
                         .map(method -> method.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey()));
 
         assertThat(documented)
-                .containsExactlyInAnyOrderElementsOf(Endpoints.ALL.stream()
-                        .map(endpoint -> endpoint.method() + " " + endpoint.path())
+                .containsExactlyInAnyOrderElementsOf(Stream.concat(
+                                Stream.of("POST " + Enrolment.PATH),
+                                Endpoints.ALL.stream().map(endpoint -> endpoint.method() + " " + endpoint.path()))
                         .toList());
+    }
+
+    @Test
+    void describesTheEnrolmentOfAServer() {
+        JsonNode call = file.get("paths").get(Enrolment.PATH).get("post");
+
+        assertDescribes(schemaOf(call.get("requestBody")), Json.MAPPER.constructType(Enrolment.class));
+        assertDescribes(schemaOf(call.get("responses").get("200")), Json.MAPPER.constructType(Enrolment.Grant.class));
     }
 
     @Test

@@ -26,6 +26,11 @@ public record KeySet(int serial, List<Provision> trusted, List<Identity> retired
         return shown().stream().anyMatch(identity -> identity.certificate().isIssuedBy(clusterKey));
     }
 
+    /** Whether it has an identity under a cluster key that the other set trusts. */
+    public boolean isRelatedTo(KeySet other) {
+        return other.trusted.stream().map(Provision::clusterKey).anyMatch(this::isOwn);
+    }
+
     /** The identities that the node offers to whoever dials it. */
     public List<Identity> shown() {
         return Stream.concat(trusted.stream().map(Provision::identity), retired.stream())

@@ -79,7 +79,8 @@ public final class Endpoints {
                             0,
                             "other_addresses",
                             List.of()))
-                    .withFixed("drain_by_ms", 0),
+                    .withFixed("drain_by_ms", 0)
+                    .withFixed("edge_url", ""),
             Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/fence", Write.FenceBroker.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/drain", Write.Drain.class, Write.Change.class)

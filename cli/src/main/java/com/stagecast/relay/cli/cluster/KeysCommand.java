@@ -2,9 +2,12 @@ package com.stagecast.relay.cli.cluster;
 
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.install.InstallFiles;
+import com.stagecast.relay.server.join.JoinToken;
+import com.stagecast.relay.server.join.Membership;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.TokenKeyFiles;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -44,6 +47,56 @@ public final class KeysCommand {
         }
         say("Issued keys for " + dir.read().nodes().size() + " nodes, in "
                 + dir.path().resolve("keys") + ".");
+    }
+
+    @Command(
+            name = "join-token",
+            description = "Mint a token with which voice servers join one cell, by 'stagecast node --join'.")
+    void joinToken(
+            @Mixin DirOption cluster,
+            @Option(names = "--cell", required = true, paramLabel = "CELL", description = "The cell that it is for.")
+                    String cell,
+            @Option(
+                            names = "--ttl-s",
+                            defaultValue = "86400",
+                            paramLabel = "SECONDS",
+                            description = "For how long servers can join with it (default: ${DEFAULT-VALUE}).")
+                    int lifeS)
+            throws IOException {
+        if (lifeS < 1) {
+            throw new IllegalArgumentException("--ttl-s must be at least 1");
+        }
+        ClusterDir dir = cluster.dir();
+        try (Closeable _ = alone(dir)) {
+            List<String> cells = dir.read().nodes(Role.BRIDGE).stream()
+                    .map(bridge -> bridge.node().cell())
+                    .distinct()
+                    .toList();
+            if (!cells.contains(cell)) {
+                throw new IllegalArgumentException(
+                        "the cluster file has no cell \"" + cell + "\"; it has " + String.join(", ", cells));
+            }
+            JoinToken token = JoinToken.mint(
+                    dir.keyHistory(),
+                    cell,
+                    Role.VOICE,
+                    System.currentTimeMillis() + 1000L * lifeS,
+                    Files.readString(dir.authorityFile()));
+            if (!dir.secrets().allowsJoins()) {
+                dir.secrets()
+                        .allowJoins(dir.read().nodes(Role.REGISTRY).stream()
+                                .map(member -> dir.keys(member.name()))
+                                .toList());
+                if (Files.exists(InstallFiles.folder(dir))) {
+                    InstallFiles.write(dir);
+                    spec.commandLine()
+                            .getErr()
+                            .println(
+                                    "This is the cluster's first join token. Copy the registry's hosts their files, which now include the cluster key.");
+                }
+            }
+            say(token.text());
+        }
     }
 
     @Command(name = "rotate-token", description = "Mint with a new token key. The old ones stay trusted.")
@@ -86,13 +139,16 @@ public final class KeysCommand {
                             description =
                                     "Go on though some nodes are not seen to have the last step. They may be cut off until they get their files.")
                     boolean force)
-            throws IOException {
+            throws IOException, InterruptedException {
         ClusterDir dir = cluster.dir();
         try (Closeable _ = alone(dir)) {
             KeyHistory before = issuedHistory(dir);
             KeyHistory after = before.take(step);
             if (step != KeyHistory.Step.ADD && !force) {
                 requireEverywhere(dir, before.serial());
+                if (dir.secrets().allowsJoins()) { // Joined servers get the step from the registry, as they renew.
+                    Thread.sleep(Membership.RENEW_EVERY.multipliedBy(2));
+                }
             }
             change(dir, after);
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.ops;
 
+import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.protocol.name.Names;
@@ -125,6 +126,9 @@ public final class RequestChecks {
         } else {
             require(node.cell().isEmpty(), "only a voice server, a bridge or a directory member has a cell");
         }
+        require(
+                !Joined.isName(node.name()) || node.roles().equals(List.of(Role.VOICE)),
+                "only a voice server can have the name of one that joined");
         require(node.seats() >= 0 && node.drainByMs() >= 0, "seats and deadlines cannot be negative");
         require(node.seats() > 0 || !node.has(Role.VOICE), "a voice server needs seats");
         int port = node.address().port();

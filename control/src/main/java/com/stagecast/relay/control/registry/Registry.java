@@ -22,6 +22,8 @@ import com.stagecast.relay.control.registry.fencing.Barrier;
 import com.stagecast.relay.control.registry.fencing.CheckpointKeeper;
 import com.stagecast.relay.control.registry.fencing.Franchise;
 import com.stagecast.relay.control.registry.fencing.Leases;
+import com.stagecast.relay.control.registry.fleet.Joiners;
+import com.stagecast.relay.control.registry.fleet.Lapses;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.placement.Coverage;
 import com.stagecast.relay.control.registry.placement.Placer;
@@ -78,6 +80,8 @@ public final class Registry implements Machine, Operations {
     private final RoomShares shares;
     private final Enrolment enrolment;
     private final Foundings foundings;
+    private final Joiners joiners;
+    private final Lapses lapses;
     private final Denials denials;
     private final Leases leases;
     private final Voters voters;
@@ -148,6 +152,8 @@ public final class Registry implements Machine, Operations {
         shares = new RoomShares(env, mesh.catalog(), context.catalogLimitBytes());
         enrolment = new Enrolment(context, mesh, calls, this);
         denials = new Denials(state, context.keys().denyList());
+        joiners = new Joiners(state, this);
+        lapses = new Lapses(mesh.catalog(), rolls);
         foundings = new Foundings(mesh, state);
         diagnoses = new Diagnoses(env, mesh, state.restoreBarrier());
         reads = new Reads(
@@ -186,6 +192,10 @@ public final class Registry implements Machine, Operations {
 
     public boolean isLeader() {
         return log.isLeader();
+    }
+
+    public Joiners joiners() {
+        return joiners;
     }
 
     public Outbox outbox() {
@@ -285,6 +295,7 @@ public final class Registry implements Machine, Operations {
             }
             warden.tend(leading);
             voters.forgetTheDeparted();
+            lapses.tend(now, leading, proposer);
             if (leading) {
                 franchise.tend(proposer);
                 foundings.tend(proposer);

@@ -28,6 +28,8 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     static void write(Writer out, Entry entry) {
         switch (entry) {
             case Node node
+            when !node.edgeUrl().isEmpty() -> write(out.u8(170).text(node.edgeUrl()), node.withEdgeUrl(""));
+            case Node node
             when !node.otherAddresses().isEmpty() ->
                 node.write(out.u8(35).list(node.otherAddresses(), Writer::address));
             case Node node -> node.write(out.u8(1));
@@ -64,10 +66,22 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
         return Room.read(in).with(notice);
     }
 
+    private static Node readNode(int tag, Reader in) {
+        if (tag != 1 && tag != 35) {
+            throw new MalformedException("only a node has a URL");
+        }
+        List<Address> others = tag == 35 ? in.list(Reader::address) : List.of();
+        return Node.read(in).withOtherAddresses(others);
+    }
+
     static Entry read(Reader in) {
         int tag = in.u8();
         return switch (tag) {
-            case 1 -> Node.read(in);
+            case 1, 35 -> readNode(tag, in);
+            case 170 -> {
+                String url = in.text();
+                yield readNode(in.u8(), in).withEdgeUrl(url);
+            }
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in, Tier.STANDARD);
             case 41 -> Slot.read(in, Tier.MAIN);
@@ -81,10 +95,6 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 25 -> {
                 long seal = in.u64();
                 yield RemovedParticipant.read(in).with(seal);
-            }
-            case 35 -> {
-                List<Address> others = in.list(Reader::address);
-                yield Node.read(in).withOtherAddresses(others);
             }
             default -> throw new MalformedException("unknown kind of catalog entry");
         };

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param seats how many listeners it takes as a voice server
  * @param drainByMs the Unix time by which its listeners must have moved, or 0 if it is not draining
  * @param otherAddresses the same ports in the other IP family, for clients alone. There is one at most
+ * @param edgeUrl where browsers reach a {@link Joined} server, or empty. The cluster file says that of the others
  */
 public record Node(
         String name,
@@ -31,8 +32,15 @@ public record Node(
         Address address,
         int seats,
         long drainByMs,
-        List<Address> otherAddresses)
+        List<Address> otherAddresses,
+        String edgeUrl)
         implements Entry {
+    /** How many ports a node owns, counting from its first. */
+    public static final int PORTS = 8;
+
+    /** How long a voice server that is told to stop gives its listeners to move. Supervisors usually kill after 30 s. */
+    public static final long LEAVES_WITHIN_MS = 20_000;
+
     public Node(
             String name,
             List<Role> roles,
@@ -44,15 +52,36 @@ public record Node(
             Address address,
             int seats,
             long drainByMs) {
-        this(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, List.of());
+        this(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, List.of(), "");
     }
 
     public Node withDrain(long byMs) {
-        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, byMs, otherAddresses);
+        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, byMs, otherAddresses, edgeUrl);
     }
 
     public Node withOtherAddresses(List<Address> others) {
-        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, others);
+        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, others, edgeUrl);
+    }
+
+    public Node withEdgeUrl(String url) {
+        return new Node(
+                name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, otherAddresses, url);
+    }
+
+    public Node withPlace(String newRegion, String newMachine) {
+        return new Node(
+                name,
+                roles,
+                cell,
+                lane,
+                spare,
+                newRegion,
+                newMachine,
+                address,
+                seats,
+                drainByMs,
+                otherAddresses,
+                edgeUrl);
     }
 
     public List<Address> allAddresses() {

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.mesh;
 import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -276,6 +277,10 @@ public final class Mesh implements Machine {
 
     private void onArrival(Handshakes.Arrival arrival) {
         Certificate certificate = arrival.credential().certificate();
+        if (Joined.hasLapsed(catalog(), certificate.node(), certificate.cell())) {
+            env.counters().dropped("lapsed_identity").increment();
+            return;
+        }
         Peer peer = new Peer(certificate.node(), arrival.role(), false);
         start(add(peer, certificate.cell()), arrival.session(), arrival.credential());
     }
@@ -325,7 +330,9 @@ public final class Mesh implements Machine {
                 link.cut();
             }
             Node node = peers.get(link.node());
-            if (link.isDialed() ? node == null : link.silentNs() > FORGET_AFTER_NS) {
+            if (link.isDialed()
+                    ? node == null
+                    : (link.silentNs() > FORGET_AFTER_NS || Joined.hasLapsed(catalog(), link.node(), link.cell()))) {
                 drop(link);
                 continue;
             }

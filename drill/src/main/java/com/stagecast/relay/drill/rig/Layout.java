@@ -102,6 +102,14 @@ public final class Layout {
         return add(Role.VOICE, cell, others.size(), others.getFirst().region(), false);
     }
 
+    /** Adds a node that was laid out elsewhere, as a joined server is. */
+    public Node adopt(Node node) {
+        List<Node> more = new ArrayList<>(nodes);
+        more.add(node);
+        nodes = List.copyOf(more);
+        return node;
+    }
+
     public Node addBridge(String cell, Lane lane) {
         List<Node> others = nodes(Role.BRIDGE, cell).stream()
                 .filter(bridge -> bridge.lane() == lane)
@@ -137,10 +145,7 @@ public final class Layout {
                 site.address(),
                 role == Role.VOICE ? scale.seatsPerServer() : 0,
                 0);
-        List<Node> more = new ArrayList<>(nodes);
-        more.add(node);
-        nodes = List.copyOf(more);
-        return node;
+        return adopt(node);
     }
 
     private String region(int number) {

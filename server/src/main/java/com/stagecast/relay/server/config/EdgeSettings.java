@@ -25,6 +25,10 @@ public record EdgeSettings(List<String> rtpFrom, boolean demoBackend, String pub
         this(rtpFrom, demoBackend, "");
     }
 
+    public static boolean isUrl(String text) {
+        return URL.matcher(text).matches();
+    }
+
     static EdgeSettings read(Table in) {
         for (String network : in.texts("rtp_from")) {
             try {
@@ -34,7 +38,7 @@ public record EdgeSettings(List<String> rtpFrom, boolean demoBackend, String pub
             }
         }
         String url = in.text("public_url", "").replaceFirst("/$", "");
-        if (in.has("public_url") && !URL.matcher(url).matches()) {
+        if (in.has("public_url") && !isUrl(url)) {
             throw in.bad("public_url", "must be a URL such as \"https://example.com/voice-1\", not \"" + url + "\"");
         }
         return new EdgeSettings(in.texts("rtp_from"), in.flag("demo_backend"), url);

@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ public record NodeConfig(
         EdgeSettings edge,
         @Nullable Address metrics) {
     /** How many ports a node owns, counting from its first. */
-    public static final int PORTS = 8;
+    public static final int PORTS = Node.PORTS;
 
     /** What a node serves beside its roles' own ports, each at a distance from its first port. */
     public enum Service {
@@ -49,6 +50,11 @@ public record NodeConfig(
     /** A node that binds the address that it advertises. */
     public static NodeConfig of(Node node) {
         return new NodeConfig(node, usualBind(node), List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT);
+    }
+
+    /** From the keys of a {@code [[node]]} table. Throws {@link BadFileException}, whose message begins with the key at fault. */
+    public static NodeConfig of(Map<String, Object> settings) {
+        return Table.of(settings, NodeTable::read);
     }
 
     /** Its own address, or with one in each family, all that its host has. */

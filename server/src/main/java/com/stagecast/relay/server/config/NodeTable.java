@@ -60,17 +60,17 @@ final class NodeTable {
         Address address = address(in, "address", 0x10000 - NodeConfig.PORTS);
         InetAddress ip = address.toSocketAddress().getAddress();
         Node node = new Node(
-                name(in, "name"),
-                roles,
-                isInCell(roles) ? name(in, "cell") : "",
-                isInLane(roles) ? in.choice("lane", in.text("lane"), Lane.class) : Lane.A,
-                in.flag("spare"),
-                in.text("region", ClusterFile.DEFAULT_REGION),
-                in.text("machine", ip.getHostAddress()),
-                address,
-                roles.contains(Role.VOICE) ? in.whole("seats", ClusterFile.DEFAULT_SEATS, 1, 1_000_000) : 0,
-                0,
-                in.texts("other_addresses").stream()
+                        name(in, "name"),
+                        roles,
+                        isInCell(roles) ? name(in, "cell") : "",
+                        isInLane(roles) ? in.choice("lane", in.text("lane"), Lane.class) : Lane.A,
+                        in.flag("spare"),
+                        in.text("region", ClusterFile.DEFAULT_REGION),
+                        in.text("machine", ip.getHostAddress()),
+                        address,
+                        roles.contains(Role.VOICE) ? in.whole("seats", ClusterFile.DEFAULT_SEATS, 1, 1_000_000) : 0,
+                        0)
+                .withOtherAddresses(in.texts("other_addresses").stream()
                         .map(text -> address(in, "other_addresses", text, 0xffff))
                         .toList());
         if (!node.hasSoundAddresses()) {

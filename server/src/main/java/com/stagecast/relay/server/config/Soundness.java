@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.config;
 
+import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -12,6 +13,10 @@ final class Soundness {
 
     static void check(List<Node> nodes) {
         for (int i = 0; i < nodes.size(); i++) {
+            if (Joined.isName(nodes.get(i).name())) {
+                throw new IllegalArgumentException(
+                        "\"" + nodes.get(i).name() + "\" is the name of a joined server, which belongs in no file");
+            }
             for (Node earlier : nodes.subList(0, i)) {
                 checkApart(earlier, nodes.get(i));
             }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -50,6 +51,10 @@ public final class Table {
                     e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
             throw new BadFileException("not TOML" + where + ": " + e.getOriginalMessage());
         }
+    }
+
+    static <T> T of(Map<String, Object> values, Function<Table, T> reader) {
+        return read(new TomlMapper().valueToTree(values), "", reader);
     }
 
     private static <T> T read(JsonNode node, String path, Function<Table, T> reader) {

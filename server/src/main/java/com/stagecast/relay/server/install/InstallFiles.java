@@ -107,6 +107,7 @@ public final class InstallFiles {
         for (NodeConfig node : nodes) {
             var keys = dir.keys(node.name());
             files.addAll(List.of(keys.identityFile(), keys.certificateFile(), keys.tlsKeyFile()));
+            files.addAll(keys.enrolment().clusterKeyFiles());
         }
         return files.stream().map(file -> dir.path().relativize(file) + "\n").collect(Collectors.joining());
     }

@@ -64,7 +64,12 @@ public record KeyHistory(
         return lines.size();
     }
 
-    KeySet keysOf(Node node) {
+    /** The key that was added last, whether or not it is in use yet. */
+    public SigningKey newest() {
+        return next == Step.USE ? trusted.getLast() : trusted.getFirst();
+    }
+
+    public KeySet keysOf(Node node) {
         int own = Collections.frequency(revocations, node.name());
         return new KeySet(
                 serial(),

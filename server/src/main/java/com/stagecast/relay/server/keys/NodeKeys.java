@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.keys;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
@@ -15,12 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The folder with all the secrets that one node is given. */
-public record NodeKeys(Path folder) {
+public record NodeKeys(Path folder) implements KeySource {
     public Path identityFile() {
         return folder.resolve("identity.key");
     }
@@ -47,11 +50,31 @@ public record NodeKeys(Path folder) {
         }
     }
 
+    /** The root secrets with which a member of the registry enrols servers. It has them only once a join token has been minted. */
+    public Secrets enrolment() {
+        return new Secrets(folder.resolve("enrolment"));
+    }
+
+    @Override
+    public List<String> contents() throws IOException {
+        return List.of(
+                Files.readString(identityFile()),
+                Files.readString(certificateFile(), ISO_8859_1),
+                Files.readString(tlsKeyFile(), ISO_8859_1));
+    }
+
+    @Override
+    public String origin() {
+        return identityFile().toString();
+    }
+
+    @Override
     public TlsFiles tls() throws IOException {
         return new TlsFiles(certificateFile(), tlsKeyFile());
     }
 
     /** Refuses keys that were issued before the node's name, roles or cell changed, since its peers would. */
+    @Override
     public KeySet read(Node node) throws IOException {
         KeySet keys = read();
         Certificate certificate = keys.used().identity().certificate();
@@ -64,8 +87,12 @@ public record NodeKeys(Path folder) {
         return keys;
     }
 
-    /** The provision in use comes first, which is all that builds from before key changes read. */
     void write(KeySet keys) throws IOException {
+        SafeFiles.writeSecret(identityFile(), encode(keys) + "\n");
+    }
+
+    /** The provision in use comes first, which is all that builds from before key changes read. */
+    public static String encode(KeySet keys) {
         Writer out = new Writer();
         write(out, keys.used());
         if (keys.serial() > 0) {
@@ -73,7 +100,7 @@ public record NodeKeys(Path folder) {
                     .list(keys.trusted().subList(1, keys.trusted().size()), NodeKeys::write);
             out.list(keys.retired(), NodeKeys::write).list(keys.revoked(), Writer::bytes);
         }
-        SafeFiles.writeSecret(identityFile(), Base64.getEncoder().encodeToString(out.toBytes()) + "\n");
+        return Base64.getEncoder().encodeToString(out.toBytes());
     }
 
     void write(Authority.Pem tls) throws IOException {
@@ -85,21 +112,24 @@ public record NodeKeys(Path folder) {
 
     private KeySet read() throws IOException {
         try {
-            Reader in = new Reader(
-                    Base64.getDecoder().decode(Files.readString(identityFile()).strip()));
-            Provision used = readProvision(in);
-            if (in.remaining() == 0) {
-                return KeySet.of(used);
-            }
-            return new KeySet(
-                    in.count(),
-                    Stream.concat(Stream.of(used), in.list(NodeKeys::readProvision).stream())
-                            .toList(),
-                    in.list(NodeKeys::readIdentity),
-                    in.list(Reader::bytes));
+            return decode(Files.readString(identityFile()).strip());
         } catch (MalformedException | IllegalArgumentException e) {
             throw new IllegalArgumentException(identityFile() + " is damaged; 'stagecast keys issue' renews it", e);
         }
+    }
+
+    public static KeySet decode(String text) {
+        Reader in = new Reader(Base64.getDecoder().decode(text));
+        Provision used = readProvision(in);
+        if (in.remaining() == 0) {
+            return KeySet.of(used);
+        }
+        return new KeySet(
+                in.count(),
+                Stream.concat(Stream.of(used), in.list(NodeKeys::readProvision).stream())
+                        .toList(),
+                in.list(NodeKeys::readIdentity),
+                in.list(Reader::bytes));
     }
 
     private static void write(Writer out, Provision provision) {

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,8 +19,9 @@ import java.text.ParseException;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** The folder with a cluster's root secrets. It stays with the operator: no node needs it. */
+/** The folder with a cluster's root secrets. It stays with the operator: no node needs it, but to enrol servers. */
 public record Secrets(Path folder) {
     /** The cluster key is written last, so its presence means that the rest is whole. */
     public boolean exist() {
@@ -54,6 +56,38 @@ public record Secrets(Path folder) {
         SafeFiles.writeSecret(historyFile(), String.join("\n", history.lines()) + "\n");
     }
 
+    /** Whether the registry's members are given the cluster key, with which they enrol servers. */
+    public boolean allowsJoins() {
+        return Files.exists(joinsFile());
+    }
+
+    /** Gives these members the cluster key, as every issue of keys does from now on. */
+    public void allowJoins(List<NodeKeys> members) throws IOException {
+        for (NodeKeys member : members) {
+            requireNoStepLost(history(), member);
+        }
+        for (NodeKeys member : members) {
+            lendClusterKey(member.enrolment());
+        }
+        SafeFiles.writePublic(
+                joinsFile(), "While this file exists, the registry's members are given the cluster key.\n");
+    }
+
+    /** Those that exist of the files from which {@link #history} is read. */
+    public List<Path> clusterKeyFiles() {
+        return Stream.of(historyFile(), clusterKeyFile()).filter(Files::exists).toList();
+    }
+
+    private void lendClusterKey(Secrets to) throws IOException {
+        for (Path file : clusterKeyFiles()) {
+            SafeFiles.writeSecret(to.folder.resolve(file.getFileName()), Files.readString(file));
+        }
+    }
+
+    private Path joinsFile() {
+        return folder.resolve("joins-allowed");
+    }
+
     /** A private JSON Web Key, with which the application's backend can mint tokens. */
     public Path tokenKeyFile() {
         return folder.resolve("token.jwk");
@@ -86,6 +120,9 @@ public record Secrets(Path folder) {
         for (NodeConfig node : nodes) {
             NodeKeys keys = keysOf.apply(node.name());
             keys.write(history.keysOf(node.node()));
+            if (allowsJoins() && node.node().has(Role.REGISTRY)) {
+                lendClusterKey(keys.enrolment());
+            }
             if (renewTls
                     || !Files.exists(keys.certificateFile())
                     || Files.exists(keys.renewingFile())

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds ports for local nodes, below the range from which the kernel gives them out by itself.
@@ -43,7 +44,12 @@ public final class FreePorts {
     }
 
     public static boolean areFree(int first, int nodes) {
-        return IntStream.range(first, first + nodes * NodeConfig.PORTS).allMatch(FreePorts::isFree);
+        return areFree(null, first, nodes);
+    }
+
+    /** The same at one address of this machine, or with null at all. */
+    public static boolean areFree(@Nullable InetAddress ip, int first, int nodes) {
+        return IntStream.range(first, first + nodes * NodeConfig.PORTS).allMatch(port -> isFree(ip, port));
     }
 
     /** The claims come first, since to try a port is to take it for a moment, in which its owner may want it. */
@@ -71,10 +77,10 @@ public final class FreePorts {
         return LOWEST + block * NodeConfig.PORTS;
     }
 
-    private static boolean isFree(int port) {
+    private static boolean isFree(@Nullable InetAddress ip, int port) {
         try {
-            new DatagramSocket(port).close();
-            new ServerSocket(port).close();
+            new DatagramSocket(port, ip).close();
+            new ServerSocket(port, 0, ip).close();
             return true;
         } catch (IOException inUse) {
             return false;

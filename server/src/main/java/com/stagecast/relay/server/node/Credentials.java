@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.core.KeySet;
@@ -11,18 +10,18 @@ import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.protocol.env.Counters;
-import com.stagecast.relay.server.keys.NodeKeys;
+import com.stagecast.relay.server.keys.KeySource;
 import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,21 +36,21 @@ final class Credentials implements Tokens, AutoCloseable {
     private final Node node;
     private final Keyring keyring;
     private final Path jwks;
-    private final NodeKeys keys;
+    private final KeySource keys;
     private final Counters counters;
     private final Scribe scribe = new Scribe("key-history");
     private final Consumer<String> remember;
     private volatile TokenKeys tokens;
     private @Nullable TlsFiles tls;
-    private List<String> loaded;
+    private volatile List<String> loaded;
     private FileTime tokensDate;
 
     /** @param keyHistory where it keeps the token keys that it has trusted, for listeners who bring a receipt, and to know a stale file */
-    Credentials(Node node, Path jwks, Path keyHistory, NodeKeys keys, Counters counters) throws IOException {
+    Credentials(Node node, Path jwks, Path keyHistory, KeySource keys, Counters counters) throws IOException {
         this(node, jwks, keyHistory, history -> remember(keyHistory, history), keys, counters);
     }
 
-    Credentials(Node node, Path jwks, Path keyHistory, Consumer<String> remember, NodeKeys keys, Counters counters)
+    Credentials(Node node, Path jwks, Path keyHistory, Consumer<String> remember, KeySource keys, Counters counters)
             throws IOException {
         this.remember = remember;
         this.node = node;
@@ -84,6 +83,11 @@ final class Credentials implements Tokens, AutoCloseable {
 
     Keyring keyring() {
         return keyring;
+    }
+
+    /** The token keys in use, as their file had them. */
+    String jwks() {
+        return loaded.getFirst();
     }
 
     /** Loaded on first use, since many nodes serve no HTTPS. */
@@ -129,13 +133,9 @@ final class Credentials implements Tokens, AutoCloseable {
     private void followIdentity() throws IOException {
         KeySet next = keys.read(node);
         KeySet now = keyring.current();
-        boolean related = next.shown().stream()
-                .anyMatch(each -> now.trusted().stream()
-                        .anyMatch(own ->
-                                Arrays.equals(own.clusterKey(), each.trust().clusterKey())));
-        if (next.serial() < now.serial() || !related) {
+        if (next.serial() < now.serial() || !next.isRelatedTo(now)) {
             throw new IllegalArgumentException(
-                    keys.identityFile() + " is older than the keys in use, or shares no cluster key with them");
+                    keys.origin() + " is older than the keys in use, or shares no cluster key with them");
         }
         if (next.serial() > now.serial()) {
             keyring.replace(next);
@@ -154,11 +154,8 @@ final class Credentials implements Tokens, AutoCloseable {
     }
 
     private List<String> readFiles() throws IOException {
-        return List.of(
-                Files.readString(jwks),
-                Files.readString(keys.identityFile()),
-                Files.readString(keys.certificateFile(), ISO_8859_1),
-                Files.readString(keys.tlsKeyFile(), ISO_8859_1));
+        return Stream.concat(Stream.of(Files.readString(jwks)), keys.contents().stream())
+                .toList();
     }
 
     private TokenKeys verifier(String earlier) throws IOException {

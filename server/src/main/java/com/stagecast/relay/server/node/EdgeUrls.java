@@ -16,9 +16,12 @@ final class EdgeUrls {
         nodes = byName(first);
     }
 
-    /** Null for a node that the file lacks, since its address alone may not be what its certificate names. */
+    /** Null for a node that the file lacks and that has given no URL, since its address alone may not be what its certificate names. */
     @Nullable
     String of(Node node) {
+        if (!node.edgeUrl().isEmpty()) {
+            return node.edgeUrl();
+        }
         NodeConfig config = nodes.get(node.name());
         return config == null ? null : config.with(node).url(NodeConfig.Service.EDGE);
     }

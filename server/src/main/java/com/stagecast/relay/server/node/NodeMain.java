@@ -1,6 +1,9 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.join.JoinSettings;
+import com.stagecast.relay.server.join.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +33,19 @@ public final class NodeMain {
     /** Runs until the process is told to stop or the node is drained, or throws because the node cannot go on. */
     public static void run(ClusterDir dir, String name) throws IOException {
         exitWithOwner();
-        RunningNode node = RunningNode.start(dir, name, Hooks.NONE);
+        run(RunningNode.start(dir, name, Hooks.NONE), name);
+    }
+
+    /** The same for a voice server that is in no cluster file. */
+    public static void run(JoinSettings settings) throws IOException, InterruptedException {
+        exitWithOwner();
+        Membership member = Membership.join(settings);
+        Node self = member.config().node();
+        LOG.info("joined {} as {}, at {} on the machine {}", self.cell(), self.name(), self.address(), self.machine());
+        run(RunningNode.start(member, Hooks.NONE), self.name());
+    }
+
+    private static void run(RunningNode node, String name) throws IOException {
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
         if (CompletableFuture.anyOf(node.failure(), node.drained()).join() instanceof Throwable cause) {
             throw new IOException(name + " cannot go on: " + cause, cause);

@@ -1,8 +1,10 @@
 package com.stagecast.relay.server.node;
 
 import com.stagecast.relay.api.ApiServer;
+import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.Vitals;
@@ -34,6 +36,9 @@ import com.stagecast.relay.server.canary.CanaryTokens;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.NodeConfig.Service;
+import com.stagecast.relay.server.join.Enroller;
+import com.stagecast.relay.server.join.Membership;
+import com.stagecast.relay.server.keys.KeySource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -72,14 +77,17 @@ public final class RunningNode implements AutoCloseable {
     private final long catalogBudgetBytes;
     private final CatalogMemory memory;
     private volatile List<Node> seeds;
+    private volatile ClusterFile clusterFile;
 
-    private RunningNode(ClusterDir dir, String name, Hooks hooks) throws IOException {
+    private RunningNode(ClusterDir dir, ClusterFile cluster, NodeConfig config, KeySource keys, Hooks hooks)
+            throws IOException {
         this.dir = dir;
         this.hooks = hooks;
-        ClusterFile cluster = dir.read();
+        this.config = config;
+        String name = config.name();
+        clusterFile = cluster;
         seeds = cluster.seeds();
         edgeUrls = new EdgeUrls(cluster);
-        config = cluster.node(name);
         cluster.requireRoomForCatalog(config.node(), Runtime.getRuntime().maxMemory());
         catalogBudgetBytes = cluster.catalogBudgetBytes();
         cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));
@@ -91,8 +99,8 @@ public final class RunningNode implements AutoCloseable {
             Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
         }
 
-        credentials = new Credentials(
-                config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), dir.keys(name), health.keyCounters());
+        credentials =
+                new Credentials(config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), keys, health.keyCounters());
         parts.push(credentials);
         parts.push(new DenyListFile(dir.data(name), credentials.keyring()));
         tokens = new CanaryTokens(credentials, credentials.keyring()::cellKeys);
@@ -102,7 +110,31 @@ public final class RunningNode implements AutoCloseable {
 
     /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
     public static RunningNode start(ClusterDir dir, String name, Hooks hooks) throws IOException {
-        RunningNode node = new RunningNode(dir, name, hooks);
+        ClusterFile cluster = dir.read();
+        return start(new RunningNode(dir, cluster, cluster.node(name), dir.keys(name), hooks));
+    }
+
+    /** The same for a server that has joined. Closing it closes the membership. */
+    public static RunningNode start(Membership member, Hooks hooks) throws IOException {
+        try {
+            RunningNode node = new RunningNode(member.dir(), member.dir().read(), member.config(), member, hooks);
+            node.parts.addLast(member);
+            var _ = member.failure().thenAccept(node.failure::complete);
+            String unknown = "the registry has yet to hear that it is ready";
+            node.health.readyWhen(unknown, () -> member.knownPhase() != Joiners.Phase.STARTING);
+            start(node);
+            member.follow(() ->
+                    List.of(unknown).containsAll(node.whyNotReady()) || member.knownPhase() == Joiners.Phase.SERVING
+                            ? Joiners.Phase.SERVING
+                            : Joiners.Phase.STARTING);
+            return node;
+        } catch (IOException | RuntimeException e) {
+            member.close();
+            throw e;
+        }
+    }
+
+    private static RunningNode start(RunningNode node) throws IOException {
         try {
             node.startRoles();
             return node;
@@ -203,6 +235,7 @@ public final class RunningNode implements AutoCloseable {
         }
         keep(new FileWatch(dir, file -> {
             seeds = file.seeds();
+            clusterFile = file;
             edgeUrls.follow(file);
         }));
         var _ = timer("versions")
@@ -295,7 +328,18 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void serveApi(Started<Registry> registry) throws IOException {
-        keep(ApiServer.start(registry.context(), registry.machine(), config.bindOf(Service.API), credentials.tls()));
+        Enroller enroller = new Enroller(
+                registry.context().env(),
+                registry.machine().joiners(),
+                dir.keys(config.name()).enrolment(),
+                () -> clusterFile,
+                credentials::jwks);
+        keep(ApiServer.start(
+                registry.context(),
+                registry.machine(),
+                config.bindOf(Service.API),
+                credentials.tls(),
+                routes -> routes.add("POST", Enrolment.PATH, enroller)));
     }
 
     private <M extends Machine> Started<M> run(Role role, MachineLoop loop, Function<NodeContext, M> constructor) {

@@ -12,6 +12,7 @@ import com.stagecast.relay.control.registry.watch.Voters;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Electorate;
+import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -121,6 +122,7 @@ public final class Franchise {
         List<String> others = lane == Lane.A ? cell.seconds(Lane.B) : secondsFor(cell, Lane.A);
         Set<String> machines = new HashSet<>(Set.of(bridge.machine()));
         List<String> picked = catalog.nodes(Role.VOICE, cell.name()).stream()
+                .filter(server -> !Joined.isName(server.name())) // They may all leave at once.
                 .filter(server -> server.drainByMs() == 0 && isAlive(server, present))
                 .sorted(Comparator.<Node, Boolean>comparing(server -> !present.contains(server.name()))
                         .thenComparing(server -> others.contains(server.name())))

@@ -68,6 +68,12 @@ final class ClusterRules {
         feed.publish(new Entry.Removal(Entry.Removal.Kind.NODE, name));
     }
 
+    void forget(String server) {
+        if (catalog.node(server) != null) {
+            feed.publish(new Entry.Removal(Entry.Removal.Kind.NODE, server));
+        }
+    }
+
     /** A new cell has no vote until its bridges have shown up, or it would hold up every barrier until then. */
     void putCell(String name, int weight) {
         Cell old = catalog.cell(name);

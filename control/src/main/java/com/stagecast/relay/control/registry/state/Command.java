@@ -157,6 +157,9 @@ public sealed interface Command {
     /** A call that adds or removes nodes, and keeps the deny-list in step. Older logs hold plain ones. */
     record ChangeNodes(Call call, boolean outOfGroup) implements Command {}
 
+    /** Takes a joined server that has gone out of the catalog. That ends its identity, so it needs no denial. */
+    record Forget(String server) implements Command {}
+
     /** Puts a record on the deny-list, unless it has a later one. */
     record Deny(Denial denial) implements Command {}
 
@@ -243,6 +246,7 @@ public sealed interface Command {
                 write(out.u8(100), call);
                 out.bool(outOfGroup);
             }
+            case Forget(String server) -> out.u8(170).text(server);
             case Deny(Denial denial) -> Denial.write(out.u8(101), denial);
             case Dismiss(Call call) -> write(out.u8(42), call);
         }
@@ -290,6 +294,7 @@ public sealed interface Command {
             case 123 -> new AddMainSlot(in.count(), in.text());
             case 124 -> new Promote(in.varint(), in.count());
             case 100 -> new ChangeNodes(readInnerCall(in), in.bool());
+            case 170 -> new Forget(in.text());
             case 101 -> new Deny(Denial.read(in));
             default -> OldLog.read(tag, in);
         };

@@ -34,6 +34,7 @@ final class CommandRules {
             case Command.Sealed sealed -> answer(sealed.call(), command);
             case Command.ChangeNodes nodes -> state.denials.track(nodes.call(), () -> answer(nodes.call(), command));
             case Command.Deny deny -> state.denials.publish(deny.denial());
+            case Command.Forget(String server) -> state.cluster.forget(server);
             case Command.Dismiss(Command.Call call) -> answer(call, command);
             case Command.Schedule(long fence, long afterNs) -> state.rooms.schedule(fence, afterNs);
             case Command.Renew(long fence, Floor leaver, long removedAtMs) ->

@@ -1,0 +1,38 @@
+package com.stagecast.relay.api.wire;
+
+import com.stagecast.relay.control.registry.fleet.Joiners;
+import com.stagecast.relay.protocol.env.Address;
+import java.util.List;
+
+/**
+ * What a joined server sends to get its identity, and again every few seconds to renew it.
+ *
+ * @param secret in base64. The server's name is its digest
+ * @param machine empty to let the registry tell it from the address
+ * @param edgeUrl where browsers reach it, or empty if they cannot
+ */
+public record Enrolment(
+        String secret,
+        Joiners.Phase phase,
+        String cell,
+        Address address,
+        List<Address> otherAddresses,
+        String machine,
+        int seats,
+        String edgeUrl) {
+    public static final String PATH = "/v1/enrolments";
+
+    /**
+     * All that a host of the cluster file has in its files.
+     *
+     * @param starting whether the registry has yet to hear that it is serving
+     */
+    public record Grant(
+            String name,
+            String region,
+            String machine,
+            boolean starting,
+            String identity,
+            String clusterToml,
+            String jwks) {}
+}

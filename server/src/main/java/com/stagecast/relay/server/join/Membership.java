@@ -1,0 +1,225 @@
+package com.stagecast.relay.server.join;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.stagecast.relay.api.wire.Enrolment;
+import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.registry.fleet.Joiners;
+import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.host.http.TlsFiles;
+import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.Authority;
+import com.stagecast.relay.server.keys.KeySource;
+import com.stagecast.relay.server.keys.NodeKeys;
+import com.stagecast.relay.server.keys.SafeFiles;
+import com.stagecast.relay.server.local.ScratchFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A joined server's place in its cluster, which a thread of its own renews. The identity is kept in memory alone, so it goes with
+ * the process. The public files are kept in a temporary folder, where the node follows them as any node does.
+ */
+public final class Membership implements KeySource, AutoCloseable {
+    /** How soon a joined server has new keys and files, once the registry has them. */
+    public static final Duration RENEW_EVERY = Duration.ofSeconds(5);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final Duration JOIN_WITHIN = Duration.ofSeconds(30);
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final ScratchFolder folder;
+    private final EnrolmentClient client;
+    private final byte[] secret;
+    private final NodeConfig asked;
+    private final JoinSettings.Tls tls;
+    private final Thread renewer =
+            Thread.ofPlatform().name("membership").daemon().unstarted(this::keepRenewing);
+    private volatile Supplier<Joiners.Phase> phase = () -> Joiners.Phase.STARTING;
+    private volatile Joiners.Phase known = Joiners.Phase.STARTING;
+    private volatile Enrolment.Grant grant;
+
+    private Membership(JoinSettings settings, ScratchFolder folder) throws IOException, InterruptedException {
+        this.folder = folder;
+        secret = Keys.random(new SecureRandom(), Enroller.SECRET_BYTES);
+        asked = settings.configure(Joined.nameOf(secret));
+        tls = settings.tls() == null ? selfSigned(folder.path()) : settings.tls();
+        client = new EnrolmentClient(settings.registry(), settings.tokenFile(), dir().authorityFile());
+        grant = firstGrant();
+        writeFiles(grant);
+    }
+
+    /** Throws {@link IllegalArgumentException} for settings or a token that will not do, and then the cluster is unchanged. */
+    public static Membership join(JoinSettings settings) throws IOException, InterruptedException {
+        ScratchFolder folder = ScratchFolder.create("stagecast-joined");
+        try {
+            return new Membership(settings, folder);
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    public ClusterDir dir() {
+        return new ClusterDir(folder.path());
+    }
+
+    public NodeConfig config() {
+        return asked.with(asked.node().withPlace(grant.region(), grant.machine()));
+    }
+
+    /** From now on it renews, and tells the registry of each new phase at once. */
+    public void follow(Supplier<Joiners.Phase> current) {
+        phase = current;
+        renewer.start();
+    }
+
+    /** The last phase that the registry has acknowledged. */
+    public Joiners.Phase knownPhase() {
+        return known;
+    }
+
+    /** Completes if the cluster will not have this server any more. A registry that does not answer is no such case. */
+    public CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
+    @Override
+    public KeySet read(Node node) {
+        return NodeKeys.decode(grant.identity());
+    }
+
+    @Override
+    public TlsFiles tls() throws IOException {
+        return new TlsFiles(tls.certificate(), tls.key());
+    }
+
+    @Override
+    public List<String> contents() throws IOException {
+        return List.of(
+                grant.identity(),
+                Files.readString(tls.certificate(), ISO_8859_1),
+                Files.readString(tls.key(), ISO_8859_1));
+    }
+
+    @Override
+    public String origin() {
+        return "the identity from the registry";
+    }
+
+    @Override
+    public void close() throws IOException {
+        renewer.interrupt();
+        client.close();
+        folder.close();
+    }
+
+    private Enrolment.Grant firstGrant() throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        for (boolean isFirst = true; ; isFirst = false) {
+            try {
+                return send(Joiners.Phase.STARTING);
+            } catch (RefusedException e) {
+                throw new IllegalArgumentException(e.getMessage(), e);
+            } catch (IOException e) {
+                if (System.nanoTime() - startNs > JOIN_WITHIN.toNanos()) {
+                    throw new IOException("could not join in " + JOIN_WITHIN.toSeconds() + " s: " + e.getMessage(), e);
+                } else if (isFirst) {
+                    LOG.warn("cannot join yet, and will try for {} s: {}", JOIN_WITHIN.toSeconds(), e.getMessage());
+                }
+                Thread.sleep(RETRY_AFTER);
+            }
+        }
+    }
+
+    private void keepRenewing() {
+        try {
+            boolean wasAnswered = true;
+            while (true) {
+                long restedNs = System.nanoTime();
+                do {
+                    Thread.sleep(wasAnswered ? LOOK_EVERY : RETRY_AFTER);
+                } while (phase.get() == known && System.nanoTime() - restedNs < RENEW_EVERY.toNanos());
+                try {
+                    renew(phase.get());
+                    wasAnswered = true;
+                } catch (IOException e) {
+                    if (wasAnswered) {
+                        LOG.warn("cannot renew its identity, and goes on with the one that it has: {}", e.getMessage());
+                    }
+                    wasAnswered = false;
+                }
+            }
+        } catch (InterruptedException _) {
+            // It has been closed.
+        } catch (RefusedException e) {
+            failure.complete(new IOException("the cluster no longer lists it, and " + e.getMessage(), e));
+        } catch (RuntimeException e) {
+            failure.complete(e);
+        }
+    }
+
+    private void renew(Joiners.Phase now) throws IOException, InterruptedException {
+        Enrolment.Grant next = send(now);
+        known = next.starting() && now == Joiners.Phase.SERVING ? Joiners.Phase.STARTING : now;
+        if (next.equals(grant)) {
+            return;
+        }
+        KeySet had = read(asked.node());
+        KeySet given = NodeKeys.decode(next.identity());
+        if (given.serial() >= had.serial()) { // A member may not have been sent its new files yet.
+            if (!given.isRelatedTo(had)) {
+                throw new IllegalStateException("the cluster key was replaced while it was away. Start it again");
+            }
+            writeFiles(next);
+            grant = next;
+        }
+    }
+
+    private Enrolment.Grant send(Joiners.Phase now) throws IOException, InterruptedException {
+        Node node = asked.node();
+        return client.send(new Enrolment(
+                Base64.getEncoder().encodeToString(secret),
+                now,
+                node.cell(),
+                node.address(),
+                node.otherAddresses(),
+                node.machine(),
+                node.seats(),
+                node.edgeUrl()));
+    }
+
+    private void writeFiles(Enrolment.Grant from) throws IOException {
+        SafeFiles.writePublic(dir().clusterFile(), from.clusterToml());
+        SafeFiles.writePublic(dir().jwksFile(), from.jwks());
+        try {
+            client.alsoAsk(dir().apiUrls());
+        } catch (IllegalArgumentException _) {
+            // The node reads that file too, and says what is wrong with it.
+        }
+    }
+
+    /** The cluster's authority signs nothing for a joined server, since a token's bearer could then name the registry's address. */
+    private static JoinSettings.Tls selfSigned(Path folder) throws IOException {
+        JoinSettings.Tls files = new JoinSettings.Tls(folder.resolve("tls.pem"), folder.resolve("tls.key"));
+        Authority.Pem pem = Authority.generate();
+        SafeFiles.writePublic(files.certificate(), pem.certificate());
+        SafeFiles.writeSecret(files.key(), pem.key());
+        return files;
+    }
+}
