@@ -95,9 +95,9 @@ final class Torture implements AutoCloseable {
                 start(List.of(led));
             }
             case PAUSE_LEADER -> {
-                processes.get(led).signal("STOP");
+                processes.get(led).pause();
                 Thread.sleep(HOLD_MS);
-                processes.get(led).signal("CONT");
+                processes.get(led).resume();
             }
             case CUT_LEADER -> impair(List.of(led), "cut");
             case SLOW_DISK -> impair(minority, "slow " + syncMs);
@@ -132,11 +132,11 @@ final class Torture implements AutoCloseable {
         save(victims);
         behind.forEach(name -> processes.get(name).tell("cut"));
         Thread.sleep(HOLD_MS / 4);
-        processes.get(led).signal("STOP");
+        processes.get(led).pause();
         rollBack(victims);
         behind.forEach(name -> processes.get(name).tell("heal"));
         Thread.sleep(2 * HOLD_MS);
-        processes.get(led).signal("CONT");
+        processes.get(led).resume();
     }
 
     private static void damage(Fault fault, Path disk, Random random) throws IOException {
@@ -159,9 +159,9 @@ final class Torture implements AutoCloseable {
 
     private void save(List<String> victims) throws IOException {
         for (String name : victims) {
-            processes.get(name).signal("STOP");
+            processes.get(name).pause();
             Disks.copy(root.resolve(name), root.resolve("old-" + name));
-            processes.get(name).signal("CONT");
+            processes.get(name).resume();
         }
     }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.stagecast.relay.raft.net.Member;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +70,30 @@ final class TortureProcess {
         }
     }
 
-    void signal(String signal) throws IOException {
+    /** A signal only asks: threads work on, and rename files, until each has had a core or left its system call. */
+    void pause() throws IOException {
+        signal("STOP");
+        TestGroup.await("every thread to stop", this::isStopped);
+    }
+
+    void resume() throws IOException {
+        signal("CONT");
+    }
+
+    private boolean isStopped() {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
+            for (Path thread : threads) {
+                if (!Files.readString(thread.resolve("stat")).contains(") T ")) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException aThreadEnded) {
+            return false;
+        }
+    }
+
+    private void signal(String signal) throws IOException {
         new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
                 .start()
                 .onExit()

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.drill.fault.Status;
 import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** One life of a {@link DrillNode}, as the drill that started it sees it. */
@@ -66,6 +71,26 @@ final class NodeProcess {
     void setPaused(boolean stop) {
         paused = stop;
         (stop ? Signal.STOP : Signal.CONTINUE).send(process);
+    }
+
+    /** After a pause, its threads go on using the disk until each has had a core or left its system call. */
+    void awaitStandstill() {
+        while (paused && process.isAlive() && !isStopped()) {
+            LockSupport.parkNanos(Timing.MS);
+        }
+    }
+
+    private boolean isStopped() {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
+            for (Path thread : threads) {
+                if (!Files.readString(thread.resolve("stat")).contains(") T ")) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException aThreadEnded) {
+            return false;
+        }
     }
 
     /** Returns at once; {@link #awaitExit} says when its ports and files are free. */

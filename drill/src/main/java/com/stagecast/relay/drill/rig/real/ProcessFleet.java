@@ -205,10 +205,20 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
                 case COPY -> keepCopy(node, isRunning(node));
                 case ROLL_BACK -> disks.rollBack(node);
                 case WIPE -> disks.wipe(node);
-                case LOSE_UNSYNCED -> disks.cutPower(node);
+                case LOSE_UNSYNCED -> {
+                    awaitStandstill(node);
+                    disks.cutPower(node);
+                }
             }
         } catch (IOException e) {
             troubles.add("the disk fault on " + node.name() + " missed: " + e.getMessage());
+        }
+    }
+
+    private void awaitStandstill(Node node) {
+        NodeProcess life = life(node);
+        if (life != null) {
+            life.awaitStandstill();
         }
     }
 
@@ -217,6 +227,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
             pause(node);
         }
         try {
+            awaitStandstill(node);
             disks.keepCopy(node);
         } finally {
             if (running) {
