@@ -738,5 +738,7 @@ components:
                   dropped: { type: integer, description: "Datagrams and frames since it started, but for the slower lane's copies." }
                   on_air: { type: integer, description: "Speakers who have the floor and come in through its WHIP, RTP or WebSocket edge." }
                   stray_peers: { type: integer, description: "Servers of its cell that tell it that they have listeners and reach no directory." }
+                  reports: { type: integer, description: How many times since it started its listeners have reported what they heard. }
+                  poor_reports: { type: integer, description: "Those reports with a gap over 500 ms, plus those with a loss over 5%." }
                   canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }

@@ -18,7 +18,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cluster", description = "See and change a running cluster's cells and nodes.")
+@Command(
+        name = "cluster",
+        description = "See and change a running cluster's cells and nodes.",
+        subcommands = CheckCommand.class)
 public final class ClusterCommand {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 

@@ -2,6 +2,7 @@ package com.stagecast.relay.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.Build;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.server.join.JoinToken;
 import com.stagecast.relay.server.local.FreePorts;
@@ -101,6 +102,38 @@ class FleetTest {
         assertRefused("--tls-key", api, token, CELL, "--tls-cert", token);
         assertThat(terminal.run("keys", "join-token", "--cell", "cell-9").err()).contains("it has cell-1");
         assertThat(terminal.joined()).noneMatch(node -> node.seats() == 7);
+    }
+
+    @Test
+    void theCheckPassesACellThatIsWellAndStopsAtAnotherBuild() throws Exception {
+        Path state = folder.resolve("before.json");
+        terminal.run("room", "create", "sound-check");
+
+        Terminal.await(
+                "the cell is safe to upgrade",
+                () -> terminal.run("cluster", "check", "--cell", CELL, "--before", state, "--for-s", 1)
+                                .status()
+                        == 0);
+        Terminal.await(
+                "it came back well",
+                () -> terminal.run(
+                                        "cluster",
+                                        "check",
+                                        "--cell",
+                                        CELL,
+                                        "--after",
+                                        state,
+                                        "--for-s",
+                                        1,
+                                        "--build",
+                                        Build.VERSION)
+                                .status()
+                        == 0);
+        Terminal.Result other =
+                terminal.run("cluster", "check", "--cell", CELL, "--after", state, "--within-s", 0, "--build", "0.9.0");
+
+        assertThat(other.status()).isOne();
+        assertThat(other.err()).contains("has not come back well", "should all run 0.9.0");
     }
 
     private static void assertRefused(String why, String url, Path token, String cell, Object... more) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.directory;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Histogram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Map;
@@ -13,10 +14,20 @@ import java.util.Map;
  * @param dropped datagrams and frames since it started, but for the slower lane's copies
  * @param onAir how many speakers who have the floor come in through its WHIP, RTP or WebSocket edge
  * @param strayPeers how many servers of its cell tell it that they have listeners and reach no directory
+ * @param reports how many times since it started its listeners have reported what they heard
+ * @param poorReports those of them with a gap over 500 ms, and those with a loss over 5%
  */
 public record Vitals(
-        boolean fed, int loadPercent, int frameAgeMs, long dropped, int onAir, int strayPeers, CanaryState canary) {
-    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, 0, CanaryState.NONE);
+        boolean fed,
+        int loadPercent,
+        int frameAgeMs,
+        long dropped,
+        int onAir,
+        int strayPeers,
+        long reports,
+        long poorReports,
+        CanaryState canary) {
+    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, 0, 0, 0, CanaryState.NONE);
 
     /** The gauge that a voice server keeps for this. */
     public static final String FRAME_AGE_GAUGE = "frame_age_ms";
@@ -26,6 +37,9 @@ public record Vitals(
 
     /** The gauge that its roster keeps. */
     public static final String STRAY_PEERS_GAUGE = "cell_servers_stray";
+
+    public static final String GAP_HISTOGRAM = "listener_gap_ms";
+    public static final String LOSS_HISTOGRAM = "listener_loss_percent";
 
     public static Vitals of(Env env, boolean fed) {
         Map<String, Long> counters = env.counters().snapshot();
@@ -41,11 +55,15 @@ public record Vitals(
                 .filter(counter -> counter.getKey().startsWith("loop_load_percent:"))
                 .mapToInt(ofShard -> ofShard.getValue().intValue())
                 .reduce((int) (100 * env.load()), Math::max);
-        return new Vitals(fed, busiestPercent, ageMs, dropped, onAir, strayPeers, CanaryState.shownIn(counters));
+        long reports = Histogram.countAbove(counters, GAP_HISTOGRAM, -1);
+        long poor =
+                Histogram.countAbove(counters, GAP_HISTOGRAM, 500) + Histogram.countAbove(counters, LOSS_HISTOGRAM, 5);
+        return new Vitals(
+                fed, busiestPercent, ageMs, dropped, onAir, strayPeers, reports, poor, CanaryState.shownIn(counters));
     }
 
     public Vitals with(CanaryState state) {
-        return new Vitals(fed, loadPercent, frameAgeMs, dropped, onAir, strayPeers, state);
+        return new Vitals(fed, loadPercent, frameAgeMs, dropped, onAir, strayPeers, reports, poorReports, state);
     }
 
     /** Leaves out the canary, which goes at the end of the message so that older nodes can ignore it. */
@@ -55,10 +73,21 @@ public record Vitals(
                 .varint(frameAgeMs)
                 .varint(dropped)
                 .varint(onAir)
-                .varint(strayPeers);
+                .varint(strayPeers)
+                .varint(reports)
+                .varint(poorReports);
     }
 
     public static Vitals read(Reader in) {
-        return new Vitals(in.bool(), in.count(), in.count(), in.varint(), in.count(), in.count(), CanaryState.NONE);
+        return new Vitals(
+                in.bool(),
+                in.count(),
+                in.count(),
+                in.varint(),
+                in.count(),
+                in.count(),
+                in.varint(),
+                in.varint(),
+                CanaryState.NONE);
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.remote;
 
+import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Histogram;
 import com.stagecast.relay.protocol.listen.Experience;
@@ -13,8 +14,8 @@ final class Experiences {
     private final Histogram firstAudioMs;
 
     Experiences(Counters counters) {
-        gapMs = new Histogram(counters, "listener_gap_ms", 50, 100, 150, 250, 500, 1000, 3000, 10_000);
-        lossPercent = new Histogram(counters, "listener_loss_percent", 0, 1, 2, 5, 10, 25, 50);
+        gapMs = new Histogram(counters, Vitals.GAP_HISTOGRAM, 50, 100, 150, 250, 500, 1000, 3000, 10_000);
+        lossPercent = new Histogram(counters, Vitals.LOSS_HISTOGRAM, 0, 1, 2, 5, 10, 25, 50);
         firstAudioMs = new Histogram(counters, "listener_first_audio_ms", 100, 250, 500, 1000, 2000, 5000, 10_000);
     }
 

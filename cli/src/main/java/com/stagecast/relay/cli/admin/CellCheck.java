@@ -1,0 +1,179 @@
+package com.stagecast.relay.cli.admin;
+
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
+import com.stagecast.relay.control.ops.ClusterInfo.Health;
+import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
+import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.directory.CanaryState;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.server.config.Spelling;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Says what speaks against upgrading a cell, or against going on after its upgrade. Each fault is a sentence for the operator. */
+final class CellCheck {
+    /** An audience ebbs by itself, but not by a tenth while one cell is upgraded. */
+    private static final double LEAST_SHARE_KEPT = 0.9;
+
+    /** Phones on bad networks always report some trouble, so the share is compared with what it was. */
+    private static final double MOST_RISE_IN_POOR_SHARE = 0.05;
+
+    private final ClusterInfo cluster;
+    private final CellInfo cell;
+    private final List<NodeInfo> nodes;
+
+    /**
+     * How things stood before the upgrade.
+     *
+     * @param listeners of the whole cluster, since an upgrade may move them between cells
+     * @param poorShare of the reports of this cell's listeners
+     */
+    record Baseline(String cell, CanaryState canary, long listeners, double poorShare) {}
+
+    CellCheck(ClusterInfo cluster, String name) {
+        this.cluster = cluster;
+        cell = cluster.cells().stream()
+                .filter(each -> each.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there is no cell \"" + name + "\"; the cluster has "
+                        + cluster.cells().stream().map(CellInfo::name).collect(Collectors.joining(", "))));
+        nodes = cluster.nodes().stream()
+                .filter(node -> node.cell().equals(name) && !isLeaving(node))
+                .toList();
+    }
+
+    Baseline baselineSince(CellCheck earlier) {
+        return new Baseline(cell.name(), cell.canary(), listeners(), poorShareSince(earlier));
+    }
+
+    List<String> faultsBefore() {
+        List<String> faults = faults();
+        cluster.nodes().stream()
+                .filter(node -> node.roles().contains(Role.REGISTRY) && node.health() != Health.UP)
+                .forEach(node -> faults.add("the registry's member " + node.name() + " is not up"));
+        otherCells()
+                .filter(other -> other.health() != Health.UP || other.canary() == CanaryState.DEAF)
+                .forEach(other ->
+                        faults.add(other.name() + " is in trouble already, and only one cell may be at a time"));
+        nodes.stream()
+                .filter(node -> node.vitals().onAir() > 0)
+                .forEach(node -> faults.add(
+                        "a speaker is on air through " + node.name() + ", and a restart would cut them off"));
+        long seats = cluster.cells().stream().mapToLong(CellInfo::seats).sum() - seatsAtRisk();
+        if (seats < listeners()) {
+            faults.add(
+                    "if the upgrade went wrong, " + seats + " seats would be left for " + listeners() + " listeners");
+        }
+        return faults;
+    }
+
+    /** @param build the one that every node must run, or empty for any one */
+    List<String> faultsAfter(Baseline before, String build) {
+        List<String> faults = faults();
+        List<String> builds = nodes.stream()
+                .map(NodeInfo::build)
+                .filter(each -> !each.isEmpty())
+                .distinct()
+                .toList();
+        if (builds.size() > 1 || (!build.isEmpty() && !builds.equals(List.of(build)))) {
+            faults.add("its nodes run " + String.join(" and ", builds)
+                    + (build.isEmpty() ? "" : ", and should all run " + build));
+        }
+        boolean isShowOver = otherCells().findAny().isPresent()
+                && otherCells().noneMatch(other -> other.canary() == CanaryState.HEARING);
+        if (before.canary() == CanaryState.HEARING && cell.canary() == CanaryState.QUIET && !isShowOver) {
+            faults.add("its canary heard a speaker before, and hears none now");
+        }
+        if (listeners() < Math.floor(LEAST_SHARE_KEPT * before.listeners())) {
+            faults.add("the cluster had " + before.listeners() + " listeners, and has " + listeners());
+        }
+        return faults;
+    }
+
+    /** The fault, if there is one, in what the cell's listeners have reported since an earlier look. */
+    Optional<String> faultInReportsSince(CellCheck earlier, Baseline before) {
+        double share = poorShareSince(earlier);
+        return share <= before.poorShare() + MOST_RISE_IN_POOR_SHARE
+                ? Optional.empty()
+                : Optional.of("%.0f%% of its listeners' reports have a long gap or a heavy loss, against %.0f%% before"
+                        .formatted(100 * share, 100 * before.poorShare()));
+    }
+
+    String summary() {
+        return "its %d nodes are up, its canary is %s, and it has %d listeners"
+                .formatted(nodes.size(), Spelling.of(cell.canary()), cell.listeners());
+    }
+
+    private List<String> faults() {
+        List<String> faults = new ArrayList<>();
+        if (cell.health() != Health.UP) {
+            faults.add("its directory does not answer, or does not hear all of its servers");
+        } else if (cell.drainByMs() != 0) {
+            faults.add("it is drained");
+        } else if (cell.canary() == CanaryState.IDLE) {
+            faults.add("its canary has no room to try, so open one");
+        } else if (cell.canary() == CanaryState.DEAF || cell.canary() == CanaryState.NONE) {
+            faults.add("its canary " + (cell.canary() == CanaryState.DEAF ? "is deaf" : "does not report"));
+        }
+        for (NodeInfo node : nodes) {
+            if (node.health() != Health.UP || node.drainByMs() == Joined.STARTING) {
+                faults.add(node.name() + " is not up");
+            } else if (node.drainByMs() != 0) {
+                faults.add(node.name() + " is drained");
+            } else if (node.roles().contains(Role.VOICE)
+                    && cell.health() == Health.UP
+                    && !node.vitals().fed()) {
+                faults.add("no audio reaches " + node.name());
+            }
+        }
+        cluster.slots().stream()
+                .filter(slot -> cluster.nodes().stream()
+                        .noneMatch(node -> node.name().equals(slot.broker()) && node.health() == Health.UP))
+                .forEach(slot ->
+                        faults.add("slot " + slot.id() + " has no broker that is up, so its rooms have one lane"));
+        return faults;
+    }
+
+    /** A cell that has no other beside it is upgraded a machine at a time. */
+    private long seatsAtRisk() {
+        return otherCells().findAny().isPresent()
+                ? cell.seats()
+                : nodes.stream()
+                        .collect(Collectors.groupingBy(NodeInfo::machine, Collectors.summingLong(NodeInfo::seats)))
+                        .values()
+                        .stream()
+                        .reduce(0L, Math::max);
+    }
+
+    private double poorShareSince(CellCheck earlier) {
+        long reports = 0;
+        long poor = 0;
+        for (NodeInfo now : nodes) {
+            for (NodeInfo then : earlier.nodes) {
+                if (then.name().equals(now.name())
+                        && then.vitals().reports() <= now.vitals().reports()) {
+                    reports += now.vitals().reports() - then.vitals().reports();
+                    poor += now.vitals().poorReports() - then.vitals().poorReports();
+                }
+            }
+        }
+        return Math.min(1, (double) poor / Math.max(1, reports));
+    }
+
+    private long listeners() {
+        return cluster.cells().stream().mapToLong(CellInfo::listeners).sum();
+    }
+
+    private Stream<CellInfo> otherCells() {
+        return cluster.cells().stream().filter(other -> !other.equals(cell) && other.drainByMs() == 0);
+    }
+
+    /** A joined server that is on its way out is no fault. */
+    private static boolean isLeaving(NodeInfo node) {
+        return Joined.isName(node.name()) && node.drainByMs() > Joined.STARTING;
+    }
+}

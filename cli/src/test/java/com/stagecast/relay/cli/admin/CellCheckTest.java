@@ -1,0 +1,138 @@
+package com.stagecast.relay.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
+import com.stagecast.relay.control.ops.ClusterInfo.Health;
+import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
+import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.directory.CanaryState;
+import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CellCheckTest {
+    private static final CellCheck.Baseline BEFORE = new CellCheck.Baseline("west", CanaryState.HEARING, 100, 0.02);
+    private static final Vitals WELL = vitals(0, 0, 0);
+
+    @Test
+    void aSoundCellPassesBeforeAndAfter() {
+        CellCheck check = check(west(), east(), server("w1", Health.UP, "new", 0, WELL));
+
+        assertThat(check.faultsBefore()).isEmpty();
+        assertThat(check.faultsAfter(BEFORE, "new")).isEmpty();
+    }
+
+    @Test
+    void noUpgradeBeginsWhileAnotherCellIsDeafOrCouldNotTakeItsListeners() {
+        assertThat(check(west(), cell("east", CanaryState.DEAF, 50, 100)).faultsBefore())
+                .singleElement()
+                .asString()
+                .contains("east is in trouble");
+        assertThat(check(west(), cell("east", CanaryState.HEARING, 50, 99)).faultsBefore())
+                .singleElement()
+                .asString()
+                .contains("99 seats would be left for 100");
+    }
+
+    @Test
+    void noUpgradeBeginsWhileASpeakerComesInThroughTheCell() {
+        assertThat(check(west(), east(), server("w1", Health.UP, "old", 0, vitals(1, 0, 0)))
+                        .faultsBefore())
+                .singleElement()
+                .asString()
+                .contains("on air through w1");
+    }
+
+    @Test
+    void aCanaryThatHearsNothingFailsTheUpgradeUnlessTheShowIsOver() {
+        CellInfo quiet = cell("west", CanaryState.QUIET, 50, 100);
+
+        assertThat(check(cell("west", CanaryState.DEAF, 50, 100), east()).faultsAfter(BEFORE, ""))
+                .containsExactly("its canary is deaf");
+        assertThat(check(quiet, east()).faultsAfter(BEFORE, ""))
+                .singleElement()
+                .asString()
+                .contains("hears none now");
+        assertThat(check(quiet, cell("east", CanaryState.QUIET, 50, 100)).faultsAfter(BEFORE, ""))
+                .isEmpty();
+    }
+
+    @Test
+    void listenersMayMoveToOtherCellsButNotVanish() {
+        CellInfo empty = cell("west", CanaryState.HEARING, 0, 100);
+
+        assertThat(check(empty, cell("east", CanaryState.HEARING, 95, 100)).faultsAfter(BEFORE, ""))
+                .isEmpty();
+        assertThat(check(empty, east()).faultsAfter(BEFORE, ""))
+                .containsExactly("the cluster had 100 listeners, and has 50");
+    }
+
+    @Test
+    void aNodeThatIsDownOrOnTheOldBuildFailsTheUpgradeAndAJoinedServerThatHasLeftDoesNot() {
+        CellCheck check = check(
+                west(),
+                east(),
+                server("w1", Health.UP, "new", 0, WELL),
+                server("w2", Health.UP, "old", 0, WELL),
+                server("w3", Health.DOWN, "", 0, WELL),
+                server(Joined.nameOf(new byte[32]), Health.DOWN, "", 5000, WELL));
+
+        assertThat(check.faultsAfter(BEFORE, "")).containsExactly("w3 is not up", "its nodes run new and old");
+    }
+
+    @Test
+    void onlyTheReportsSinceTheCellWasWellAgainCount() {
+        CellCheck first = check(west(), east(), server("w1", Health.UP, "new", 0, vitals(0, 1000, 900)));
+
+        assertThat(check(west(), east(), server("w1", Health.UP, "new", 0, vitals(0, 1100, 906)))
+                        .faultInReportsSince(first, BEFORE))
+                .isEmpty();
+        assertThat(check(west(), east(), server("w1", Health.UP, "new", 0, vitals(0, 1100, 908)))
+                        .faultInReportsSince(first, BEFORE))
+                .get()
+                .asString()
+                .startsWith("8% of");
+    }
+
+    private static CellCheck check(CellInfo west, CellInfo east, NodeInfo... nodes) {
+        return new CellCheck(new ClusterInfo(1, "", 1, 0, List.of(west, east), List.of(), List.of(nodes)), "west");
+    }
+
+    private static CellInfo west() {
+        return cell("west", CanaryState.HEARING, 50, 100);
+    }
+
+    private static CellInfo east() {
+        return cell("east", CanaryState.HEARING, 50, 100);
+    }
+
+    private static CellInfo cell(String name, CanaryState canary, int listeners, int seats) {
+        return new CellInfo(name, Health.UP, canary, 100, 0, listeners, seats, List.of());
+    }
+
+    private static NodeInfo server(String name, Health health, String build, long drainByMs, Vitals vitals) {
+        return new NodeInfo(
+                name,
+                health,
+                build,
+                List.of(Role.VOICE),
+                "west",
+                Lane.A,
+                false,
+                "",
+                name,
+                "",
+                100,
+                0,
+                vitals,
+                drainByMs);
+    }
+
+    private static Vitals vitals(int onAir, long reports, long poorReports) {
+        return new Vitals(true, 0, 0, 0, onAir, 0, reports, poorReports, CanaryState.NONE);
+    }
+}
