@@ -21,6 +21,7 @@
     <module>web</module>
     <module>api</module>
     <module>edge</module>
+    <module>mixer</module>
     <module>recorder</module>
     <module>server</module>
     <module>cli</module>
@@ -124,6 +125,11 @@
       <dependency>
         <groupId>com.stagecast</groupId>
         <artifactId>relay-edge</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.stagecast</groupId>
+        <artifactId>relay-mixer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

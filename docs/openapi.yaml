@@ -119,6 +119,28 @@ paths:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/rooms/{room}/stage:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    put:
+      operationId: SetStage
+      summary: Give the floor to up to four voices, which are mixed
+      description: >-
+        The list replaces the present one. If that takes the floor from a speaker or a voice, the call answers once they can no longer be heard.
+        To end the stage, revoke the floor or grant it to a speaker.
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [voices]
+              properties:
+                voices: { type: array, minItems: 1, maxItems: 4, items: { $ref: "#/components/schemas/StageVoice" } }
+                expected_grant: { $ref: "#/components/schemas/ExpectedGrant" }
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/rooms/{room}/speakers:
     parameters: [{ $ref: "#/components/parameters/Room" }]
     get:
@@ -141,7 +163,16 @@ paths:
                       type: object
                       properties:
                         participant: { type: string }
-                        has_floor: { type: boolean }
+                        has_floor: { type: boolean, description: "Alone, or as a voice of the stage." }
+                        air: { $ref: "#/components/schemas/Air" }
+                        sources:
+                          type: array
+                          description: "The speaker's applications and encoders, or for `@stage` its mixers. Each RTP twin is listed."
+                          items:
+                            type: object
+                            properties:
+                              node: { type: string, description: Where it comes in or runs. Empty for an application that uses the SDK. }
+                              state: { type: string, enum: [live, waiting] }
                         connected_at_ms: { type: integer, description: Unix time. }
                   next: { $ref: "#/components/schemas/Next" }
                   air: { $ref: "#/components/schemas/Air" }
@@ -631,10 +662,20 @@ components:
             speaker: { type: string, description: Empty if the floor is free. }
             pending: { type: boolean, description: "The barrier has yet to pass. After a grant, the last holder may still be heard." }
         slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
+        stage: { type: array, items: { $ref: "#/components/schemas/StageVoice" }, description: "The voices, while the floor's speaker is `@stage`." }
+
+    StageVoice:
+      type: object
+      required: [participant]
+      additionalProperties: false
+      properties:
+        participant: { type: string, description: The `sub` of the speaker's token. }
+        gain_db: { type: integer, minimum: -60, maximum: 20, default: 0 }
+        muted: { type: boolean, default: false }
 
     Air:
       description: >-
-        The floor's holder is heard; sends audio that comes late; is connected and has sent no audio for 10 s; is not connected. Or the floor is free
+        The floor's holder is heard; sends audio that comes late; is connected and has sent nothing but silence for 10 s; is not connected. Or the floor is free
         or pending; or neither of the room's brokers is heard.
       type: string
       enum: [on_air, late, silent, lost, none, unknown]
@@ -665,7 +706,7 @@ components:
               type:
                 type: string
                 enum: [room_created, room_ended, cells_assigned, floor_granted, floor_revoked, participant_removed,
-                  speaker_connected, speaker_lost]
+                  speaker_connected, speaker_lost, stage_changed, backup_took_over]
               at_ms: { type: integer, description: Unix time on one member's clock. Order by `id`. }
               room: { type: string }
               room_id: { type: integer }

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>com.stagecast</groupId>
+      <artifactId>relay-mixer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.stagecast</groupId>
       <artifactId>relay-recorder</artifactId>
     </dependency>
     <dependency>

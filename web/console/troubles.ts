@@ -26,7 +26,7 @@ function about<T extends { name: string }>(parts: T[], test: (part: T) => boolea
 function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[] {
   const { cells, nodes, slots } = cluster;
   const dead = dead_air.slice(0, NAMED).map(({ room, air, listeners }) => {
-    const sound = air === "late" ? "sends audio that comes late" : "has sent no audio for over 10 s";
+    const sound = air === "late" ? "sends audio that comes late" : "has sent only silence for over 10 s";
     const cause = air === "lost" ? "is not connected" : sound;
     return `Dead air in ${legible(room.name)}, for ${count(listeners, "listener")}: ${legible(room.floor.speaker)} ${cause}.`;
   });

@@ -4,6 +4,7 @@ import com.stagecast.relay.cli.admin.ClusterCommand;
 import com.stagecast.relay.cli.admin.EventsCommand;
 import com.stagecast.relay.cli.admin.FloorCommand;
 import com.stagecast.relay.cli.admin.RoomCommand;
+import com.stagecast.relay.cli.admin.StageCommand;
 import com.stagecast.relay.cli.admin.WebhookCommand;
 import com.stagecast.relay.cli.audio.ListenCommand;
 import com.stagecast.relay.cli.audio.SpeakCommand;
@@ -50,6 +51,7 @@ public final class Main {
             TokenCommand.class,
             RoomCommand.class,
             FloorCommand.class,
+            StageCommand.class,
             EventsCommand.class,
             WebhookCommand.class,
             ClusterCommand.class,

@@ -8,6 +8,7 @@ import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -66,6 +67,11 @@ abstract class Callbacks {
         }
 
         @Override
+        public void onTalking(List<String> participants) {
+            call("onTalking", () -> application.onTalking(participants));
+        }
+
+        @Override
         public boolean wantsSpeakerNames() {
             return application.wantsSpeakerNames();
         }
@@ -87,6 +93,20 @@ abstract class Callbacks {
         @Override
         public void onFloor(long grant) {
             call("onFloor", () -> application.onFloor(grant));
+        }
+
+        @Override
+        public boolean wantsOtherVoices() {
+            return application.wantsOtherVoices();
+        }
+
+        @Override
+        public void onOtherVoices(Frame frame) {
+            try {
+                application.onOtherVoices(frame);
+            } catch (Exception e) {
+                log("onOtherVoices", e);
+            }
         }
 
         @Override

@@ -31,6 +31,7 @@ class ArchitectureTest {
         "..relay.core..",
         "..relay.media..",
         "..relay.control..",
+        "..relay.mixer..",
         "..sdk.listen..",
         "..sdk.speak..",
         "..sdk.locate.."

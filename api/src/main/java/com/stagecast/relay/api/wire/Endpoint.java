@@ -40,6 +40,9 @@ public record Endpoint(
         ObjectNode defaults,
         ObjectNode fixed) {
 
+    private static final String VOICES =
+            "a list of objects, each with a \"participant\", and optionally a whole number \"gain_db\" and a true or false \"muted\"";
+
     /** A request as HTTP: the path with its query, and the body, which may be empty. */
     public record Encoded(String target, byte[] body) {}
 
@@ -121,7 +124,8 @@ public record Endpoint(
             String name = e instanceof JsonMappingException at && !at.getPath().isEmpty()
                     ? at.getPath().getFirst().getFieldName()
                     : "";
-            throw invalid("the field \"" + name + "\" must be " + describe(fields.getOrDefault(name, String.class)));
+            throw invalid("the field \"" + name + "\" must be "
+                    + (name.equals("voices") ? VOICES : describe(fields.getOrDefault(name, String.class))));
         }
     }
 

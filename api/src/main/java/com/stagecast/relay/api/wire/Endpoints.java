@@ -30,6 +30,8 @@ public final class Endpoints {
                     .withDefaults(ANY_GRANT),
             Endpoint.of("DELETE /v1/rooms/{room}/floor", Write.RevokeFloor.class, RoomInfo.class)
                     .withDefaults(ANY_GRANT),
+            Endpoint.of("PUT /v1/rooms/{room}/stage", Write.SetStage.class, RoomInfo.class)
+                    .withDefaults(ANY_GRANT),
             Endpoint.of("GET /v1/rooms/{room}/speakers", Read.ListSpeakers.class, Read.SpeakerPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}/counts", Read.GetCounts.class, Read.Counts.class),

@@ -19,7 +19,9 @@ import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
@@ -52,6 +54,7 @@ public final class Json {
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, new AddressWriter())
                     .addDeserializer(Address.class, new AddressReader())
+                    .addDeserializer(StageVoice.class, new VoiceReader())
                     .addDeserializer(CanaryState.class, new CanaryReader()))
             .build();
 
@@ -85,6 +88,26 @@ public final class Json {
         @Override
         public CanaryState getNullValue(DeserializationContext context) {
             return CanaryState.NONE;
+        }
+    }
+
+    /** A misspelt field is refused, or it could leave a microphone open that was meant to be muted. */
+    private static final class VoiceReader extends JsonDeserializer<StageVoice> {
+        @Override
+        public StageVoice deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            ObjectNode voice =
+                    context.getNodeFactory().objectNode().put("gain_db", 0).put("muted", false);
+            context.readTree(in).forEachEntry(voice::set);
+            if (voice.size() != 3
+                    || !voice.path("participant").isTextual()
+                    || !voice.path("gain_db").isInt()
+                    || !voice.path("muted").isBoolean()) {
+                return context.reportInputMismatch(StageVoice.class, "not a voice");
+            }
+            return new StageVoice(
+                    voice.path("participant").asText(),
+                    voice.path("gain_db").asInt(),
+                    voice.path("muted").asBoolean());
         }
     }
 

@@ -43,7 +43,8 @@ public final class FloorCommand {
                             case ON_AIR -> "The floor's holder is on air.";
                             case LATE ->
                                 "The floor's holder is connected, but their audio comes late. Check their uplink.";
-                            case SILENT -> "The floor's holder is connected, and has sent no audio for 10 s.";
+                            case SILENT ->
+                                "The floor's holder is connected, and has sent nothing but silence for 10 s.";
                             case LOST, UNKNOWN -> "The floor's holder is not connected.";
                             case NONE -> "The floor is free, or is changing hands.";
                         }

@@ -70,7 +70,7 @@ final class Tables {
 
     private static String text(String name, JsonNode value) {
         String text = value.isArray()
-                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+                ? value.valueStream().map(Tables::item).collect(Collectors.joining(","))
                 : value.asText();
         if (isTime(name)) {
             text = value.asLong() == 0
@@ -80,6 +80,16 @@ final class Tables {
                             .toString();
         }
         return text.isEmpty() ? NOTHING : text.replaceAll("\\p{Cc}", "?"); // nothing from a server steers the terminal
+    }
+
+    /** A record inside a cell is shown as its values, such as {@code cell-1-2:live}. */
+    private static String item(JsonNode value) {
+        return value.isObject()
+                ? value.valueStream()
+                        .map(JsonNode::asText)
+                        .filter(text -> !text.isEmpty())
+                        .collect(Collectors.joining(":"))
+                : value.asText();
     }
 
     private static String align(List<List<String>> rows) {

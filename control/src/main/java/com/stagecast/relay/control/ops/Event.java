@@ -17,6 +17,8 @@ public record Event(long id, Type type, long atMs, String room, long roomId, Str
         FLOOR_REVOKED,
         PARTICIPANT_REMOVED,
         SPEAKER_CONNECTED,
-        SPEAKER_LOST
+        SPEAKER_LOST,
+        STAGE_CHANGED,
+        BACKUP_TOOK_OVER
     }
 }

@@ -46,7 +46,7 @@ public sealed interface Read<A> extends Request<A> {
         ON_AIR,
         /** Their audio comes so late that listeners may not hear it. */
         LATE,
-        /** They are connected, and have sent no audio for 10 s. */
+        /** They are connected, and have sent nothing but silence for 10 s. */
         SILENT,
         /** They are not connected. */
         LOST,
@@ -78,7 +78,16 @@ public sealed interface Read<A> extends Request<A> {
     /** Unless it is {@code current}, this member hears neither of the room's brokers, and it is the last that was known. */
     record SpeakerPage(List<Speaker> speakers, String next, Air air, boolean unprotected, boolean current) {}
 
-    record Speaker(String participant, boolean hasFloor, long connectedAtMs) {}
+    /** A voice of a stage that has the floor has it too. Anybody without the floor has the air {@link Air#NONE}. */
+    record Speaker(String participant, boolean hasFloor, long connectedAtMs, Air air, List<Source> sources) {}
+
+    /** An application, an encoder or a mixer. The node is where it comes in or runs, and empty for an application. */
+    record Source(String node, State state) {
+        public enum State {
+            LIVE,
+            WAITING
+        }
+    }
 
     /** {@code silentCells} did not answer, so their listeners are left out, here and in the other answers. */
     record Counts(long listeners, List<CellCount> cells, List<String> silentCells) {}

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.ops;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Places;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.URI;
@@ -18,7 +19,7 @@ public final class RequestChecks {
     public static final int MAX_WEIGHT = 1_000_000;
 
     /** With the longest names of a room and its speaker, this still fits a catalog entry. */
-    private static final int MAX_CELL_LIST_BYTES = 750;
+    public static final int MAX_CELL_LIST_BYTES = 750;
 
     private static final int MAX_OVERVIEW_PAGE = 50;
 
@@ -87,10 +88,12 @@ public final class RequestChecks {
             }
             case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
             case Write.GrantFloor w ->
-                new Write.GrantFloor(Names.room(w.room()), Names.participant(w.speaker()), grant(w.expectedGrant()));
+                new Write.GrantFloor(Names.room(w.room()), person(w.speaker()), grant(w.expectedGrant()));
+            case Write.SetStage w ->
+                new Write.SetStage(Names.room(w.room()), voices(w.voices()), grant(w.expectedGrant()));
             case Write.RevokeFloor w -> new Write.RevokeFloor(Names.room(w.room()), grant(w.expectedGrant()));
             case Write.RemoveParticipant w ->
-                new Write.RemoveParticipant(Names.room(w.room()), Names.participant(w.participant()));
+                new Write.RemoveParticipant(Names.room(w.room()), person(w.participant()));
             case Write.PutNode w -> new Write.PutNode(node(w.node()));
             case Write.RemoveNode w -> new Write.RemoveNode(Names.node(w.name()));
             case Write.PutCell w -> {
@@ -114,6 +117,32 @@ public final class RequestChecks {
             }
             case Write.RemoveWebhook w -> new Write.RemoveWebhook(webhook(w.name()));
         };
+    }
+
+    private static String person(String name) {
+        require(
+                !name.equals(Names.STAGE),
+                "the name " + Names.STAGE
+                        + " is reserved. Set the room's stage to give it the floor, or revoke the floor to end it");
+        return Names.participant(name);
+    }
+
+    private static List<StageVoice> voices(List<StageVoice> given) {
+        require(
+                !given.isEmpty() && given.size() <= Stage.MAX_VOICES,
+                "a stage has 1 to " + Stage.MAX_VOICES + " voices; to end it, revoke the floor");
+        List<StageVoice> voices = given.stream()
+                .map(voice -> new StageVoice(person(voice.participant()), voice.gainDb(), voice.muted()))
+                .toList();
+        require(
+                voices.stream().map(StageVoice::participant).distinct().count() == voices.size(),
+                "a participant is named twice");
+        require(
+                voices.stream()
+                        .allMatch(voice ->
+                                voice.gainDb() >= StageVoice.MIN_GAIN_DB && voice.gainDb() <= StageVoice.MAX_GAIN_DB),
+                "a gain is from " + StageVoice.MIN_GAIN_DB + " to " + StageVoice.MAX_GAIN_DB + " dB");
+        return voices;
     }
 
     private static Node node(Node node) {

@@ -7,7 +7,14 @@ import java.util.List;
 
 /** A room as callers see it. Its id tells it from earlier rooms of the same name. */
 public record RoomInfo(
-        String name, long id, List<String> cells, Handoff handoff, Tier tier, Floor floor, List<Integer> slots) {
+        String name,
+        long id,
+        List<String> cells,
+        Handoff handoff,
+        Tier tier,
+        Floor floor,
+        List<Integer> slots,
+        List<StageVoice> stage) {
     /** Whether a new speaker waits until the last one's frames have expired everywhere. */
     public enum Handoff {
         BARRIER,
@@ -22,6 +29,9 @@ public record RoomInfo(
                 room.fastHandoff() ? Handoff.FAST : Handoff.BARRIER,
                 room.tier(),
                 room.floor(),
-                List.of(room.slotA(), room.slotB()));
+                List.of(room.slotA(), room.slotB()),
+                room.stageWithFloor().voices().stream()
+                        .map(voice -> new StageVoice(voice.participant(), voice.gainDb(), voice.muted()))
+                        .toList());
     }
 }

@@ -68,6 +68,16 @@ public sealed interface Write<A> extends Request<A> {
         }
     }
 
+    /**
+     * Gives the floor to these voices together. If that takes it from anybody, it is a hand-off, and answers once the
+     * barrier has passed.
+     */
+    record SetStage(String room, List<StageVoice> voices, long expectedGrant) implements OfRoom {
+        public SetStage(String room, List<StageVoice> voices) {
+            this(room, voices, ANY_GRANT);
+        }
+    }
+
     /** Unseats a participant, takes the floor from them, and voids the tokens that they have for the room. */
     record RemoveParticipant(String room, String participant) implements OfRoom {}
 

@@ -65,6 +65,11 @@ public record Room(
         return floor.speaker().equals(Names.STAGE) ? stage : Stage.NONE;
     }
 
+    /** Whether the participant holds the floor, alone or as a voice of the stage. */
+    public boolean givesFloorTo(String participant) {
+        return floor.isHeldBy(participant) || (floor.isHeldBy(Names.STAGE) && stage.voice(participant) != null);
+    }
+
     public Room withCells(List<String> newCells) {
         return new Room(id, name, newCells, slotA, slotB, fastHandoff, floor, notice, tier, stage);
     }

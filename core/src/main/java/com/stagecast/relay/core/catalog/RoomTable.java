@@ -34,15 +34,15 @@ public final class RoomTable extends AbstractCollection<Room> {
 
     private final SortedRows byName;
     private final SortedRows byId;
-    private final SortedRows assigned;
+    private final SortedRows unusual;
     private @Nullable Room[] unpacked = new Room[1];
     private int size;
     private long weight;
 
-    private RoomTable(SortedRows byName, SortedRows byId, SortedRows assigned, int size, long weight) {
+    private RoomTable(SortedRows byName, SortedRows byId, SortedRows unusual, int size, long weight) {
         this.byName = byName;
         this.byId = byId;
-        this.assigned = assigned;
+        this.unusual = unusual;
         this.size = size;
         this.weight = weight;
     }
@@ -50,13 +50,13 @@ public final class RoomTable extends AbstractCollection<Room> {
     /** Gathers rooms of distinct names and ids, in any order. */
     static final class Builder {
         private final List<byte[]> rows = new ArrayList<>();
-        private final List<byte[]> assigned = new ArrayList<>();
+        private final List<byte[]> unusual = new ArrayList<>();
         private long weight;
 
         void add(Room room) {
             rows.add(pack(room));
-            if (!room.cells().isEmpty()) {
-                assigned.add(rows.getLast());
+            if (isUnusual(room)) {
+                unusual.add(rows.getLast());
             }
             weight += Weight.of(room);
         }
@@ -64,19 +64,18 @@ public final class RoomTable extends AbstractCollection<Room> {
         RoomTable build() {
             Comparator<byte[]> byName = (row, other) -> compareName(row, other, NAME_AT, nameEnd(other));
             rows.sort(byName);
-            assigned.sort(byName);
+            unusual.sort(byName);
             long[] ids = rows.stream().mapToLong(RoomTable::idOf).toArray();
             int[] order = IntStream.range(0, ids.length).toArray();
             LongArrays.radixSortIndirect(order, ids, false);
             List<byte[]> byId = Arrays.stream(order).mapToObj(rows::get).toList();
-            return new RoomTable(
-                    SortedRows.of(rows), SortedRows.of(byId), SortedRows.of(assigned), rows.size(), weight);
+            return new RoomTable(SortedRows.of(rows), SortedRows.of(byId), SortedRows.of(unusual), rows.size(), weight);
         }
     }
 
     /** The rooms as they are now, for any one thread to read. It shares their memory, and is made in well under a millisecond. */
     public RoomTable copy() {
-        return new RoomTable(byName.copy(), byId.copy(), assigned.copy(), size, weight);
+        return new RoomTable(byName.copy(), byId.copy(), unusual.copy(), size, weight);
     }
 
     @Override
@@ -96,7 +95,20 @@ public final class RoomTable extends AbstractCollection<Room> {
 
     /** The rooms that are assigned to certain cells. */
     public Stream<Room> assigned() {
-        return assigned.stream().map(RoomTable::unpack);
+        return unusual.stream()
+                .map(RoomTable::unpack)
+                .filter(room -> !room.cells().isEmpty());
+    }
+
+    /** The rooms that have a stage. */
+    public Stream<Room> staged() {
+        return unusual.stream()
+                .map(RoomTable::unpack)
+                .filter(room -> !room.stage().isEmpty());
+    }
+
+    private static boolean isUnusual(Room room) {
+        return !room.cells().isEmpty() || !room.stage().isEmpty();
     }
 
     long weight() {
@@ -129,10 +141,10 @@ public final class RoomTable extends AbstractCollection<Room> {
         byte[] row = pack(room);
         byName.put(key(room.name()), row);
         byId.put(key(room.id()), row);
-        if (!room.cells().isEmpty()) {
-            assigned.put(key(room.name()), row);
-        } else if (old != null && !old.cells().isEmpty()) {
-            assigned.remove(key(room.name()));
+        if (isUnusual(room)) {
+            unusual.put(key(room.name()), row);
+        } else if (old != null && isUnusual(old)) {
+            unusual.remove(key(room.name()));
         }
         keepUnpacked(room);
     }
@@ -142,7 +154,7 @@ public final class RoomTable extends AbstractCollection<Room> {
         Room room = get(name);
         if (room != null) {
             byName.remove(key(name));
-            assigned.remove(key(name));
+            unusual.remove(key(name));
             byId.remove(key(room.id()));
             unpacked[placeOf(room.id())] = null;
             size--;

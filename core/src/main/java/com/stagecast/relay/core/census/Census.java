@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 public final class Census {
     public static final int CHANCES = 3;
 
-    /** A floor holder who sends no frame for this long has not just paused. */
+    /** A floor holder who sends no sound for this long has not just paused. */
     public static final long SILENT_AFTER_NS = 10 * Timing.SECOND;
 
     private final List<Link> to;
@@ -48,10 +48,30 @@ public final class Census {
      * @param kbitPerS of the audio that was admitted in the last few seconds
      * @param callsToNext in how many roll calls they are named again
      * @param ingestNodes the voice nodes that take in a holder's audio, the one on air first. Empty if it needs none
+     * @param sources empty for an application with no backup
      */
     public record Present(
-            long room, String participant, Sound sound, int kbitPerS, int callsToNext, List<String> ingestNodes)
-            implements Line {}
+            long room,
+            String participant,
+            Sound sound,
+            int kbitPerS,
+            int callsToNext,
+            List<String> ingestNodes,
+            List<Source> sources)
+            implements Line {
+        public Present(
+                long room, String participant, Sound sound, int kbitPerS, int callsToNext, List<String> ingestNodes) {
+            this(room, participant, sound, kbitPerS, callsToNext, ingestNodes, List.of());
+        }
+    }
+
+    /**
+     * One source of a speaker, or one of its twins.
+     *
+     * @param node where it comes in, or empty for an application
+     * @param tookOver whether it is live because it was the backup of one that failed
+     */
+    public record Source(long id, String node, boolean live, boolean tookOver) {}
 
     /** A speaker who has missed {@link #CHANCES} calls at this broker, or was never there. */
     public record Absent(long room, String participant) implements Line {}
@@ -97,7 +117,8 @@ public final class Census {
                                     in.choice(Sound.values()),
                                     in.count(),
                                     in.count(),
-                                    in.list(Reader::text));
+                                    in.list(Reader::text),
+                                    in.list(from -> new Source(from.u64(), from.text(), from.bool(), from.bool())));
                         case 3 -> new Absent(in.varint(), in.text());
                         case 4 -> new Query(in.varint(), in.text());
                         case 5 -> new Recount();
@@ -116,7 +137,13 @@ public final class Census {
                         .choice(each.sound())
                         .varint(each.kbitPerS())
                         .varint(each.callsToNext())
-                        .list(each.ingestNodes(), Writer::text);
+                        .list(each.ingestNodes(), Writer::text)
+                        .list(
+                                each.sources(),
+                                (to, source) -> to.u64(source.id())
+                                        .text(source.node())
+                                        .bool(source.live())
+                                        .bool(source.tookOver()));
             case Absent(long room, String participant) -> out.u8(3).varint(room).text(participant);
             case Query(long room, String participant) -> out.u8(4).varint(room).text(participant);
             case Recount _ -> out.u8(5);

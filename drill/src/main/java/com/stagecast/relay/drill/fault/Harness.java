@@ -92,6 +92,15 @@ public final class Harness implements Hooks {
         };
     }
 
+    /** Runs a further machine of a role, on a port of its own, under the same conditions. */
+    public <M extends Machine> M runBeside(Role role, Env.Branch port, Function<Env, M> constructor) {
+        FaultyRole faulty = new FaultyRole(this, role, port.env());
+        M machine = constructor.apply(faulty);
+        faulty.run(machine);
+        port.start().accept(faulty);
+        return machine;
+    }
+
     /** The log that a role has opened. */
     public ReplicatedLog logOf(Role role) {
         return Objects.requireNonNull(logs.get(role));

@@ -6,9 +6,11 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -93,6 +95,18 @@ final class Airtime {
 
     /** A speaker believes the highest version, so a broker that has yet to open a turn cannot contradict one that has. */
     Standing standing(Room room, String speaker) {
+        Standing own = holderStanding(room, speaker);
+        Stage.Voice voice = own.grant() == 0 ? room.stage().voice(speaker) : null;
+        return voice == null || floorGrantFor(room, voice) == 0 ? own : new Standing(own.version(), voice.grant());
+    }
+
+    /** The grant under which this voice is mixed now, or 0. A newcomer waits for any hand-off that brought it on. */
+    long floorGrantFor(Room room, Stage.Voice voice) {
+        long grant = holderStanding(room, Names.STAGE).grant();
+        return grant >= voice.grant() ? grant : 0;
+    }
+
+    private Standing holderStanding(Room room, String speaker) {
         if (!room.notice().isGiven()) {
             return new Standing(
                     catalog.version(),
@@ -113,7 +127,9 @@ final class Airtime {
 
     /** Whether the speaker is on air, or has been granted the floor. */
     boolean concerns(Room room, String speaker) {
-        return speaker.equals(room.floor().speaker()) || speaker.equals(speakerOf(room));
+        return speaker.equals(room.floor().speaker())
+                || speaker.equals(speakerOf(room))
+                || room.stage().voice(speaker) != null;
     }
 
     /**

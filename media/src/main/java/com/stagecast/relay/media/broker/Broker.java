@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -46,6 +47,7 @@ public final class Broker implements Machine {
     private final Filing filing;
     private final Publisher bridges;
     private final Flows flows;
+    private final Stages stages;
     private final Speakers speakers;
     private final CensusTaker census;
     private final Counter admitted;
@@ -69,8 +71,19 @@ public final class Broker implements Machine {
                 env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
         flows = new Flows(env, threads, mesh, self.lane(), lease, bridges);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
+        stages = new Stages(env, mesh.catalog(), microphones);
         speakers = new Speakers(
-                context, mesh, lease, airtime, microphones, sizes, flows, witness, bridges.homecoming(), new Gate());
+                context,
+                mesh,
+                lease,
+                airtime,
+                microphones,
+                sizes,
+                flows,
+                witness,
+                bridges.homecoming(),
+                stages,
+                new Gate());
         census = new CensusTaker(mesh, airtime, microphones);
         admitted = env.counters().get("frames_admitted_total");
         mesh.serve(speakers);
@@ -106,7 +119,7 @@ public final class Broker implements Machine {
         return Math.min(nextNs, Math.min(flows.onTick(), filing.onTick(env.nowNs())));
     }
 
-    private boolean admit(long roomId, String speaker, FrameBuffer frame) {
+    private boolean admit(long roomId, String speaker, FrameBuffer frame, long forVoice) {
         long now = env.nowNs();
         Room room = mesh.catalog().room(roomId);
         if (room == null) {
@@ -117,7 +130,9 @@ public final class Broker implements Machine {
         if (tenure == null) {
             return refuse("not_our_slot");
         }
-        if (!airtime.admit(room, tenure.epoch, speaker, frame)) {
+        Stage.Voice voice = room.stage().voice(speaker);
+        long mixedUnder = voice != null && voice.grant() == frame.grant() ? airtime.floorGrantFor(room, voice) : 0;
+        if (mixedUnder == 0 && !airtime.admit(room, tenure.epoch, speaker, frame)) {
             return refuse("fenced");
         }
         if (!lease.isHeld(now)) {
@@ -126,8 +141,16 @@ public final class Broker implements Machine {
         if (frame.isTooOld(now)) {
             return refuse("too_old");
         }
+        if (voice != null && mixedUnder != 0) {
+            stages.toMixers(room, voice, mixedUnder, frame);
+            return true;
+        }
         witness.onAdmitted(roomId, frame.expiresNs());
         tenure.onAdmitted(frame.expiresNs());
+        if (forVoice != Uplinks.FOR_LISTENERS) {
+            stages.toVoice(room, forVoice, frame);
+            return true;
+        }
         admitted.increment();
         bridges.publish(roomId, frame.via(self.lane(), tenure.epoch), !room.isMain());
         return true;
@@ -183,16 +206,16 @@ public final class Broker implements Machine {
 
     private final class Gate implements Uplinks.Gate {
         @Override
-        public boolean admit(long room, String speaker, FrameBuffer frame) {
-            return Broker.this.admit(room, speaker, frame);
+        public boolean admit(long room, String speaker, FrameBuffer frame, long forVoice) {
+            return Broker.this.admit(room, speaker, frame, forVoice);
         }
 
-        /** Not while admission depends on the time, as under a notice. A main room's frames go on the link's first session, which is the hub's. */
+        /** Not while admission depends on the time, as under a notice, nor for a voice, which goes to the mixers. A main room's frames go on the link's first session, which is the hub's. */
         @Override
         public void offerFlow(Connection connection, FrameBuffer frame) {
             Room room = Objects.requireNonNull(mesh.catalog().room(connection.microphone.room));
             Slot slot = Objects.requireNonNull(mesh.catalog().slot(room.slot(self.lane())));
-            if (holds(slot) && !room.notice().isGiven() && !room.isMain()) {
+            if (holds(slot) && !room.notice().isGiven() && room.stage().isEmpty() && !room.isMain()) {
                 flows.open(connection.flow, room, Objects.requireNonNull(tenures.admit(slot, frame, env.nowNs())));
             }
         }

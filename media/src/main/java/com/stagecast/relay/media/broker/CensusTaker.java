@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -40,6 +41,7 @@ final class CensusTaker {
         boolean isDue(Census.Present line, int wait) {
             if (last == null
                     || last.sound() != line.sound()
+                    || !last.sources().equals(line.sources())
                     || !last.ingestNodes().equals(line.ingestNodes())) {
                 last = line;
                 repeatsLeft = Census.CHANCES;
@@ -90,16 +92,17 @@ final class CensusTaker {
         nodes.clear();
         microphones.forEach(microphone -> {
             // A muted encoder's frames are far enough apart for its edge to pass for idle between them.
-            boolean spoke = microphone.weigh();
+            boolean spoke = microphone.weigh(nowNs);
             boolean attended = microphone.isAttended(nowNs);
-            microphone.spokeNs = spoke ? nowNs : microphone.spokeNs;
             if (!spoke && !attended && !microphone.wasAttendedSince(lastNs)) {
                 onMissed(microphone, roll);
                 return;
             }
             microphone.callsMissed = 0;
             boolean holds = holds(microphone);
-            if (holds && attended) {
+            if (holds
+                    && attended
+                    && !microphone.speaker.equals(Names.STAGE)) { // a stage is here while one of its voices is
                 holderIsHere.accept(microphone.room);
             }
             Census.Present line = present(microphone, holds);
@@ -121,7 +124,12 @@ final class CensusTaker {
 
     private boolean holds(Microphone microphone) {
         Room room = mesh.catalog().room(microphone.room);
-        return room != null && microphone.speaker.equals(airtime.speakerOf(room));
+        if (room == null) {
+            return false;
+        }
+        String holder = airtime.speakerOf(room);
+        return holder.equals(microphone.speaker)
+                || (holder.equals(Names.STAGE) && room.stage().voice(microphone.speaker) != null);
     }
 
     private Census.Present present(Microphone microphone, boolean holds) {
@@ -137,13 +145,26 @@ final class CensusTaker {
                 holds ? soundOf(microphone) : Census.Sound.IN_TIME,
                 microphone.kbitPerS(),
                 longestWait,
-                ingestNodes);
+                ingestNodes,
+                sourcesOf(microphone));
+    }
+
+    /** A source may claim any text as its node. */
+    private List<Census.Source> sourcesOf(Microphone microphone) {
+        List<Census.Source> sources = microphone.sources(calledNs);
+        return sources.isEmpty()
+                ? sources
+                : sources.stream()
+                        .map(each -> mesh.catalog().node(each.node()) != null
+                                ? each
+                                : new Census.Source(each.id(), "", each.live(), each.tookOver()))
+                        .toList();
     }
 
     private Census.Sound soundOf(Microphone holder) {
         if (holder.isLate()) {
             return Census.Sound.LATE;
         }
-        return holder.spokeNs <= calledNs - Census.SILENT_AFTER_NS ? Census.Sound.SILENT : Census.Sound.IN_TIME;
+        return holder.soundedNs <= calledNs - Census.SILENT_AFTER_NS ? Census.Sound.SILENT : Census.Sound.IN_TIME;
     }
 }

@@ -50,6 +50,10 @@ final class Connection {
     Supply supply;
     boolean rests;
     boolean defers;
+    boolean hears;
+
+    /** Whether it has waited behind a source that had audio. */
+    boolean hasWaited;
 
     /** Whether this is an application that a later one may have replaced at the other broker. */
     boolean mayBeReplaced;
@@ -109,6 +113,11 @@ final class Connection {
         return audioNs > nowNs - Timing.SECOND;
     }
 
+    /** Whether it is only there to hear the other voices of a stage. */
+    boolean onlyHears() {
+        return hears && audioNs == Long.MIN_VALUE;
+    }
+
     boolean isInTime(long nowNs) {
         return supply == Supply.IN_TIME && isAlive(nowNs);
     }
@@ -141,6 +150,7 @@ final class Connection {
         mayBeReplaced = !hello.yields() && ping.defers();
         hasPinged = true;
         rests = ping.rests();
+        hears = ping.hears();
         shownBase = Math.max(shownBase, Math.min(ping.base(), Frame.MAX_SEQUENCE));
     }
 

@@ -3,6 +3,7 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
@@ -93,6 +94,12 @@ final class Filing {
         return room != null
                 && room.floor().speaker().equals(speaker)
                 && room.floor().grant() <= Math.max(firstVersion, tenure(id));
+    }
+
+    boolean isVoice(long id, String speaker, long grant) {
+        Room room = mesh.catalog().room(id);
+        Stage.Voice voice = room == null ? null : room.stage().voice(speaker);
+        return voice != null && voice.grant() == grant;
     }
 
     long nowS() {

@@ -53,6 +53,7 @@ final class Flow {
     private long expiresNs;
     private long bytes;
     private boolean hasForwarded;
+    private boolean sounded;
 
     /** After each message that the hub has had, it gets one of audio too, by which it keeps its pulses and its word on lateness true. */
     private boolean owesSample;
@@ -132,7 +133,8 @@ final class Flow {
     private void report() {
         connection.heardNs = Math.max(connection.heardNs, Math.max(heardNs, shedNs));
         if (hasForwarded) {
-            connection.microphone.onFlowed(admitted, newestMediaUs, bytes);
+            connection.microphone.onFlowed(admitted, newestMediaUs, bytes, sounded);
+            sounded = false;
             mayPlayUntil(expiresNs);
             hasForwarded = false;
             bytes = 0;
@@ -217,6 +219,7 @@ final class Flow {
         newestMediaUs = frame.sequence() == admitted.highest() ? frame.mediaUs() : newestMediaUs;
         expiresNs = Math.max(expiresNs, frame.expiresNs());
         bytes += frame.payloadBytes();
+        sounded = sounded || !frame.isSilent();
         hasForwarded = true;
     }
 }

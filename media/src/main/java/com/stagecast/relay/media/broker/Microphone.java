@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.source.Application;
 import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.protocol.listen.SpeakerState;
@@ -33,9 +34,12 @@ final class Microphone {
 
     boolean hasConnected;
 
+    /** Whether it is on its room's stage, as of its last status. */
+    boolean isVoice;
+
     // The CensusTaker's notes.
     int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;
-    long spokeNs = Long.MIN_VALUE;
+    long soundedNs = Long.MIN_VALUE;
     final CensusTaker.Naming naming = new CensusTaker.Naming();
 
     private final ReplayWindow admitted = new ReplayWindow();
@@ -60,6 +64,10 @@ final class Microphone {
     /** Whether the live source needs a higher base, as soon as it may be given one. */
     private boolean outranked;
 
+    /** Whether the live source was a backup, and took over from one that had been heard. */
+    private boolean tookOver;
+
+    private boolean soundedSinceRoll;
     private long refusedStart;
     private long newestMediaUs;
     private long highestAtRoll;
@@ -133,6 +141,7 @@ final class Microphone {
         boolean mayNumber = isLeased && !connection.mayBeReplaced;
         long shown = connection.shownBase;
         if (!isLive(connection)) {
+            connection.hasWaited |= connection.hello.yields() && isAttended(nowNs);
             if (!connection.hello.yields() && isLeased) {
                 outrankIfEarlier(new Application(connection.hello.source(), shown));
             }
@@ -144,6 +153,10 @@ final class Microphone {
                     || isKeptOut(connection, nowNs)
                     || !(keepsBase || mayNumber)) {
                 return;
+            }
+            Origin its = connection.hello.origin();
+            if (source != connection.hello.source()) {
+                tookOver = connection.hasWaited && highest() != 0 && (its.app() == 0 || its.backup());
             }
             hasSource = true;
             source = connection.hello.source();
@@ -336,6 +349,19 @@ final class Microphone {
                         .distinct();
     }
 
+    /** Empty for an application with no backup, which is the usual case. */
+    List<Census.Source> sources(long nowNs) {
+        if (connections.isEmpty() || isSoleApplication(connections.getFirst())) {
+            return List.of();
+        }
+        return connections.stream()
+                .filter(each -> nowNs - each.heardNs < SpeakerState.LOST_AFTER_NS && !each.onlyHears())
+                .map(each -> new Census.Source(
+                        each.hello.source(), each.hello.origin().node(), isLive(each), isLive(each) && tookOver))
+                .distinct()
+                .toList();
+    }
+
     boolean isLive(Connection connection) {
         return hasSource && connection.hello.source() == source;
     }
@@ -390,6 +416,7 @@ final class Microphone {
         newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;
         numbering.onAdmitted(frame, source, base);
         bytesSinceRoll += frame.payloadBytes();
+        soundedSinceRoll = soundedSinceRoll || !frame.isSilent();
     }
 
     /** Closes its {@link Flow}, so that the next frame is judged afresh. */
@@ -402,7 +429,8 @@ final class Microphone {
     }
 
     /** Its {@link Flow} has admitted more frames. */
-    void onFlowed(ReplayWindow window, long mediaUs, long bytes) {
+    void onFlowed(ReplayWindow window, long mediaUs, long bytes, boolean sounded) {
+        soundedSinceRoll |= sounded;
         if (window.highest() >= highest()) {
             admitted.set(window);
             newestMediaUs = mediaUs;
@@ -411,8 +439,10 @@ final class Microphone {
     }
 
     /** Call it at each roll. Says whether any frame was admitted since the last. */
-    boolean weigh() {
+    boolean weigh(long nowNs) {
         boolean spoke = highest() != highestAtRoll;
+        soundedNs = soundedSinceRoll || (spoke && soundedNs == Long.MIN_VALUE) ? nowNs : soundedNs;
+        soundedSinceRoll = false;
         highestAtRoll = highest();
         kbitPerS += (8.0 * bytesSinceRoll * Timing.MS / SpeakerState.ROLL_CALL_NS - kbitPerS) / 4;
         bytesSinceRoll = 0;

@@ -143,7 +143,10 @@ final class Numbering {
         if (frame.grant() != leftUnderGrant || !known.equals(leftWithCells)) {
             leftUnderGrant = frame.grant();
             leftWithCells = known;
-            cells.leave(room, frame.grant(), known);
+            if (!filing.isVoice(
+                    room, speaker, frame.grant())) { // the cells keep one copy for a room, which is its mixers'
+                cells.leave(room, frame.grant(), known);
+            }
         }
     }
 

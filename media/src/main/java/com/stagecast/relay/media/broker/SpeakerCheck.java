@@ -4,6 +4,8 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.token.MixerTokens;
+import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Reason;
 import java.util.Objects;
@@ -21,12 +23,13 @@ record SpeakerCheck(Bearer bearer, @Nullable Bearer byName) {
     /** Costly, and safe on any thread. */
     static SpeakerCheck of(NodeContext context, SpeakMessage.Hello hello, long wallMs) {
         String token = hello.token();
+        Tokens tokens = new MixerTokens(context.tokens(), context.keys());
         SpeakerPass pass = SpeakerPass.parse(hello.pass());
         boolean firm = pass != null && pass.isFor(context.keys(), token, true);
-        Bearer byName = firm ? null : Bearer.of(context.tokens(), token, wallMs, 0, _ -> false);
+        Bearer byName = firm ? null : Bearer.of(tokens, token, wallMs, 0, _ -> false);
         if (pass != null && (firm || pass.isFor(context.keys(), token, false))) {
             return new SpeakerCheck(
-                    Bearer.of(context.tokens(), token, wallMs, pass.room(), _ -> !pass.hasLapsed(wallMs)), byName);
+                    Bearer.of(tokens, token, wallMs, pass.room(), _ -> !pass.hasLapsed(wallMs)), byName);
         }
         return new SpeakerCheck(Objects.requireNonNull(byName), byName);
     }

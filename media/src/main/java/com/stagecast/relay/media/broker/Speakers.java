@@ -38,6 +38,7 @@ final class Speakers implements Guests {
     private final Witness witness;
     private final Homecoming homecoming;
     private final Uplinks uplinks;
+    private final Stages stages;
     private final LongTokens longTokens;
     private final Statuses statuses;
     private final Authentication authentication;
@@ -56,7 +57,9 @@ final class Speakers implements Guests {
             Flows flows,
             Witness witness,
             Homecoming homecoming,
+            Stages stages,
             Uplinks.Gate gate) {
+        this.stages = stages;
         this.env = context.env();
         this.microphones = microphones;
         wallClocks = mesh.wallClocks();
@@ -131,6 +134,7 @@ final class Speakers implements Guests {
                 connection.onPing(SpeakMessage.Ping.read(in));
                 statuses.claim(connection, from);
             }
+            case VOICE -> uplinks.onMixFor(in.varint(), connection, in, now);
             case TOKEN -> {} // a piece that was asked for twice
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");
@@ -159,6 +163,9 @@ final class Speakers implements Guests {
             connection.wall.forget();
         }
         statuses.onEcho(connection, askedNs);
+        if (connection.hears) {
+            stages.onClock(connection, readingUs);
+        }
     }
 
     long onTick() {

@@ -167,6 +167,7 @@ final class Statuses {
         }
         boolean hasOrGetsTheFloor = airtime.concerns(room, microphone.speaker);
         microphone.wasToldOfFloor |= hasOrGetsTheFloor;
+        microphone.isVoice = room.stageWithFloor().voice(microphone.speaker) != null;
         microphone.patienceNs = hasOrGetsTheFloor ? Triage.patienceNs(room, sizes) : Triage.WITHOUT_FLOOR_NS;
         connection.flow.patienceNs = microphone.patienceNs;
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);

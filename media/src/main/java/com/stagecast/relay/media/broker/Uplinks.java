@@ -1,13 +1,19 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** Passes the live source's frames to the gate, once each, and asks the speaker again for those that were lost. */
 final class Uplinks {
+    /** No voice has this id. */
+    static final long FOR_LISTENERS = 0;
+
     /** More frames than this in a row are not a hole to repair: most would be too old. */
     private static final int LONGEST_HOLE = 64;
 
@@ -18,7 +24,7 @@ final class Uplinks {
 
     interface Gate {
         /** Forwards a frame if its speaker may be heard, and says whether it did. */
-        boolean admit(long room, String speaker, FrameBuffer frame);
+        boolean admit(long room, String speaker, FrameBuffer frame, long forVoice);
 
         /** A frame of this connection has just been admitted, so its {@link Flow} may be opened. */
         void offerFlow(Connection connection, FrameBuffer frame);
@@ -36,6 +42,18 @@ final class Uplinks {
         }
     }
 
+    /** Takes a mixer's mix for one voice. */
+    void onMixFor(long voice, Connection connection, Reader in, long now) {
+        Microphone microphone = connection.microphone;
+        if (!microphone.speaker.equals(Names.STAGE) || voice == FOR_LISTENERS) {
+            throw new MalformedException("only a mixer sends to a voice");
+        }
+        if (microphone.isLive(connection)) {
+            frame.read(in, connection.clock, now).shiftCapture(connection.wall.creditNs(), now);
+            gate.admit(microphone.room, microphone.speaker, frame, voice);
+        }
+    }
+
     void onFrames(Connection connection, Reader in, long now) {
         Microphone microphone = connection.microphone;
         if (!microphone.isLive(connection) || microphone.mustWait(connection, now)) {
@@ -50,8 +68,10 @@ final class Uplinks {
             if (!microphone.isNew(frame) || !connection.spend(now)) {
                 continue;
             }
-            connection.expiry.onFrame(!frame.isTooOld(now), now);
-            if (gate.admit(microphone.room, microphone.speaker, frame)) {
+            connection.expiry.onFrame(
+                    microphone.isVoice ? now - frame.captureNs() <= Lateness.IN_TIME_FOR_MIX_NS : !frame.isTooOld(now),
+                    now);
+            if (gate.admit(microphone.room, microphone.speaker, frame, FOR_LISTENERS)) {
                 if (!frame.startsTake() && !connection.flow.wasShed) {
                     askAgain(env, connection, microphone.nextDue(), frame.sequence() - 1);
                 }

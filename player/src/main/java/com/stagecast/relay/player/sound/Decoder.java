@@ -10,7 +10,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the sound of Opus packets to a {@link Pcm}, and makes sound up where there is no packet. */
-final class Decoder {
+public final class Decoder {
     private static final int LONGEST_PACKET = Pcm.samplesIn(Frame.MAX_DURATION_US * 1000L);
     private static final int SILK_FRAME = Pcm.samplesIn(20 * Timing.MS);
 
@@ -21,7 +21,7 @@ final class Decoder {
     private final Pcm pcm;
     private int fadeLeft;
 
-    Decoder(Pcm pcm) {
+    public Decoder(Pcm pcm) {
         this.pcm = pcm;
         try {
             opus = new OpusDecoder(Pcm.RATE, Pcm.CHANNELS);
@@ -31,7 +31,7 @@ final class Decoder {
     }
 
     /** Says whether the packet was Opus. */
-    boolean decode(byte[] packet) {
+    public boolean decode(byte[] packet) {
         boolean decoded = packet.length > 0 && add(packet, LONGEST_PACKET, false);
         fadeLeft = decoded ? FADE_OUT : fadeLeft;
         return decoded;
@@ -62,7 +62,7 @@ final class Decoder {
     }
 
     /** The last sound of a turn fades out within these samples. */
-    void conceal(int samples, boolean endsTurn) {
+    public void conceal(int samples, boolean endsTurn) {
         int pace = endsTurn ? FADE_OUT / samples : 1;
         int from = pcm.samples;
         if (fadeLeft == 0 || !add(null, samples, false)) {
@@ -77,7 +77,7 @@ final class Decoder {
     }
 
     /** The next sound has nothing to do with the last. */
-    void reset() {
+    public void reset() {
         opus.resetState();
         fadeLeft = 0;
     }

@@ -3,21 +3,21 @@ package com.stagecast.relay.player.sound;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /** A queue of decoded sound: 48,000 samples a second, each a left and a right value. */
-final class Pcm {
+public final class Pcm {
     static final int RATE = 48_000;
-    static final int CHANNELS = 2;
+    public static final int CHANNELS = 2;
 
     /** The longest packet, behind what a stretch looks at. */
     private static final int CAPACITY = samplesIn(200 * Timing.MS);
 
     final short[] values = new short[CAPACITY * CHANNELS];
-    int samples;
+    public int samples;
 
-    static int samplesIn(long ns) {
+    public static int samplesIn(long ns) {
         return (int) (ns * RATE / Timing.SECOND);
     }
 
-    static long nsOf(long samples) {
+    public static long nsOf(long samples) {
         return samples * Timing.SECOND / RATE;
     }
 
@@ -27,7 +27,7 @@ final class Pcm {
         samples += to - from;
     }
 
-    void takeInto(short[] block) {
+    public void takeInto(short[] block) {
         System.arraycopy(values, 0, block, 0, block.length);
         shift(block.length / CHANNELS, 0);
     }

@@ -3,15 +3,15 @@ package com.stagecast.relay.player.sound;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /** Makes sound longer or shorter by one period of its pitch, which changes its pace and not its tone. */
-final class Stretch {
+public final class Stretch {
     private static final int SHORTEST_PERIOD = Pcm.samplesIn(5 * Timing.MS / 2);
     private static final int LONGEST_PERIOD = Pcm.samplesIn(15 * Timing.MS);
 
     /** Enough for the deepest voice. */
-    static final int WANTED_SAMPLES = 2 * LONGEST_PERIOD;
+    public static final int WANTED_SAMPLES = 2 * LONGEST_PERIOD;
 
     /** Over half of the longest period, so that one correction never calls for its opposite. */
-    static final long TOLERANCE_NS = 8 * Timing.MS;
+    public static final long TOLERANCE_NS = 8 * Timing.MS;
 
     /** The further off the sound is, the poorer a match will do. From here on any will. */
     private static final long URGENT_NS = 60 * Timing.MS;
@@ -24,7 +24,7 @@ final class Stretch {
     private Stretch() {}
 
     /** Moves the end of the sound towards where it should be, which is this much later. */
-    static void towards(long laterNs, Pcm pcm) {
+    public static void towards(long laterNs, Pcm pcm) {
         int period = 0;
         double best = 1 - (double) Math.abs(laterNs) / URGENT_NS;
         for (int each = SHORTEST_PERIOD; each <= Math.min(LONGEST_PERIOD, pcm.samples / 2); each++) {

@@ -11,7 +11,7 @@ import java.util.zip.CRC32;
  * <p>Declared twins are judged by {@link TwinProgress}. Other nodes may have separate encoders, so of theirs only a packet
  * with the very time and bytes of one that was played is dropped.
  */
-final class Replays {
+public final class Replays {
 
     /** Over a second of 20 ms frames. */
     private static final int REMEMBERED = 64;
@@ -29,7 +29,7 @@ final class Replays {
     private long lastCaptureNs;
 
     /** Takes a room's frames in their order, and says whether to play each. */
-    boolean admit(FrameHead frame) {
+    public boolean admit(FrameHead frame) {
         if (twins.hasPassed(frame)) {
             return false;
         }

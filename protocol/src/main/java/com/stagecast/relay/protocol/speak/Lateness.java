@@ -4,6 +4,9 @@ import com.stagecast.relay.protocol.wire.Timing;
 
 /** Says whether a source is late: its frames have been old for a second, and none has been in time since. */
 public final class Lateness {
+    /** A mix is as old as its oldest voice. One that is older than this at a broker would cost far listeners the others too. */
+    public static final long IN_TIME_FOR_MIX_NS = 150 * Timing.MS;
+
     /** The promised latency. A frame that is older where it enters may expire on the way to its listeners. */
     private static final long IN_TIME_NS = 250 * Timing.MS;
 

@@ -30,7 +30,14 @@ public enum SpeakMessage {
      * Broker to speaker: asks for a token that did not fit in the hello. Speaker to broker: the number of a piece of it,
      * and that piece.
      */
-    TOKEN;
+    TOKEN,
+    /** Broker to a source that {@linkplain Ping hears}, for each {@link #CLOCK} while it is part of a stage: a {@link Cast}. */
+    CAST,
+    /**
+     * A voice's id, and a frame. From a broker to a mixer it is what that voice said. From a mixer to a broker, and on to
+     * the voice, it is the mix of the others.
+     */
+    VOICE;
 
     /** A hello has room for this much of a token. A longer one follows in pieces of this size. */
     public static final int TOKEN_PIECE_BYTES = 1080;
@@ -102,12 +109,17 @@ public enum SpeakMessage {
      * @param supply never {@link Supply#IDLE} for a source that does not yield
      * @param rests whether the next may be {@link #REST_NS} away, as a status has allowed
      * @param defers whether this is a yielding source that must not go live yet, for the other broker may hear a live one
+     * @param hears whether it wants the other voices of a stage that it is on
      */
-    public record Ping(long base, Supply supply, boolean rests, boolean defers) {
+    public record Ping(long base, Supply supply, boolean rests, boolean defers, boolean hears) {
         public static final long REST_NS = Timing.SECOND;
 
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 120;
+
+        public Ping(long base, Supply supply, boolean rests, boolean defers) {
+            this(base, supply, rests, defers, false);
+        }
 
         public Writer write(Writer out) {
             return PING.start(out)
@@ -116,6 +128,7 @@ public enum SpeakMessage {
                     .bool(rests)
                     .bool(defers)
                     .bool(supply == Supply.LATE)
+                    .bool(hears)
                     .padTo(BYTES);
         }
 
@@ -125,8 +138,9 @@ public enum SpeakMessage {
             boolean rests = in.bool();
             boolean defers = in.bool();
             Supply audio = in.bool() ? Supply.LATE : Supply.IN_TIME;
+            boolean hears = in.bool();
             in.skip(BYTES - in.position());
-            return new Ping(base, idle ? Supply.IDLE : audio, rests, defers);
+            return new Ping(base, idle ? Supply.IDLE : audio, rests, defers, hears);
         }
     }
 

@@ -81,6 +81,10 @@ public record Frame(
                 grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, brokerLane, epoch, payload);
     }
 
+    public Frame withPayload(byte[] other) {
+        return new Frame(grant, sequence, startsTake, mediaUs, durationUs, captureNs, lifeUs, lane, brokerEpoch, other);
+    }
+
     /** This frame, saying that nothing before it is missing. */
     public Frame startingTake() {
         return new Frame(grant, sequence, true, mediaUs, durationUs, captureNs, lifeUs, lane, brokerEpoch, payload);

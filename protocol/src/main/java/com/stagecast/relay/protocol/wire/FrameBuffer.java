@@ -58,6 +58,11 @@ public final class FrameBuffer implements FrameHead {
         return this;
     }
 
+    public FrameBuffer under(long otherGrant) {
+        grant = otherGrant;
+        return this;
+    }
+
     /** Moves the capture by this much, but never past now. */
     public void shiftCapture(long byNs, long nowNs) {
         captureNs = Math.min(nowNs, captureNs + byNs);
@@ -85,6 +90,11 @@ public final class FrameBuffer implements FrameHead {
     @Override
     public void addPayloadTo(Checksum sum) {
         sum.update(payload, 0, payloadBytes);
+    }
+
+    /** Takes the payload for Opus. */
+    public boolean isSilent() {
+        return OpusSilence.isSilent(payload, payloadBytes);
     }
 
     public int payloadBytes() {

@@ -2,6 +2,7 @@ package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
+import java.util.List;
 
 /** What a listener tells its application, on the thread that runs it. An exception from here is logged, and costs only that event. */
 public interface ListenerEvents {
@@ -27,4 +28,7 @@ public interface ListenerEvents {
 
     /** Whose the frames of this grant are. It follows the first of them. The name is empty if the floor has moved on already. */
     default void onSpeakerNamed(long grant, String participant) {}
+
+    /** Which voices of the room's stage are talking has changed. It follows the frame that says so. */
+    default void onTalking(List<String> participants) {}
 }

@@ -48,6 +48,7 @@ final class Playback {
                 if (!handedOver) {
                     gate.onNotPlayed();
                 }
+                status.onFrame(frame);
                 if (sleptInHandOver) {
                     onSleep.run();
                 }

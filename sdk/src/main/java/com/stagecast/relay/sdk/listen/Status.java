@@ -1,7 +1,11 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.speak.Talking;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,8 @@ final class Status {
     private Cause cause = Cause.NONE;
     private @Nullable Seating seating;
     private SpeakerState speakerTold = SpeakerState.UNKNOWN;
+    private List<String> talking = Collections.emptyList();
+    private long talkingGrant;
     private int switches;
 
     Status(ListenerEvents events, Consumer<Runnable> aside, Gaps gaps) {
@@ -91,10 +97,28 @@ final class Status {
         aside.accept(() -> events.onSpeakerNamed(grant, participant));
     }
 
+    void onFrame(Frame frame) {
+        List<String> named = Talking.read(frame.payload());
+        if (named != null || frame.grant() != talkingGrant) {
+            talkingGrant = frame.grant();
+            tellOfTalking(named != null ? named : Collections.emptyList());
+        }
+    }
+
+    private void tellOfTalking(List<String> now) {
+        if (!now.equals(talking) && state != ListenerState.ENDED) {
+            talking = now;
+            aside.accept(() -> events.onTalking(now));
+        }
+    }
+
     void tellOfSpeaker() {
         if (speakerTold != gaps.speaker() && state != ListenerState.ENDED) {
             speakerTold = gaps.speaker();
             aside.accept(() -> events.onSpeaker(speakerTold));
+            if (speakerTold != SpeakerState.CONNECTED) {
+                tellOfTalking(Collections.emptyList());
+            }
         }
     }
 

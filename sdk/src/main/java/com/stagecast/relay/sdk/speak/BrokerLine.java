@@ -99,14 +99,14 @@ final class BrokerLine {
     }
 
     /** For each regular turn to ping. A speaker that the broker lets rest skips most of them. */
-    void ping(Writer out, long base, Supply supply, boolean defers, boolean wouldRest) {
+    void ping(Writer out, long base, Supply supply, boolean defers, boolean wouldRest, boolean hears) {
         long nowNs = env.nowNs();
         boolean rested = rests;
         rests = wouldRest && mayRest;
         if (!rested || !rests || !answered || nowNs - pingedNs >= SpeakMessage.Ping.REST_NS) {
             pingedNs = nowNs;
             answered = false;
-            send(new SpeakMessage.Ping(base, supply, rests, defers).write(out));
+            send(new SpeakMessage.Ping(base, supply, rests, defers, hears).write(out));
         }
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.speak;
 
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 
 /** What a speaker tells its application, on the speaker's thread. */
@@ -9,6 +10,14 @@ public interface SpeakerEvents {
 
     /** How many of the two lanes are connected. With none, the speaker keeps trying. */
     default void onLanes(int connected) {}
+
+    /** Whether {@link #onOtherVoices} is wanted. It is asked once. */
+    default boolean wantsOtherVoices() {
+        return false;
+    }
+
+    /** While this participant is on the room's stage: the next Opus frame of the mix without their own voice. */
+    default void onOtherVoices(Frame frame) {}
 
     /** The speaker has stopped for good. */
     default void onEnded(Reason reason) {}

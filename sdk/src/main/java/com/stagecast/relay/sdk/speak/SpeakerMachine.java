@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -61,6 +62,7 @@ public final class SpeakerMachine implements Machine {
     private final RecentFrames recent = new RecentFrames();
     private final Lateness lateness = new Lateness();
     private final Writer out = new Writer();
+    private @Nullable Hearing hearing;
     private byte[] pass = new byte[0];
     private long room;
     private long version;
@@ -100,6 +102,25 @@ public final class SpeakerMachine implements Machine {
         place = new Place(yields);
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
+        hearing = events.wantsOtherVoices() ? new Hearing(new OtherVoices(env, events)) : null;
+    }
+
+    /** Before the first tick: makes this a stage's mixer, which knows one of its brokers without asking a door. */
+    public void mixBeside(Lane lane, Address broker, StageEvents mixer) {
+        hearing = new Hearing(mixer);
+        pointAt(lane == Lane.A ? broker : null, lane == Lane.B ? broker : null);
+    }
+
+    /** For a mixer: sends a voice the mix of the others. */
+    public void sendTo(long voice, Frame others) {
+        others.write(SpeakMessage.VOICE.start(out).varint(voice));
+        sendToBoth(out);
+    }
+
+    /** In place of {@link #send}, for a silence through which a yielding source keeps its place. */
+    public void skipSilence() {
+        offeredNs = env.nowNs();
+        lateness.onFrame(true, offeredNs);
     }
 
     /** The grant that frames are sent under, or 0 without the floor. */
@@ -109,7 +130,7 @@ public final class SpeakerMachine implements Machine {
 
     /** The only grant that it may speak under, or 0 if that is any, or the next and not yet known. */
     public long boundGrant() {
-        return boundGrant == SpeakerOptions.NEXT_GRANT ? 0 : boundGrant;
+        return Math.max(0, boundGrant);
     }
 
     /** Whether the participant has the floor, and another of its sources is the one that is heard. */
@@ -260,7 +281,13 @@ public final class SpeakerMachine implements Machine {
             pingAtNs = now + pingIntervalNs();
             for (int lane = 0; lane < lines.size(); lane++) {
                 BrokerLine line = lines.get(lane);
-                line.ping(out, place.base(), supply, place.defers(lane, now), isRoutine && (quiet || line.mayPair()));
+                line.ping(
+                        out,
+                        place.base(),
+                        supply,
+                        isMonitor() || place.defers(lane, now),
+                        isRoutine && (quiet || line.mayPair()),
+                        hearing != null);
             }
         }
         if (lines.get(0).isFar() || lines.get(1).isFar()) {
@@ -302,7 +329,11 @@ public final class SpeakerMachine implements Machine {
 
     /** Whether the brokers have said if it is this source or another that is heard. */
     private boolean isPlaced() {
-        return place.isLive() || place.isKeptOut();
+        return place.isLive() || place.isKeptOut() || (isMonitor() && room != 0);
+    }
+
+    private boolean isMonitor() {
+        return boundGrant == SpeakerOptions.NO_GRANT;
     }
 
     private BrokerLine line(int lane, Relay relay, String token, long source, Origin origin) {
@@ -324,16 +355,26 @@ public final class SpeakerMachine implements Machine {
                         place.defersAtFirst(lane, lines.get(1 - lane).isUp(), env.nowNs()),
                         fits ? 0 : bytes.length,
                         origin),
-                () -> place.onNewSession(lane, lines.get(1 - lane).isUp(), env.nowNs()));
+                () -> {
+                    place.onNewSession(lane, lines.get(1 - lane).isUp(), env.nowNs());
+                    forgetClock(lane);
+                });
     }
 
     private void onMessage(BrokerLine line, @Nullable Reader in) {
         if (in == null) {
             return;
         }
-        switch (in.choice(SpeakMessage.values())) {
+        SpeakMessage type = in.choice(SpeakMessage.values());
+        switch (type) {
             case STATUS -> onStatus(line, SpeakMessage.Status.read(in));
             case MISSING -> recent.resend(in.varint(), in.varint(), line::send);
+            case CAST, VOICE -> {
+                watchForSleep();
+                if (hearing != null) {
+                    hearing.onMessage(lines.indexOf(line), type, in, env.nowNs());
+                }
+            }
             case REFUSED -> {
                 Reason reason = in.choice(Reason.values());
                 line.onRefused();
@@ -414,10 +455,18 @@ public final class SpeakerMachine implements Machine {
         }
     }
 
+    private void forgetClock(int lane) {
+        if (hearing != null) {
+            hearing.forgetClock(lane, env.nowNs());
+        }
+    }
+
     private void watchForSleep() {
         if (sleep.mayHaveSlept()) {
             wokeNs = env.nowNs();
             serverTime.forget();
+            forgetClock(0);
+            forgetClock(1);
             pingAtNs = 0;
         }
     }

@@ -18,6 +18,10 @@ public record SpeakerOptions(long source, boolean yields, long firstCount, Origi
     /** The first grant that the speaker sees its participant hold. */
     public static final long NEXT_GRANT = -1;
 
+    /** For a source that never takes the air, and is there to hear the other voices of a stage. */
+    public static final long NO_GRANT = -2;
+
+    public static final SpeakerOptions MONITOR = new SpeakerOptions(0, true, 0, Origin.DIRECT, NO_GRANT);
     public static final SpeakerOptions DEFAULT = new SpeakerOptions(0, false);
 
     public SpeakerOptions(long source, boolean yields) {

@@ -23,6 +23,7 @@ import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.mixer.Mixers;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
@@ -204,7 +205,12 @@ public final class RunningNode implements AutoCloseable {
             switch (role) {
                 case BROKER -> {
                     warmUp(role, loop.counters().get("speakers"));
-                    Mesh mesh = run(role, loop, this::broker).machine().mesh();
+                    MixerThreads mixers = keep(
+                            new MixerThreads(config.bindOf(role), health, failure::complete, hooks.putsAudioFirst()));
+                    keep(loop); // again, so that it stops before the threads that it hands mixers to
+                    Mesh mesh = run(role, loop, context -> broker(context, mixers))
+                            .machine()
+                            .mesh();
                     checkLane(loop, mesh);
                     watchDrain(role, loop, mesh);
                 }
@@ -287,9 +293,11 @@ public final class RunningNode implements AutoCloseable {
     }
 
     /** One that shares its node with other roles leaves the other cores to them. */
-    private Broker broker(NodeContext context) {
+    private Broker broker(NodeContext context, Mixers.Host mixers) {
         int cores = config.node().roles().size() == 1 ? Runtime.getRuntime().availableProcessors() : 1;
-        return new Broker(context, Math.min(cores, Broker.MOST_THREADS));
+        Broker broker = new Broker(context, Math.min(cores, Broker.MOST_THREADS));
+        Mixers.follow(context, broker.mesh(), mixers);
+        return broker;
     }
 
     private VoiceServer voiceServer(NodeContext context) {

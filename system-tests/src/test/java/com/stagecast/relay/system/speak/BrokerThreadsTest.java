@@ -99,7 +99,7 @@ class BrokerThreadsTest {
                 "fan",
                 "semi",
                 frame -> agesNs.add(
-                        stage.now() - ByteBuffer.wrap(frame.payload()).getLong()));
+                        stage.now() - ByteBuffer.wrap(frame.payload()).getLong(1)));
         Stage.Caster cy =
                 stage.new Caster(stage.cluster.token("cy", "semi", Claims.Access.SPEAKER), SpeakerOptions.DEFAULT);
         cy.talking = false;

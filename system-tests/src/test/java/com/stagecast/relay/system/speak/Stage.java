@@ -32,6 +32,9 @@ import java.util.function.ToLongBiFunction;
 final class Stage {
     static final String ROOM = "final";
 
+    /** With this first byte, a broker does not take a payload for silence. */
+    private static final byte OPUS_SOUND = (byte) 0xf8;
+
     final SimCluster cluster;
     final List<Heard> heard = new ArrayList<>();
     BiPredicate<Address, Address> lost = (_, _) -> false;
@@ -63,7 +66,10 @@ final class Stage {
             long captureNs = device.nowNs();
             if (talking) {
                 device.post(() -> {
-                    byte[] payload = ByteBuffer.allocate(80).putLong(capturedNs).array();
+                    byte[] payload = ByteBuffer.allocate(80)
+                            .put(OPUS_SOUND)
+                            .putLong(capturedNs)
+                            .array();
                     if (machine.send(capturedNs / (20 * MS), capturedNs / 1000, payload, 20_000, captureNs) != null) {
                         sent.add(capturedNs);
                     }
@@ -139,6 +145,6 @@ final class Stage {
     }
 
     private void onFrame(Frame frame) {
-        heard.add(new Heard(ByteBuffer.wrap(frame.payload()).getLong(), now()));
+        heard.add(new Heard(ByteBuffer.wrap(frame.payload()).getLong(1), now()));
     }
 }

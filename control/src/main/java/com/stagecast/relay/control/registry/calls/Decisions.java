@@ -18,6 +18,9 @@ import java.util.function.Predicate;
 
 /** What the leader decides about a call as it goes into the log, so that every member applies it alike. */
 public final class Decisions implements Proposer.Decider {
+    /** Mixing them takes about one core of the slot's broker. */
+    public static final int MOST_STAGES_PER_SLOT = 16;
+
     private final NodeContext context;
     private final Catalog catalog;
     private final ReplicatedLog log;
@@ -49,6 +52,7 @@ public final class Decisions implements Proposer.Decider {
         }
         return switch (call.write()) {
             case Write.CreateRoom create -> placer.place(call, create);
+            case Write.SetStage _ -> new Command.Staged(call, MOST_STAGES_PER_SLOT);
             case Write.PutNode _ -> new Command.ChangeNodes(call, false);
             case Write.RemoveNode(String name) ->
                 removal(call, node -> node.name().equals(name), log.fellows().lacks(name));

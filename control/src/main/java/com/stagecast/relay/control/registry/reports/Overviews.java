@@ -55,8 +55,10 @@ final class Overviews {
         List<Read.Speaker> page = speakers.page(room.id(), after, limit).stream()
                 .map(each -> new Read.Speaker(
                         each.getKey().participant(),
-                        room.floor().isHeldBy(each.getKey().participant()),
-                        each.getValue()))
+                        room.givesFloorTo(each.getKey().participant()),
+                        each.getValue(),
+                        attendance.air(room, each.getKey().participant()),
+                        attendance.sources(each.getKey())))
                 .toList();
         String next = page.size() == limit ? page.getLast().participant() : "";
         return new Read.SpeakerPage(

@@ -104,6 +104,9 @@ public sealed interface Command {
     /** A room has grown large. It becomes a main room, unless there are this many already. */
     record Promote(long room, int mostMainRooms) implements Command {}
 
+    /** A call that sets a stage. A new one is refused if a slot of its room has this many already. */
+    record Staged(Call call, int mostPerSlot) implements Command {}
+
     /** Makes a bridge its cell's voter in its lane. */
     record Enlist(String bridge) implements Command {}
 
@@ -121,6 +124,9 @@ public sealed interface Command {
 
     /** A speaker has connected, or is lost. */
     record Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) implements Command {}
+
+    /** This source of a speaker has taken over from one that failed. With 0, no backup is on air any more. */
+    record TakeOver(ConnectedSpeakers.Speaker speaker, long source, long atMs) implements Command {}
 
     /** What the leader proposes for a caller's command. */
     static Command forLog(Command command) {
@@ -205,6 +211,8 @@ public sealed interface Command {
             case Seed(List<Entry> entries) -> out.u8(3).list(entries, Entry::write);
             case Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
                 speaker.write(out.u8(50)).bool(connected).varint(atMs);
+            case TakeOver(ConnectedSpeakers.Speaker speaker, long source, long atMs) ->
+                speaker.write(out.u8(161)).u64(source).varint(atMs);
             case Pass(long fence) -> out.u8(4).varint(fence);
             case Depose(int slot, long epoch) -> out.u8(5).varint(slot).varint(epoch);
             case Fill(int slot, long epoch, String broker) ->
@@ -220,6 +228,10 @@ public sealed interface Command {
             case AddMainSlot(int slot, String broker) ->
                 out.u8(123).varint(slot).text(broker);
             case Promote(long room, int most) -> out.u8(124).varint(room).varint(most);
+            case Staged(Call call, int most) -> {
+                write(out.u8(160), call);
+                out.varint(most);
+            }
             case Enlist(String bridge) -> out.u8(7).text(bridge);
             case Appoint(String cell, Lane lane, List<String> seconds) ->
                 out.u8(70).text(cell).choice(lane).list(seconds, Writer::text);
@@ -278,6 +290,7 @@ public sealed interface Command {
             case 42 -> new Dismiss(readInnerCall(in));
             case 44 -> new Sealed(readInnerCall(in), in.u64());
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
+            case 161 -> new TakeOver(ConnectedSpeakers.Speaker.read(in), in.u64(), in.varint());
             case 60 -> new TurnPage(in.text(), in.varint(), in.count());
             case 61 -> new DisableWebhook(in.text(), in.text());
             case 70 -> new Appoint(in.text(), in.choice(Lane.values()), in.list(Reader::text));
@@ -292,6 +305,7 @@ public sealed interface Command {
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
             case 123 -> new AddMainSlot(in.count(), in.text());
+            case 160 -> new Staged(readInnerCall(in), in.count());
             case 124 -> new Promote(in.varint(), in.count());
             case 100 -> new ChangeNodes(readInnerCall(in), in.bool());
             case 170 -> new Forget(in.text());

@@ -62,10 +62,13 @@ final class CommandRules {
             }
             case Command.Attend(ConnectedSpeakers.Speaker speaker, boolean connected, long atMs) ->
                 state.speakers.attend(speaker, connected, atMs);
+            case Command.TakeOver(ConnectedSpeakers.Speaker speaker, long source, long atMs) ->
+                state.speakers.takeOver(speaker, source, atMs);
             case Command.Pass(long version) -> pass(version);
             case Command.Depose(int slot, long epoch) -> state.slots.depose(slot, epoch);
             case Command.Fill(int slot, long epoch, String broker) -> state.slots.fill(slot, epoch, broker);
             case Command.Nominate(int slot, long epoch, String broker) -> state.slots.nominate(slot, epoch, broker);
+            case Command.Staged staged -> answer(staged.call(), command);
             case Command.Place place -> answer(place.call(), command);
             case Command.Regroup regroup -> regroup(regroup);
             case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
@@ -139,6 +142,9 @@ final class CommandRules {
                 case Write.GrantFloor w ->
                     new Result.RoomIs(state.rooms.setFloor(
                             w.room(), w.speaker(), w.expectedGrant(), form instanceof Command.Announce, atMs));
+                case Write.SetStage w ->
+                    new Result.RoomIs(state.rooms.setStage(
+                            w, form instanceof Command.Staged staged ? staged.mostPerSlot() : Integer.MAX_VALUE, atMs));
                 case Write.RevokeFloor w ->
                     new Result.RoomIs(state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
                 case Write.RemoveParticipant w ->

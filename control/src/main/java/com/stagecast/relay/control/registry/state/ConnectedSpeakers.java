@@ -27,6 +27,8 @@ public final class ConnectedSpeakers {
     private final NavigableMap<Speaker, Long> sinceMs =
             new TreeMap<>(Comparator.comparingLong(Speaker::room).thenComparing(Speaker::participant));
 
+    private final NavigableMap<Speaker, Long> backupsOnAir = new TreeMap<>(sinceMs.comparator());
+
     public record Speaker(long room, String participant) {
         Writer write(Writer out) {
             return out.varint(room).text(participant);
@@ -79,16 +81,42 @@ public final class ConnectedSpeakers {
             sinceMs.put(speaker, atMs);
         } else {
             sinceMs.remove(speaker);
+            backupsOnAir.remove(speaker);
         }
         Event.Type type = connected ? Event.Type.SPEAKER_CONNECTED : Event.Type.SPEAKER_LOST;
         events.add(catalog.version(), type, atMs, room, speaker.participant());
+    }
+
+    /** The source whose takeover was the speaker's last such event, while it is on air. Otherwise 0. */
+    public long backupOnAir(Speaker speaker) {
+        return backupsOnAir.getOrDefault(speaker, 0L);
+    }
+
+    void takeOver(Speaker speaker, long source, long atMs) {
+        Room room = catalog.room(speaker.room());
+        if (source == 0) {
+            backupsOnAir.remove(speaker);
+        } else if (room != null && has(speaker) && backupOnAir(speaker) != source) {
+            backupsOnAir.put(speaker, source);
+            events.add(catalog.version(), Event.Type.BACKUP_TOOK_OVER, atMs, room, speaker.participant());
+        }
     }
 
     /** The room's own event says that they are all gone. */
     Room onEnded(Room room) {
         sinceMs.subMap(new Speaker(room.id(), ""), new Speaker(room.id() + 1, ""))
                 .clear();
+        backupsOnAir
+                .subMap(new Speaker(room.id(), ""), new Speaker(room.id() + 1, ""))
+                .clear();
         return room;
+    }
+
+    Table<?> backupsTable() {
+        return Table.ofMap(
+                backupsOnAir,
+                (out, row) -> row.getKey().write(out).u64(row.getValue()),
+                in -> Map.entry(Speaker.read(in), in.u64()));
     }
 
     Table<?> table() {

@@ -79,7 +79,9 @@ public final class EventLog {
 
     /** A speaker's event changes no catalog, so it takes the id after the last, and the ids run ahead of the versions. */
     void add(long version, Event.Type type, long atMs, Room room, String participant) {
-        boolean isChange = type != Event.Type.SPEAKER_CONNECTED && type != Event.Type.SPEAKER_LOST;
+        boolean isChange = type != Event.Type.SPEAKER_CONNECTED
+                && type != Event.Type.SPEAKER_LOST
+                && type != Event.Type.BACKUP_TOOK_OVER;
         long id = lastId(isChange ? version - 1 : version) + 1;
         add(new Event(
                 id,

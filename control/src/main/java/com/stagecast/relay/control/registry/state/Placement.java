@@ -29,6 +29,8 @@ public final class Placement {
 
     private final Map<Integer, Set<Long>> mainRoomsBySlot = new HashMap<>();
 
+    private final Int2IntOpenHashMap stagesBySlot = new Int2IntOpenHashMap();
+
     Placement(Catalog catalog) {
         this.catalog = catalog;
     }
@@ -92,6 +94,11 @@ public final class Placement {
                 .orElseThrow(() -> new RefusedException(Problem.CONFLICT, "lane " + lane + " has no broker"));
     }
 
+    /** How many stages the busier of a room's slots has. */
+    int stagesBeside(Room room) {
+        return Math.max(stagesBySlot.get(room.slotA()), stagesBySlot.get(room.slotB()));
+    }
+
     void count(Room room, int change) {
         roomsBySlots
                 .computeIfAbsent(room.slotA(), _ -> new Int2IntOpenHashMap())
@@ -99,6 +106,10 @@ public final class Placement {
         roomsBySlots
                 .computeIfAbsent(room.slotB(), _ -> new Int2IntOpenHashMap())
                 .addTo(room.slotA(), change);
+        if (!room.stage().isEmpty()) {
+            stagesBySlot.addTo(room.slotA(), change);
+            stagesBySlot.addTo(room.slotB(), change);
+        }
         if (room.isMain()) {
             for (Lane lane : Lane.values()) {
                 Set<Long> main = mainRoomsBySlot.computeIfAbsent(room.slot(lane), _ -> new TreeSet<>());
@@ -114,6 +125,7 @@ public final class Placement {
     void recount() {
         roomsBySlots.clear();
         mainRoomsBySlot.clear();
+        stagesBySlot.clear();
         catalog.rooms().forEach(room -> count(room, 1));
     }
 

@@ -11,9 +11,11 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -99,6 +101,7 @@ public final class RoomRules {
     Room assign(String name, List<String> cells, long atMs) {
         Room old = require(name);
         requireCells(cells);
+        StageRules.requireFit(old.stage(), cells);
         Room room = old.withCells(cells);
         feed.publish(room);
         assignedAt.put(room.id(), catalog.version());
@@ -138,21 +141,53 @@ public final class RoomRules {
 
     /** The empty speaker frees the floor. */
     Room setFloor(String name, String speaker, long expectedGrant, boolean announced, long atMs) {
-        Room room = require(name);
-        Floor floor = room.floor();
-        if (expectedGrant != Write.ANY_GRANT && expectedGrant != floor.grant()) {
+        Room room = require(name, expectedGrant);
+        return room.floor().speaker().equals(speaker) ? room : moveFloor(room, speaker, announced, atMs);
+    }
+
+    /** Taking a voice off is a hand-off from the old stage to the new, so it is fenced as any speaker is. */
+    Room setStage(Write.SetStage write, int mostPerSlot, long atMs) {
+        Room old = require(write.room(), write.expectedGrant());
+        boolean keepsGrant = StageRules.keepsGrant(old.stageWithFloor(), write.voices());
+        Stage stage = StageRules.next(
+                old.stageWithFloor(), write.voices(), keepsGrant ? old.floor().grant() : nextVersion(), nextVersion());
+        if (stage.equals(old.stage())) {
+            return old;
+        }
+        StageRules.requireFit(stage, old.cells());
+        if (old.stage().isEmpty() && placement.stagesBeside(old) >= mostPerSlot) {
             throw new RefusedException(
-                    Problem.GRANT_CHANGED, "the room's grant is " + floor.grant() + ", not " + expectedGrant);
+                    Problem.LIMIT_REACHED,
+                    "a broker of this room mixes " + mostPerSlot
+                            + " stages already. End one by revoking its floor, or add brokers and create the room again");
         }
-        if (floor.speaker().equals(speaker)) {
-            return room;
+        Room room = counted(old, stage);
+        if (keepsGrant) {
+            feed.publish(room);
+        } else {
+            room = moveFloor(room, Names.STAGE, true, atMs);
         }
+        return announce(Event.Type.STAGE_CHANGED, room, "", atMs);
+    }
+
+    /** The room with another stage, which the caller publishes. */
+    private Room counted(Room old, Stage stage) {
+        if (stage.equals(old.stage())) {
+            return old;
+        }
+        placement.count(old, -1);
+        placement.count(old.with(stage), 1);
+        return old.with(stage);
+    }
+
+    private Room moveFloor(Room room, String speaker, boolean announced, long atMs) {
+        Floor floor = room.floor();
         if (announced && (floor.isHeldBy(floor.speaker()) || room.notice().isGiven())) {
             return giveNotice(room, speaker, atMs);
         }
         // A floor that is free, and not pending, has been through a barrier since anybody last spoke.
         boolean pending =
-                !floor.speaker().isEmpty() || fences.oldestOf(name) != Long.MAX_VALUE || restoreBarrier.isUp();
+                !floor.speaker().isEmpty() || fences.oldestOf(room.name()) != Long.MAX_VALUE || restoreBarrier.isUp();
         return grant(room, speaker, pending, atMs);
     }
 
@@ -169,6 +204,12 @@ public final class RoomRules {
                         ? earlier
                         : new RemovedParticipant(room.id(), participant, atMs, seal));
         announce(Event.Type.PARTICIPANT_REMOVED, room, participant, atMs);
+        if (room.stageWithFloor().voice(participant) != null) {
+            Room rest = counted(room, StageRules.without(room.stage(), participant));
+            return rest.stage().isEmpty()
+                    ? grant(rest, "", true, atMs)
+                    : announce(Event.Type.STAGE_CHANGED, moveFloor(rest, Names.STAGE, true, atMs), "", atMs);
+        }
         return room.floor().speaker().equals(participant) ? grant(room, "", true, atMs) : room;
     }
 
@@ -176,7 +217,8 @@ public final class RoomRules {
     void pass(Fence fence) {
         Room room = catalog.room(fence.roomId());
         if (room != null && !fences.isOvertaken(fence)) {
-            feed.publish(room.with(new Floor(room.floor().grant(), room.floor().speaker(), false)));
+            Room kept = counted(room, room.stageWithFloor());
+            feed.publish(kept.with(new Floor(room.floor().grant(), room.floor().speaker(), false)));
         }
     }
 
@@ -287,6 +329,15 @@ public final class RoomRules {
 
     private long nextVersion() {
         return catalog.version() + 1;
+    }
+
+    private Room require(String name, long expectedGrant) {
+        Room room = require(name);
+        if (expectedGrant != Write.ANY_GRANT && expectedGrant != room.floor().grant()) {
+            throw new RefusedException(
+                    Problem.GRANT_CHANGED, "the room's grant is " + room.floor().grant() + ", not " + expectedGrant);
+        }
+        return room;
     }
 
     private Room require(String name) {

@@ -33,6 +33,7 @@ final class SnapshotFormat {
     static final int EVENT_ORIGIN = 12;
     static final int WEBHOOKS = 13;
     static final int SPEAKERS = 14;
+    static final int BACKUPS_ON_AIR = 160;
     static final int BOOKMARKS_A = 15;
     static final int BOOKMARKS_B = 16;
     static final int CHECKPOINTS = 40;
@@ -75,6 +76,7 @@ final class SnapshotFormat {
                 .with(EVENT_ORIGIN, state.events.originTable())
                 .with(WEBHOOKS, state.webhooks.table())
                 .with(SPEAKERS, state.speakers.table())
+                .with(BACKUPS_ON_AIR, state.speakers.backupsTable())
                 .with(BOOKMARKS_A, state.checkpoints.old.table(Lane.A))
                 .with(BOOKMARKS_B, state.checkpoints.old.table(Lane.B))
                 .with(CHECKPOINTS, state.checkpoints.table())

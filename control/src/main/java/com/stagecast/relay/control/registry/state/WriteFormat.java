@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.RoomInfo.Handoff;
+import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.ops.Write.Target;
 import com.stagecast.relay.core.catalog.Entry;
@@ -28,6 +29,15 @@ final class WriteFormat {
             case Write.AssignCells w -> out.u8(3).text(w.room()).list(w.cells(), Writer::text);
             case Write.GrantFloor w ->
                 out.u8(4).text(w.room()).text(w.speaker()).u64(w.expectedGrant());
+            case Write.SetStage w ->
+                out.u8(160)
+                        .text(w.room())
+                        .list(
+                                w.voices(),
+                                (to, voice) -> to.text(voice.participant())
+                                        .u8(voice.gainDb() & 0xff)
+                                        .bool(voice.muted()))
+                        .u64(w.expectedGrant());
             case Write.RevokeFloor w -> out.u8(5).text(w.room()).u64(w.expectedGrant());
             case Write.RemoveParticipant w -> out.u8(6).text(w.room()).text(w.participant());
             case Write.PutNode w -> Entry.write(out.u8(7), w.node());
@@ -52,6 +62,11 @@ final class WriteFormat {
             case 2 -> new Write.EndRoom(in.text());
             case 3 -> new Write.AssignCells(in.text(), in.list(Reader::text));
             case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64());
+            case 160 ->
+                new Write.SetStage(
+                        in.text(),
+                        in.list(from -> new StageVoice(from.text(), (byte) from.u8(), from.bool())),
+                        in.u64());
             case 5 -> new Write.RevokeFloor(in.text(), in.u64());
             case 6 -> new Write.RemoveParticipant(in.text(), in.text());
             case 7 -> new Write.PutNode(entry(in, Node.class));

@@ -11,14 +11,17 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -137,12 +140,30 @@ public final class Attendance {
         return !witnesses.apply(room).isEmpty();
     }
 
-    /** The better of the two brokers' reports counts, since listeners need only one lane. */
+    /** A stage whose mixer is connected is as good as the best of its voices that are not muted. */
     public Read.Air air(Room room) {
-        if (!room.floor().isHeldBy(room.floor().speaker())) {
+        Read.Air holder = air(room, room.floor().speaker());
+        return room.stageWithFloor().isEmpty() || holder.compareTo(Read.Air.SILENT) > 0
+                ? holder
+                : room.stage().voices().stream()
+                        .filter(voice -> !voice.muted())
+                        .map(voice -> air(room, voice.participant()))
+                        .min(Comparator.naturalOrder())
+                        .map(best -> best == Read.Air.ON_AIR ? holder : best)
+                        .orElse(Read.Air.SILENT);
+    }
+
+    public List<Read.Source> sources(Speaker speaker) {
+        return Sources.of(reportsOf(speaker).toList());
+    }
+
+    /** The better of the two brokers' reports counts, since listeners need only one lane. */
+    public Read.Air air(Room room, String participant) {
+        if (!room.givesFloorTo(participant)) {
             return Read.Air.NONE;
         }
-        return reportsOfHolder(room)
+        Speaker holder = new Speaker(room.id(), participant);
+        return reportsOf(holder)
                 .map(Census.Present::sound)
                 .max(Comparator.naturalOrder())
                 .map(sound -> switch (sound) {
@@ -150,10 +171,8 @@ public final class Attendance {
                     case LATE -> Read.Air.LATE;
                     case SILENT -> Read.Air.SILENT;
                 })
-                .orElseGet(() -> {
-                    Speaker holder = new Speaker(room.id(), room.floor().speaker());
-                    return (recorded.has(holder) ? hasLeft(holder) : oversees(room)) ? Read.Air.LOST : Read.Air.UNKNOWN;
-                });
+                .orElseGet(() ->
+                        (recorded.has(holder) ? hasLeft(holder) : oversees(room)) ? Read.Air.LOST : Read.Air.UNKNOWN);
     }
 
     /** Of a room that is on air, and otherwise 0. */
@@ -175,14 +194,21 @@ public final class Attendance {
 
     /** Whether some holder's live source comes in through this node. */
     boolean isOnAirThrough(String node) {
-        return watched.values().stream()
-                .flatMap(each -> each.current(env.nowNs()))
+        return watched.entrySet().stream()
+                .filter(each -> !each.getKey().participant().equals(Names.STAGE))
+                .flatMap(each -> each.getValue().current(env.nowNs()))
                 .anyMatch(line -> line.ingestNodes().indexOf(node) == 0);
     }
 
-    /** Whether all of the holder's audio comes in through one machine, whose loss would silence the room. */
+    /** Whether all of the holder's audio comes in through one machine, whose loss would silence the room, or all of some voice's. */
     public boolean isUnprotected(Room room) {
-        return ingestNodes(room).stream()
+        return dependsOnOneMachine(reportsOfHolder(room))
+                || room.stageWithFloor().voices().stream()
+                        .anyMatch(voice -> dependsOnOneMachine(reportsOf(new Speaker(room.id(), voice.participant()))));
+    }
+
+    private boolean dependsOnOneMachine(Stream<Census.Present> reports) {
+        return reports.flatMap(line -> line.ingestNodes().stream())
                         .map(catalog::node)
                         .filter(Objects::nonNull)
                         .map(Node::machine)
@@ -195,7 +221,7 @@ public final class Attendance {
     void tend(long nowNs) {
         sweep();
         int queriesLeft = MAX_QUERIES;
-        int unprotected = 0;
+        Set<Long> unprotected = new HashSet<>();
         for (var all = watched.entrySet().iterator(); all.hasNext(); ) {
             Map.Entry<Speaker, Sighting> each = all.next();
             Speaker speaker = each.getKey();
@@ -215,23 +241,36 @@ public final class Attendance {
                 }
             } else if (sighting.current(nowNs)
                     .anyMatch(line -> !line.ingestNodes().isEmpty())) {
-                unprotected +=
-                        !sighting.reports.getLast().line().ingestNodes().isEmpty() && isUnprotected(room) ? 1 : 0;
-            } else if (isAtBothBrokers(sighting, room, nowNs) && recorded.has(speaker)) {
+                if (!sighting.reports.getLast().line().ingestNodes().isEmpty() && isUnprotected(room)) {
+                    unprotected.add(room.id());
+                }
+            } else if (isAtBothBrokers(sighting, room, nowNs)
+                    && recorded.has(speaker)
+                    && backupOnAir(speaker) == recorded.backupOnAir(speaker)) {
                 all.remove();
             }
         }
-        env.counters().get("unprotected_rooms").set(unprotected);
+        env.counters().get("unprotected_rooms").set(unprotected.size());
     }
 
     /** What the records have yet to show, just after {@link #tend}. */
     Stream<Command> changes(long wallMs) {
         return watched.entrySet().stream()
-                .filter(each ->
-                        each.getValue().reports.isEmpty() ? hasLeft(each.getKey()) : !recorded.has(each.getKey()))
-                .limit(MAX_PROPOSALS)
-                .map(each -> new Command.Attend(
-                        each.getKey(), !each.getValue().reports.isEmpty(), wallMs));
+                .flatMap(each -> Stream.ofNullable(
+                        change(each.getKey(), !each.getValue().reports.isEmpty(), wallMs)))
+                .limit(MAX_PROPOSALS);
+    }
+
+    private @Nullable Command change(Speaker speaker, boolean isReported, long wallMs) {
+        if (isReported ? !recorded.has(speaker) : hasLeft(speaker)) {
+            return new Command.Attend(speaker, isReported, wallMs);
+        }
+        long backup = backupOnAir(speaker);
+        return backup != recorded.backupOnAir(speaker) ? new Command.TakeOver(speaker, backup, wallMs) : null;
+    }
+
+    private long backupOnAir(Speaker speaker) {
+        return Sources.backupOnAir(reportsOf(speaker).toList(), recorded.backupOnAir(speaker));
     }
 
     private boolean isAtBothBrokers(Sighting sighting, Room room, long nowNs) {
@@ -267,9 +306,13 @@ public final class Attendance {
     }
 
     private Stream<Census.Present> reportsOfHolder(Room room) {
-        Sighting holder = room.floor().pending()
-                ? null
-                : sightings.get(new Speaker(room.id(), room.floor().speaker()));
-        return holder == null ? Stream.empty() : holder.current(env.nowNs());
+        return room.floor().pending()
+                ? Stream.empty()
+                : reportsOf(new Speaker(room.id(), room.floor().speaker()));
+    }
+
+    private Stream<Census.Present> reportsOf(Speaker speaker) {
+        Sighting sighting = sightings.get(speaker);
+        return sighting == null ? Stream.empty() : sighting.current(env.nowNs());
     }
 }

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fleet;
+import com.stagecast.relay.drill.fault.Fleet.DiskAction;
 import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.fault.Status;
 import com.stagecast.relay.drill.rig.Layout;
@@ -12,6 +13,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +35,8 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     private final Tokens tokens;
     private final Map<String, SimNode> byName = new LinkedHashMap<>();
     private final Map<String, SimGroup> groupsByCell = new HashMap<>();
-    private Map<Address, Node> ports = Map.of();
+    private final Map<Address, Node> ports = new HashMap<>();
+    private int nextFreePort = 32_768;
 
     SimFleet(World world, Layout layout, SigningKey clusterKey, Tokens tokens) {
         this.world = world;
@@ -46,7 +49,7 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
         List<Node> nodes = layout.nodes();
         if (byName.size() < nodes.size()) {
             nodes.subList(byName.size(), nodes.size()).forEach(node -> byName.put(node.name(), create(node, nodes)));
-            ports = Harness.ports(nodes);
+            ports.putAll(Harness.ports(nodes));
             byName.values().forEach(each -> each.meet(ports));
         }
         return Objects.requireNonNull(byName.get(name), () -> "no node is named " + name);
@@ -67,6 +70,12 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
                 layout.scale().servers());
     }
 
+    private SimProcess spawnBeside(Node node) {
+        Address address = node.address().withPort(nextFreePort++);
+        ports.put(address, node);
+        return world.spawn(address);
+    }
+
     SimGroup registry() {
         return Objects.requireNonNull(groupsByCell.get(""));
     }
@@ -84,7 +93,10 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     public void start(Node node) {
         SimNode simulated = get(node.name());
         if (!simulated.isAlive()) {
-            simulated.start(world.spawn(node.addressOf(simulated.role())), peer -> distanceNs(node, peer));
+            simulated.start(
+                    world.spawn(node.addressOf(simulated.role())),
+                    () -> spawnBeside(node),
+                    peer -> distanceNs(node, peer));
             simulated.meet(ports);
         }
     }

@@ -19,6 +19,7 @@ import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.mixer.Mixers;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
@@ -28,6 +29,7 @@ import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,7 @@ public final class SimNode {
     private long syncedVersion;
     private long catalogBudgetBytes = NodeContext.NO_BUDGET;
 
-    private record Life(SimProcess process, Harness harness) {}
+    private record Life(SimProcess process, Harness harness, SimMixers mixers) {}
 
     SimNode(
             Node node,
@@ -96,6 +98,11 @@ public final class SimNode {
         return Objects.requireNonNull(life, () -> node.name() + " is down").process;
     }
 
+    /** The threads on which a broker mixes stages. */
+    public List<SimProcess> mixers() {
+        return life == null ? List.of() : life.mixers.processes();
+    }
+
     /** What a further machine on its thread is started with. */
     public NodeContext context() {
         return context(process());
@@ -137,15 +144,19 @@ public final class SimNode {
         return member;
     }
 
-    void start(SimProcess process, ToLongFunction<Node> distanceNs) {
+    void start(SimProcess process, Supplier<SimProcess> beside, ToLongFunction<Node> distanceNs) {
         Harness harness = new Harness(node, distanceNs, this::context);
         if (role() == Role.VOICE && servers.datagramCostNs() > 0) {
             process.setDatagramCostNs(servers.datagramCostNs());
             process.setWorkNs(DATAGRAMS_A_KEY_EXCHANGE * servers.datagramCostNs());
         }
-        life = new Life(process, harness);
+        SimMixers mixers = new SimMixers(beside, harness);
+        life = new Life(process, harness, mixers);
         harness.impose(conditions);
         machine = build(withDisk(context(harness.env(role(), process))), harness);
+        if (machine instanceof Broker broker) {
+            Mixers.follow(context(process), broker.mesh(), mixers);
+        }
         process.run(harness.machine(role(), machine));
     }
 
@@ -184,6 +195,7 @@ public final class SimNode {
         }
         totals.add(new Usage(status("").counters(), 0));
         process().kill();
+        mixers().forEach(SimProcess::kill);
         life = null;
         machine = null;
         records = null;
@@ -197,6 +209,7 @@ public final class SimNode {
     void setPaused(boolean stop) {
         if (life != null && paused != stop) {
             paused = stop;
+            mixers().forEach(stop ? SimProcess::pause : SimProcess::resume);
             if (stop) {
                 life.process.pause();
             } else {

@@ -1,0 +1,139 @@
+package com.stagecast.relay.mixer;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.player.sound.Encoder;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.speak.Cast;
+import com.stagecast.relay.protocol.speak.Origin;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sdk.speak.StageEvents;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a stage's two mixers. To the brokers it is a yielding source of the speaker {@link Names#STAGE}, so they choose
+ * between the two, number them and fence them as they do any encoder and its backup. The one that waits decodes nothing.
+ */
+public final class Mixer implements Machine, SpeakerEvents, StageEvents {
+    /** A thread that has stood still for longer leaves that sound out, and does not send it late. */
+    private static final long LONGEST_CATCH_UP_NS = 200 * Timing.MS;
+
+    private final Env env;
+    private final Node self;
+    private final Relay relay;
+    private final Supplier<String> tokens;
+    private final Mix mix = new Mix();
+    private final @Nullable Cast[] casts = new Cast[2];
+    private final Counter mixed;
+    private final long startedNs;
+    private @Nullable SpeakerMachine speaker;
+    private long dueNs;
+    private long count;
+    private boolean wasLive;
+
+    Mixer(Env env, Node self, Relay relay, Supplier<String> tokens) {
+        this.env = env;
+        this.self = self;
+        this.relay = relay;
+        this.tokens = tokens;
+        mixed = env.counters().get("frames_mixed_total");
+        startedNs = env.nowNs();
+        dueNs = startedNs;
+    }
+
+    /** Says goodbye to the brokers, so that the other mixer takes over at once. */
+    public void close() {
+        speaker().close();
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        speaker().onDatagram(from, datagram);
+    }
+
+    @Override
+    public long onTick() {
+        long nowNs = env.nowNs();
+        if (nowNs - dueNs > LONGEST_CATCH_UP_NS) {
+            env.counters().dropped("mixer_behind").add((nowNs - dueNs) / Mix.BLOCK_NS);
+            mix.skip();
+            dueNs = nowNs;
+        }
+        if (dueNs <= nowNs) { // one block in a turn, so that a mixer which is behind reads its socket in between
+            mixBlock();
+            dueNs += Mix.BLOCK_NS;
+        }
+        return Math.min(dueNs, speaker().onTick());
+    }
+
+    /** The newer catalog has the voices, and either broker may be the only one that a voice reaches. */
+    @Override
+    public void onCast(int lane, Cast cast) {
+        casts[lane] = cast;
+        Cast other = Objects.requireNonNullElse(casts[1 - lane], cast);
+        Set<Long> hearing = Stream.concat(cast.voices().stream(), other.voices().stream())
+                .filter(Cast.Voice::hears)
+                .map(Cast.Voice::id)
+                .collect(Collectors.toSet());
+        mix.setVoices((other.version() > cast.version() ? other : cast)
+                .voices().stream()
+                        .map(voice -> new Cast.Voice(
+                                voice.id(), voice.participant(), voice.gainDb(), hearing.contains(voice.id())))
+                        .toList());
+    }
+
+    @Override
+    public void onVoice(long id, Frame frame) {
+        mix.offer(id, frame, env.nowNs());
+    }
+
+    /** Only {@link Mixers} ends a mixer. It connects again, with a token under the key that is in use by then. */
+    @Override
+    public void onEnded(Reason reason) {
+        speaker = null;
+    }
+
+    private void mixBlock() {
+        long grant = speaker().grant();
+        if (grant == 0 || !wasLive) {
+            mix.skip(); // the other mixer may have played it
+        }
+        wasLive = grant != 0;
+        Mix.Block block = grant == 0 ? null : mix.next(grant, dueNs);
+        if (block == null) {
+            speaker().skipSilence();
+            return;
+        }
+        Frame sent = speaker()
+                .send(++count, (dueNs - startedNs) / 1000, block.packet(), Encoder.PACKET_US, block.captureNs());
+        if (sent != null) {
+            mixed.increment();
+            block.othersByVoice().forEach((voice, packet) -> speaker().sendTo(voice, sent.withPayload(packet)));
+        }
+    }
+
+    private SpeakerMachine speaker() {
+        if (speaker == null) {
+            SpeakerOptions options =
+                    new SpeakerOptions(0, true, 0, new Origin(self.name(), 0, false), SpeakerOptions.ANY_GRANT);
+            speaker = new SpeakerMachine(env, relay, tokens.get(), options, this);
+            speaker.mixBeside(self.lane(), self.addressOf(Role.BROKER), this);
+        }
+        return speaker;
+    }
+}

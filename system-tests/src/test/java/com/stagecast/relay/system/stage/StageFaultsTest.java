@@ -1,0 +1,159 @@
+package com.stagecast.relay.system.stage;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sim.SimProcess;
+import io.github.jaredmdobson.concentus.OpusException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StageFaultsTest {
+    private static final int ANN = 300;
+    private static final int BO = 700;
+    private static final int CY = 1100;
+
+    enum Loss {
+        NODE_KILLED,
+        NODE_PAUSED,
+        MIXER_KILLED,
+        MIXER_PAUSED,
+        MIXER_PAUSED_BRIEFLY,
+        NODE_DRAINED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void losingTheLiveMixerCostsUnderHalfASecondAndPlaysNothingTwice(Loss loss) throws OpusException {
+        Booth booth = new Booth(1 + loss.ordinal());
+        Booth.Caster ann = booth.new Caster("ann", ANN, SpeakerOptions.DEFAULT, true);
+        booth.new Caster("bo", BO);
+        booth.stage("ann", "bo");
+        booth.run(3000);
+        SimNode live = booth.liveMixer();
+        SimProcess mixer = live.mixers().getFirst();
+        assertThat(booth.speaker(Names.STAGE).sources())
+                .extracting(Read.Source::state)
+                .containsExactly(Read.Source.State.LIVE, Read.Source.State.WAITING);
+        long sinceNs = booth.now();
+
+        switch (loss) {
+            case NODE_KILLED -> booth.cluster.fleet().kill(live.node());
+            case NODE_PAUSED -> booth.cluster.fleet().pause(live.node());
+            case MIXER_KILLED -> mixer.kill();
+            case MIXER_PAUSED, MIXER_PAUSED_BRIEFLY -> mixer.pause();
+            case NODE_DRAINED ->
+                booth.cluster.ok(new Write.Drain(Write.Target.NODE, live.node().name(), 10_000));
+        }
+        booth.run(loss == Loss.MIXER_PAUSED_BRIEFLY ? 350 : 900);
+        booth.cluster.fleet().resume(live.node());
+        mixer.resume();
+        booth.run(6000);
+
+        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(450);
+        assertThat(ann.others.longestGapMs(sinceNs)).isLessThan(450);
+        assertThat(booth.heard.hears(ANN, BO)).containsExactly(ANN, BO);
+        List<Tape.Piece> pieces = booth.heard.since(sinceNs - 100 * MS);
+        for (int i = 1; i < pieces.size(); i++) {
+            assertThat(pieces.get(i).frame().captureNs()
+                            - pieces.get(i - 1).frame().captureNs())
+                    .isGreaterThan(15 * MS);
+        }
+        assertThat(booth.liveMixer()).isNotSameAs(live);
+        assertThat(booth.takeovers()).containsExactly(Names.STAGE);
+        assertThat(booth.speakers().unprotected()).isEqualTo(loss == Loss.MIXER_KILLED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150, 350, 700})
+    void aVoiceThatIsTakenOffIsHeardNeitherAfterTheAnswerNorAfterItsSuccessor(int mixerPausedMs) throws OpusException {
+        Booth booth = new Booth(mixerPausedMs);
+        Booth.Caster ann = booth.new Caster("ann", ANN, SpeakerOptions.DEFAULT, true);
+        booth.new Caster("bo", BO);
+        booth.new Caster("cy", CY);
+        long oldGrant = booth.stage("ann", "bo").floor().grant();
+        booth.run(2000);
+        SimProcess mixer = booth.liveMixer().mixers().getFirst();
+        long sinceNs = booth.now();
+        mixer.pause();
+        booth.cluster.world().after(mixerPausedMs * MS, mixer::resume);
+
+        booth.stage("ann", "cy");
+        long answeredNs = booth.now();
+        booth.run(2000);
+
+        for (Tape tape : List.of(booth.heard, ann.others)) {
+            assertThat(tape.since(answeredNs))
+                    .noneMatch(piece -> piece.has(BO) || piece.frame().grant() == oldGrant);
+            assertThat(tape.since(sinceNs))
+                    .noneMatch(piece -> piece.has(piece.frame().grant() == oldGrant ? CY : BO));
+            assertThat(tape.hears(BO, CY)).containsExactly(CY);
+        }
+        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(mixerPausedMs == 0 ? 150 : 500);
+        assertThat(ann.grants).containsExactly(oldGrant);
+    }
+
+    @Test
+    void aVoiceThatReachesOnlyABrokerWhichIsCutOffIsFencedToo() throws OpusException {
+        Booth booth = new Booth(1);
+        booth.new Caster("ann", ANN);
+        booth.new Caster("bo", BO);
+        booth.stage("ann", "bo");
+        booth.run(2000);
+        Set<String> informed = booth.cluster.layout().nodes().stream()
+                .filter(node -> !node.has(Role.BRIDGE))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        Node live = booth.liveMixer().node();
+        informed.remove(live.name());
+        booth.cluster.fleet().impose(live, new Conditions(0, 0, 0, false, false, false, informed, 0, 0));
+
+        RoomInfo room = booth.cluster.ok(new Write.RemoveParticipant(Booth.ROOM, "bo"));
+        long answeredNs = booth.now();
+        booth.run(3000);
+
+        assertThat(room.stage()).containsExactly(new StageVoice("ann"));
+        assertThat(booth.heard.since(answeredNs)).noneMatch(piece -> piece.has(BO));
+        assertThat(booth.heard.hears(ANN)).containsExactly(ANN);
+    }
+
+    @Test
+    void aMixerIsReplacedWhileTheRegistryIsDownAndTheStageOutlivesItsRestart() throws OpusException {
+        Booth booth = new Booth(1);
+        booth.new Caster("ann", ANN);
+        RoomInfo room = booth.stage(new StageVoice("ann", -3, false), new StageVoice("bo", 4, true));
+        booth.run(2000);
+        Node live = booth.liveMixer().node();
+        long sinceNs = booth.now();
+
+        booth.cluster
+                .nodes(Role.REGISTRY)
+                .forEach(member -> booth.cluster.fleet().kill(member.node()));
+        booth.run(3000);
+        booth.cluster.fleet().kill(live);
+        booth.run(2000);
+        booth.cluster
+                .nodes(Role.REGISTRY)
+                .forEach(member -> booth.cluster.fleet().start(member.node()));
+        booth.run(8000);
+
+        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(500);
+        assertThat(booth.cluster.ok(new Read.GetRoom(Booth.ROOM))).isEqualTo(room);
+        assertThat(booth.mixers()).isEqualTo(2);
+    }
+}

@@ -1,0 +1,90 @@
+package com.stagecast.relay.system.stage;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sim.World;
+import io.github.jaredmdobson.concentus.OpusDecoder;
+import io.github.jaredmdobson.concentus.OpusException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What one ear was given, decoded. The voices of a test are tones, so their levels tell who was in each frame. */
+final class Tape {
+    /** Against the usual tone's 6,000. */
+    private static final double HEARD_LEVEL = 1200;
+
+    final List<Piece> pieces = new ArrayList<>();
+    private final OpusDecoder decoder = new OpusDecoder(48_000, 1);
+    private final World world;
+
+    record Piece(Frame frame, long playedNs, long ageNs, short[] sound) {
+        /** Each test's tones have whole cycles in a frame. */
+        double level(int hz) {
+            double sine = 0;
+            double cosine = 0;
+            for (int i = 0; i < sound.length; i++) {
+                sine += sound[i] * Math.sin(2 * Math.PI * hz * i / 48_000);
+                cosine += sound[i] * Math.cos(2 * Math.PI * hz * i / 48_000);
+            }
+            return 2 * Math.hypot(sine, cosine) / sound.length;
+        }
+
+        boolean has(int hz) {
+            return level(hz) > HEARD_LEVEL;
+        }
+
+        @Override
+        public String toString() {
+            return "Piece[%d at %d ms, %d ms old]".formatted(frame.sequence(), playedNs / Timing.MS, ageNs / Timing.MS);
+        }
+
+        int peak() {
+            return IntStream.range(0, sound.length)
+                    .map(i -> Math.abs(sound[i]))
+                    .max()
+                    .orElseThrow();
+        }
+    }
+
+    Tape(World world) throws OpusException {
+        this.world = world;
+    }
+
+    void add(Frame frame, long deviceNs) {
+        short[] sound = new short[960];
+        try {
+            decoder.decode(frame.payload(), 0, frame.payload().length, sound, 0, sound.length, false);
+        } catch (OpusException e) {
+            throw new AssertionError(e);
+        }
+        pieces.add(new Piece(frame, world.nowNs(), deviceNs - frame.captureNs(), sound));
+    }
+
+    List<Piece> since(long ns) {
+        return pieces.stream().filter(piece -> piece.playedNs >= ns).toList();
+    }
+
+    /** In the last half second. */
+    double level(int hz) {
+        return since(world.nowNs() - 500 * Timing.MS).stream()
+                .mapToDouble(piece -> piece.level(hz))
+                .average()
+                .orElse(0);
+    }
+
+    /** Which of these tones it has now. */
+    List<Integer> hears(int... tones) {
+        return IntStream.of(tones).filter(hz -> level(hz) > HEARD_LEVEL).boxed().toList();
+    }
+
+    long longestGapMs(long sinceNs) {
+        long lastNs = sinceNs;
+        long longestNs = 0;
+        for (Piece piece : since(sinceNs)) {
+            longestNs = Math.max(longestNs, piece.playedNs - lastNs);
+            lastNs = piece.playedNs;
+        }
+        return Math.max(longestNs, world.nowNs() - lastNs) / Timing.MS;
+    }
+}
