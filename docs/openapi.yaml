@@ -30,6 +30,7 @@ paths:
                 handoff: { type: string, enum: [barrier, fast], default: barrier }
                 region: { type: string, default: "", description: Where its speakers are. Brokers there are preferred. }
                 tier: { type: string, enum: [standard, main], default: standard, description: A main room is protected from the load of standard rooms. }
+                record: { type: boolean, default: false, description: Records the room from its start. }
       responses:
         "201": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -309,6 +310,45 @@ paths:
                   cursor: { type: string }
                   missed: { $ref: "#/components/schemas/Missed" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/recording:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    put:
+      operationId: StartRecording
+      summary: Start to record a room
+      description: It changes nothing if the room is being recorded. It is refused with `conflict` unless the cluster has recorders on two machines.
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: StopRecording
+      summary: Stop a room's recording
+      description: The event `recording_finished` follows once the file is in the store. The end of a room stops its recording too.
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/recordings:
+    get:
+      operationId: ListRecordings
+      summary: List the unfinished recordings and the last 10,000 finished ones, newest first
+      parameters:
+        - { name: room, in: query, description: Empty means every room., schema: { type: string, default: "" } }
+        - { name: before, in: query, description: The last page's `next`., schema: { type: integer, default: 0 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  recordings: { type: array, items: { $ref: "#/components/schemas/Recording" } }
+                  next: { type: integer, description: The `before` of the next page. 0 on the last. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/events:
@@ -645,7 +685,7 @@ components:
     DrainWithin: { type: integer, minimum: 0, maximum: 86400000 }
     DrainForce: { type: boolean, default: false, description: "Drain even if listeners have nowhere to go, or a speaker is on air through its edge. Without this that is a `conflict`." }
     DrainBy: { type: integer, description: "The drain's deadline as Unix time in milliseconds, or 0." }
-    Roles: { type: array, items: { type: string, enum: [voice, bridge, broker, registry, directory] } }
+    Roles: { type: array, items: { type: string, enum: [voice, bridge, broker, registry, directory, recorder] } }
 
     Room:
       type: object
@@ -661,6 +701,7 @@ components:
             grant: { type: integer, description: Rises whenever the floor changes hands. }
             speaker: { type: string, description: Empty if the floor is free. }
             pending: { type: boolean, description: "The barrier has yet to pass. After a grant, the last holder may still be heard." }
+        recording: { type: integer, description: "The id of the recording that is running, or 0." }
         slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
         stage: { type: array, items: { $ref: "#/components/schemas/StageVoice" }, description: "The voices, while the floor's speaker is `@stage`." }
 
@@ -694,6 +735,34 @@ components:
         listeners: { type: integer }
         speakers: { type: array, items: { type: string }, description: The first ten of those who are connected. }
 
+    Recording:
+      description: An event has it only if its type is `recording_finished`.
+      type: object
+      properties:
+        id: { type: integer }
+        room: { type: string }
+        room_id: { type: integer }
+        state:
+          type: string
+          enum: [recording, finishing, provisional, finished]
+          description: A `provisional` file is not whole, and is made again when an awaited recorder is back.
+        started_at_ms: { type: integer }
+        stopped_at_ms: { type: integer, description: 0 while it runs. }
+        file:
+          description: Its fields are empty, 0 and false until there is a file.
+          type: object
+          properties:
+            audio: { type: string, description: "The Ogg Opus file, as a path or an s3:// URL." }
+            index: { type: string, description: The JSON file that says who spoke when. }
+            duration_ms: { type: integer }
+            bytes: { type: integer }
+            whole: { type: boolean, description: Whether the next two are 0. }
+            missing_frames: { type: integer, description: How many frames the speakers' sequence numbers show that it lacks. }
+            unwatched_ms: { type: integer, description: "For how long no recorder was getting the room, if something may have been said then." }
+        recorders: { type: array, items: { type: string } }
+        awaited: { type: array, items: { type: string }, description: The recorders whose copies a provisional file lacks. }
+        trouble: { type: string, description: "What is wrong with its recorders at this moment, or empty." }
+
     EventPage:
       type: object
       properties:
@@ -706,12 +775,13 @@ components:
               type:
                 type: string
                 enum: [room_created, room_ended, cells_assigned, floor_granted, floor_revoked, participant_removed,
-                  speaker_connected, speaker_lost, stage_changed, backup_took_over]
+                  speaker_connected, speaker_lost, stage_changed, backup_took_over, recording_finished]
               at_ms: { type: integer, description: Unix time on one member's clock. Order by `id`. }
               room: { type: string }
               room_id: { type: integer }
               participant: { type: string }
               grant: { type: integer }
+              recording: { $ref: "#/components/schemas/Recording" }
         next: { type: integer }
         missed: { $ref: "#/components/schemas/Missed" }
 

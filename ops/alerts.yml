@@ -31,6 +31,11 @@ groups:
         for: 30s
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} rooms would fall silent with the one machine that takes in their speaker; the console marks them"}
+      - alert: RecordingFails
+        expr: increase(stagecast_recording_failures_total[90s]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} cannot use its {{ $labels.kind }}; `stagecast recording list` says why"}
       - alert: CanaryDeaf
         expr: max by (cell) (stagecast_canary{kind="deaf"}) == 1
         for: 5s

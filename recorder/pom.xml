@@ -9,6 +9,10 @@
   <artifactId>relay-recorder</artifactId>
   <description>Ogg Opus files, and the recording of rooms</description>
 
+  <properties>
+    <awssdk.version>2.61.10</awssdk.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.stagecast</groupId>
@@ -17,6 +21,27 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${awssdk.version}</version>
+      <exclusions>
+        <!-- The JDK's HTTP client takes their place. -->
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${awssdk.version}</version>
     </dependency>
     <dependency>
       <groupId>com.stagecast</groupId>

@@ -43,8 +43,18 @@ export interface Cluster {
 export interface Room {
   name: string;
   id: number;
+  recording: number;
   cells: string[];
   floor: { grant: number; speaker: string; pending: boolean };
+}
+
+export interface Recording {
+  room: string;
+  state: "recording" | "finishing" | "provisional" | "finished";
+  started_at_ms: number;
+  file: { audio: string; duration_ms: number; whole: boolean; missing_frames: number; unwatched_ms: number };
+  awaited: string[];
+  trouble: string;
 }
 
 export interface RoomNow {

@@ -5,6 +5,7 @@ import { diagnose } from "./diagnosis.js";
 import { dropQuestions, reviewFailure } from "./dialogs.js";
 import { clearMark, markFresh, markStale } from "./freshness.js";
 import { find, onSubmit, refreshNow, say } from "./page.js";
+import { fetchRecordings, showRecordings } from "./recordings.js";
 import { fetchRooms, showRooms } from "./rooms.js";
 import { showTroubles } from "./troubles.js";
 
@@ -28,9 +29,10 @@ function showLogin(message: string): void {
 
 async function refresh(): Promise<void> {
   try {
-    const [told, overview] = await Promise.all([
+    const [told, overview, recordings] = await Promise.all([
       call<Cluster>("GET", "/v1/cluster"),
       fetchRooms(),
+      fetchRecordings(),
       diagnose(),
       reviewFailure(),
     ]);
@@ -39,6 +41,7 @@ async function refresh(): Promise<void> {
     showTroubles(cluster, overview);
     showCluster(cluster);
     if (!outdated) showRooms(overview, cluster);
+    showRecordings(recordings);
     markFresh(cluster);
     find("main").hidden = find("#log-out").hidden = false;
     login.hidden = true;

@@ -4,6 +4,7 @@ import { ask } from "./dialogs.js";
 import { askToFreeFloor, askToPassFloor } from "./floor.js";
 import { legible } from "./names.js";
 import { find, refreshNow, say } from "./page.js";
+import { recordButton } from "./recordings.js";
 import { canBeJoined } from "./seats.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
 
@@ -65,8 +66,9 @@ function controls(now: RoomNow): HTMLElement {
   const name = legible(now.room.name);
   const pass = button("Pass floor", `Pass the floor of ${name}`, () => askToPassFloor(latest(now)));
   const free = button("Free floor", `Free the floor of ${name}`, () => askToFreeFloor(latest(now)));
+  const record = recordButton(now.room);
   const end = button("End", `End ${name}`, () => askForEnd(latest(now)));
-  return element("span", pass, " ", Object.assign(free, { disabled: floor.speaker === "" }), " ", end);
+  return element("span", pass, " ", Object.assign(free, { disabled: floor.speaker === "" }), " ", record, " ", end);
 }
 
 function atLeast(listeners: number): string {

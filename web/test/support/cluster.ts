@@ -18,6 +18,7 @@ export class Cluster {
 
   static async start(voiceServers: number, ...options: string[]): Promise<Cluster> {
     const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-browser-")));
+    if (!options.some((option) => option.startsWith("--recorders"))) options.push("--recorders=0");
     const printed = await cluster.run("up", `--voice-servers=${voiceServers}`, ...options, ...cluster.#portOption());
     cluster.pageUrl = /room page +(\S+)/.exec(printed)?.[1] ?? "";
     return cluster;

@@ -40,7 +40,7 @@ class MistakesTest {
 
     @BeforeAll
     static void up() throws IOException {
-        Result up = run("up", "--cells", 1, "--port", FreePorts.forNodes(5));
+        Result up = run("up", "--recorders", "0", "--cells", 1, "--port", FreePorts.forNodes(5));
         assertThat(up.status()).as(up.err()).isZero();
         assertThat(run("room", "create", "final").status()).isZero();
     }

@@ -19,7 +19,17 @@ public final class Endpoints {
 
     public static final List<Endpoint> ALL = List.of(
             Endpoint.of("POST /v1/rooms", Write.CreateRoom.class, RoomInfo.class)
-                    .withDefaults(Map.of("cells", List.of(), "handoff", "barrier", "region", "", "tier", "standard")),
+                    .withDefaults(Map.of(
+                            "cells",
+                            List.of(),
+                            "handoff",
+                            "barrier",
+                            "region",
+                            "",
+                            "tier",
+                            "standard",
+                            "record",
+                            false)),
             Endpoint.of("GET /v1/rooms", Read.ListRooms.class, Read.RoomPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}", Read.GetRoom.class, RoomInfo.class),
@@ -49,6 +59,10 @@ public final class Endpoints {
                     RoomInfo.class),
             Endpoint.of("GET /v1/rooms/{room}/presence", Read.ListPresence.class, Read.PresencePage.class)
                     .withDefaults(Map.of("cursor", "")),
+            Endpoint.of("PUT /v1/rooms/{room}/recording", Write.StartRecording.class, RoomInfo.class),
+            Endpoint.of("DELETE /v1/rooms/{room}/recording", Write.StopRecording.class, RoomInfo.class),
+            Endpoint.of("GET /v1/recordings", Read.ListRecordings.class, Read.RecordingPage.class)
+                    .withDefaults(Map.of("room", "", "before", 0, "limit", 100)),
             Endpoint.of("GET /v1/events", Read.ListEvents.class, Read.EventPage.class)
                     .withDefaults(Map.of("room", "", "after", 0, "limit", 100)),
             Endpoint.of("GET /v1/webhooks", Read.ListWebhooks.class, Read.Webhooks.class),

@@ -1,5 +1,6 @@
 package com.stagecast.relay.api.wire;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -17,10 +18,12 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.cfg.MutableConfigOverride;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.env.Address;
@@ -51,6 +54,7 @@ public final class Json {
             // An older registry says nothing of canaries.
             .withConfigOverride(
                     CanaryState.class, type -> type.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET)))
+            .withConfigOverride(RecordingInfo.class, Json::mayBeLeftOut)
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, new AddressWriter())
                     .addDeserializer(Address.class, new AddressReader())
@@ -66,6 +70,12 @@ public final class Json {
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** For a part that only some events have. */
+    private static void mayBeLeftOut(MutableConfigOverride type) {
+        type.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET))
+                .setIncludeAsProperty(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null));
     }
 
     private static final class AddressWriter extends JsonSerializer<Address> {

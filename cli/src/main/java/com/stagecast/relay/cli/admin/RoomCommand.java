@@ -48,9 +48,11 @@ public final class RoomCommand {
                             paramLabel = "TIER",
                             description =
                                     "standard (the default), or main to protect it from other rooms' load from the start.")
-                    Tier tier)
+                    Tier tier,
+            @Option(names = "--record", description = "Record it from the start.") boolean record)
             throws IOException {
-        api.run(new Write.CreateRoom(room, Objects.requireNonNullElse(cells, List.of()), handoff, region, tier));
+        api.run(new Write.CreateRoom(
+                room, Objects.requireNonNullElse(cells, List.of()), handoff, region, tier, record));
     }
 
     @Command(description = "List every room.")

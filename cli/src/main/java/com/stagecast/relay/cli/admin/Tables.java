@@ -1,6 +1,7 @@
 package com.stagecast.relay.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -37,12 +38,18 @@ final class Tables {
         if (records.isEmpty()) {
             return "none\n";
         }
+        List<Map<String, JsonNode>> flat =
+                records.valueStream().map(Tables::flatten).toList();
+        // Some events have more fields than others.
+        List<String> names = flat.stream()
+                .flatMap(fields -> fields.keySet().stream())
+                .distinct()
+                .toList();
         List<List<String>> rows = new ArrayList<>();
-        rows.add(flatten(records.get(0)).keySet().stream()
-                .map(name -> label(name).toUpperCase(Locale.ROOT))
-                .toList());
-        records.forEach(each -> rows.add(flatten(each).entrySet().stream()
-                .map(field -> text(field.getKey(), field.getValue()))
+        rows.add(
+                names.stream().map(name -> label(name).toUpperCase(Locale.ROOT)).toList());
+        flat.forEach(fields -> rows.add(names.stream()
+                .map(name -> text(name, fields.getOrDefault(name, MissingNode.getInstance())))
                 .toList()));
         return align(rows);
     }
@@ -50,7 +57,8 @@ final class Tables {
     /** A record's fields, with those of the records inside it in their place. */
     private static Map<String, JsonNode> flatten(JsonNode record) {
         Map<String, JsonNode> fields = new LinkedHashMap<>();
-        record.forEachEntry((name, value) -> fields.putAll(value.isObject() ? flatten(value) : Map.of(name, value)));
+        record.forEachEntry((name, value) ->
+                (value.isObject() ? flatten(value) : Map.of(name, value)).forEach(fields::putIfAbsent));
         return fields;
     }
 

@@ -57,6 +57,9 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--seats", description = "On each voice server of a new cluster (default: ${DEFAULT-VALUE}).")
     private int seats = 1000;
 
+    @Option(names = "--recorders", description = "For a new cluster. Recording needs two (default: ${DEFAULT-VALUE}).")
+    private int recorders = 2;
+
     @Option(
             names = "--port",
             description = "A new cluster's first port (default: " + ClusterFile.DEFAULT_PORT + ", if it is free).")
@@ -103,6 +106,7 @@ public final class UpCommand implements Callable<Integer> {
         Collection<List<Node>> byCell =
                 servers.stream().collect(Collectors.groupingBy(Node::cell)).values();
         refuseUnless(byCell.size() == cells, "--cells", dir);
+        refuseUnless(file.nodes(Role.RECORDER).size() == recorders, "--recorders", dir);
         refuseUnless(byCell.stream().allMatch(cell -> cell.size() == voiceServers), "--voice-servers", dir);
         refuseUnless(servers.stream().allMatch(server -> server.seats() == seats), "--seats", dir);
         refuseUnless(file.nodes().getFirst().node().address().port() == port, "--port", dir);
@@ -116,7 +120,10 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private ClusterFile layOut() throws IOException {
-        long nodes = 3 + (long) cells * voiceServers;
+        long nodes = 3 + (long) cells * voiceServers + recorders;
+        if (recorders < 0) {
+            throw new IllegalArgumentException("--recorders must be at least 0");
+        }
         if (cells < 1 || voiceServers < 2 || nodes > MAX_NODES) {
             throw new IllegalArgumentException("a local cluster has at least 1 cell, at least 2 voice servers in each,"
                     + " and at most " + MAX_NODES + " nodes");
@@ -129,9 +136,10 @@ public final class UpCommand implements Callable<Integer> {
                     ? ClusterFile.DEFAULT_PORT
                     : FreePorts.forNodes((int) nodes);
         }
-        return new ClusterFile(Layout.compact(cells, voiceServers, seats, port).stream()
-                .map(node -> NodeConfig.of(node).with(new EdgeSettings(List.of(), node.has(Role.VOICE))))
-                .toList());
+        return new ClusterFile(
+                Layout.withRecorders(Layout.compact(cells, voiceServers, seats, port), recorders).stream()
+                        .map(node -> NodeConfig.of(node).with(new EdgeSettings(List.of(), node.has(Role.VOICE))))
+                        .toList());
     }
 
     /** Returns the nodes that the registry's catalog lacks. They are not waited for, since some never get ready. */

@@ -61,7 +61,7 @@ class PlayerEndToEndTest {
     @Timeout(300)
     static void startCluster() throws IOException {
         operator = new Operator(root.resolve("cluster"));
-        operator.run("up", "--cells", 1, "--port", FreePorts.forNodes(5));
+        operator.run("up", "--recorders", "0", "--cells", 1, "--port", FreePorts.forNodes(5));
         dir = new ClusterDir(root.resolve("cluster"));
     }
 

@@ -34,7 +34,7 @@ class SpeechEndToEndTest {
     @Test
     @Timeout(600)
     void speechCrossesAClusterWhoseRegistryWasRestored() throws Exception {
-        run("up", "--cells", 1, "--port", FreePorts.forNodes(5));
+        run("up", "--recorders", "0", "--cells", 1, "--port", FreePorts.forNodes(5));
         run("room", "create", "final");
         run("floor", "grant", "final", "caster");
         run("records", "backup", root.resolve("backup"));

@@ -45,7 +45,7 @@ class FleetTest {
     @BeforeAll
     static void up() throws IOException {
         terminal = new Terminal(folder);
-        terminal.ok("up", "--cells", 1, "--voice-servers", 3, "--port", FreePorts.forNodes(6));
+        terminal.ok("up", "--recorders", 0, "--cells", 1, "--voice-servers", 3, "--port", FreePorts.forNodes(6));
         api = terminal.dir.apiUrls().getFirst().toString();
     }
 

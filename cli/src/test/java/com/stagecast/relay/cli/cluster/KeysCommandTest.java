@@ -39,7 +39,13 @@ class KeysCommandTest {
     void create() throws IOException {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(7400, 10)
-                .add("one", host, "west", Lane.A, false, List.of(Role.values()))
+                .add(
+                        "one",
+                        host,
+                        "west",
+                        Lane.A,
+                        false,
+                        List.of(Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY))
                 .add("two", host, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER));
         dir = ClusterDir.create(
                 folder,

@@ -43,7 +43,7 @@ class UpDownTest {
 
     @Test
     void upAgainFindsItsRoomsAndSaysWhyANodeDiedAndDownLeavesNothingRunning() throws IOException {
-        assertThat(run("up", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5))))
+        assertThat(run("up", "--recorders", "0", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5))))
                 .as(output)
                 .isZero();
         assertThat(run("room", "create", "final")).as(output).isZero();
@@ -67,7 +67,7 @@ class UpDownTest {
     @Test
     void namesTheNodesThatTheCatalogLacksAndDoesNotWaitForThem() throws IOException {
         int port = FreePorts.forNodes(7);
-        assertThat(run("up", "--cells", "1", "--port", String.valueOf(port)))
+        assertThat(run("up", "--recorders", "0", "--cells", "1", "--port", String.valueOf(port)))
                 .as(output)
                 .isZero();
         assertThat(output).contains("up: 5 nodes").doesNotContain("add-node", "Could not check");
@@ -102,7 +102,16 @@ class UpDownTest {
 
     @Test
     void aRemovedNodeAndARetiredKeyStayOutAfterEveryProcessHasRestarted() throws Exception {
-        assertThat(run("up", "--cells", "1", "--voice-servers", "4", "--port", String.valueOf(FreePorts.forNodes(7))))
+        assertThat(run(
+                        "up",
+                        "--recorders",
+                        "0",
+                        "--cells",
+                        "1",
+                        "--voice-servers",
+                        "4",
+                        "--port",
+                        String.valueOf(FreePorts.forNodes(7))))
                 .as(output)
                 .isZero();
         ClusterDir dir = new ClusterDir(folder);
@@ -139,7 +148,7 @@ class UpDownTest {
 
     @Test
     void twoAtOnceStartEachNodeOnce() throws Exception {
-        assertThat(run("up", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5))))
+        assertThat(run("up", "--recorders", "0", "--cells", "1", "--port", String.valueOf(FreePorts.forNodes(5))))
                 .as(output)
                 .isZero();
         assertThat(run("down")).isZero();
@@ -161,7 +170,8 @@ class UpDownTest {
     void refusesPortsThatAnotherProgramHolds() throws IOException {
         int port = FreePorts.forNodes(7);
         try (DatagramSocket _ = new DatagramSocket(port + 2)) {
-            assertThat(run("up", "--port", String.valueOf(port))).isEqualTo(1);
+            assertThat(run("up", "--recorders", "0", "--port", String.valueOf(port)))
+                    .isEqualTo(1);
         }
 
         assertThat(output).contains("core-1 needs ports " + port);

@@ -34,6 +34,9 @@ public sealed interface Read<A> extends Request<A> {
     /** Who came and went since a cursor that an earlier page gave. The empty cursor means now. */
     record ListPresence(String room, String cursor) implements Read<PresencePage> {}
 
+    /** Recordings, newest first, of one room or, with the empty name, of all. They start below an id, or with 0 at the newest. */
+    record ListRecordings(String room, long before, int limit) implements Read<RecordingPage> {}
+
     record GetCluster() implements Read<ClusterInfo> {}
 
     record ListWebhooks() implements Read<Webhooks> {}
@@ -124,6 +127,9 @@ public sealed interface Read<A> extends Request<A> {
 
     /** Of the events of one participant and cell, the last is true. So is the last of all of a participant's. */
     record Presence(String participant, long generation, boolean present, String cell) {}
+
+    /** {@code next} is where the next page starts before, or 0 on the last page. */
+    record RecordingPage(List<RecordingInfo> recordings, long next) {}
 
     record Webhooks(List<Webhook> webhooks) {}
 

@@ -72,6 +72,10 @@ public final class RequestChecks {
                 require(r.after() >= 0, "an event's id cannot be negative");
                 yield new Read.ListEvents(roomOrNone(r.room()), r.after(), limit(r.limit(), MAX_PAGE));
             }
+            case Read.ListRecordings r -> {
+                require(r.before() >= 0, "a recording's id cannot be negative");
+                yield new Read.ListRecordings(roomOrNone(r.room()), r.before(), limit(r.limit(), MAX_PAGE));
+            }
             case Read.ListPresence r -> new Read.ListPresence(Names.room(r.room()), r.cursor());
             case Read.GetCluster _, Read.ListWebhooks _ -> read;
         };
@@ -81,11 +85,18 @@ public final class RequestChecks {
         return switch (write) {
             case Write.CreateRoom w ->
                 new Write.CreateRoom(
-                        Names.room(w.room()), cells(w.cells()), w.handoff(), Places.region(w.region()), w.tier());
+                        Names.room(w.room()),
+                        cells(w.cells()),
+                        w.handoff(),
+                        Places.region(w.region()),
+                        w.tier(),
+                        w.record());
             case Write.EndRoom w -> {
                 require(w.expectedId() >= Write.EndRoom.ANY_ID, "a room's id cannot be negative");
                 yield new Write.EndRoom(Names.room(w.room()), w.expectedId());
             }
+            case Write.StartRecording w -> new Write.StartRecording(Names.room(w.room()));
+            case Write.StopRecording w -> new Write.StopRecording(Names.room(w.room()));
             case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
             case Write.GrantFloor w ->
                 new Write.GrantFloor(Names.room(w.room()), person(w.speaker()), grant(w.expectedGrant()));
@@ -150,10 +161,15 @@ public final class RequestChecks {
         Places.check(node);
         require(!node.roles().isEmpty(), "a node needs a role");
         require(node.roles().stream().distinct().count() == node.roles().size(), "a role is named twice");
-        if (node.has(Role.VOICE) || node.has(Role.BRIDGE) || node.has(Role.DIRECTORY)) {
+        require(
+                !node.has(Role.RECORDER) || node.roles().size() == 1,
+                "a recorder has no other role; give it a node of its own");
+        if (node.has(Role.VOICE) || node.has(Role.BRIDGE) || node.has(Role.DIRECTORY) || node.has(Role.RECORDER)) {
             Names.cell(node.cell());
         } else {
-            require(node.cell().isEmpty(), "only a voice server, a bridge or a directory member has a cell");
+            require(
+                    node.cell().isEmpty(),
+                    "only a voice server, a bridge, a recorder or a directory member has a cell");
         }
         require(
                 !Joined.isName(node.name()) || node.roles().equals(List.of(Role.VOICE)),

@@ -13,6 +13,7 @@ public record RoomInfo(
         Handoff handoff,
         Tier tier,
         Floor floor,
+        long recording,
         List<Integer> slots,
         List<StageVoice> stage) {
     /** Whether a new speaker waits until the last one's frames have expired everywhere. */
@@ -29,6 +30,7 @@ public record RoomInfo(
                 room.fastHandoff() ? Handoff.FAST : Handoff.BARRIER,
                 room.tier(),
                 room.floor(),
+                room.options().recording(),
                 List.of(room.slotA(), room.slotB()),
                 room.stageWithFloor().voices().stream()
                         .map(voice -> new StageVoice(voice.participant(), voice.gainDb(), voice.muted()))

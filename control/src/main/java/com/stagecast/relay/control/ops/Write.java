@@ -25,8 +25,13 @@ public sealed interface Write<A> extends Request<A> {
      * @param cells where its listeners may sit, or empty for any cell
      * @param region where its speakers are, or empty
      */
-    record CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier)
+    record CreateRoom(
+            String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier, boolean record)
             implements OfRoom {
+        public CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier) {
+            this(room, cells, handoff, region, tier, false);
+        }
+
         public CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region) {
             this(room, cells, handoff, region, Tier.STANDARD);
         }
@@ -38,6 +43,14 @@ public sealed interface Write<A> extends Request<A> {
         public CreateRoom(String room) {
             this(room, Tier.STANDARD);
         }
+
+        public CreateRoom withRecording(boolean records) {
+            return new CreateRoom(room, cells, handoff, region, tier, records);
+        }
+
+        public boolean hasOptions() {
+            return record;
+        }
     }
 
     /** With an id other than {@link #ANY_ID}, it spares a later room of the same name. */
@@ -48,6 +61,12 @@ public sealed interface Write<A> extends Request<A> {
             this(room, ANY_ID);
         }
     }
+
+    /** It changes nothing while the room is being recorded. */
+    record StartRecording(String room) implements OfRoom {}
+
+    /** It changes nothing unless the room is being recorded. */
+    record StopRecording(String room) implements OfRoom {}
 
     record AssignCells(String room, List<String> cells) implements OfRoom {}
 

@@ -29,6 +29,8 @@ import com.stagecast.relay.control.registry.placement.Coverage;
 import com.stagecast.relay.control.registry.placement.Placer;
 import com.stagecast.relay.control.registry.placement.Promotions;
 import com.stagecast.relay.control.registry.placement.Warden;
+import com.stagecast.relay.control.registry.recording.Producer;
+import com.stagecast.relay.control.registry.recording.Recorders;
 import com.stagecast.relay.control.registry.recovery.Denials;
 import com.stagecast.relay.control.registry.recovery.Enrolment;
 import com.stagecast.relay.control.registry.recovery.Foundings;
@@ -93,6 +95,7 @@ public final class Registry implements Machine, Operations {
     private final ToLeader toLeader;
     private final LostRemovals lostRemovals;
     private final Warden warden;
+    private final Producer producer;
     private final CellSurvey survey;
     private final Rolls rolls;
     private final Diagnoses diagnoses;
@@ -156,6 +159,8 @@ public final class Registry implements Machine, Operations {
         lapses = new Lapses(mesh.catalog(), rolls);
         foundings = new Foundings(mesh, state);
         diagnoses = new Diagnoses(env, mesh, state.restoreBarrier());
+        Recorders recorders = new Recorders(env, mesh.clock(), state, proposer);
+        producer = new Producer(mesh.clock(), state, recorders, proposer);
         reads = new Reads(
                 env,
                 state,
@@ -163,6 +168,7 @@ public final class Registry implements Machine, Operations {
                 diagnoses,
                 new ClusterView(context.self().name(), mesh, state, brokers, voters, rolls),
                 rolls,
+                recorders,
                 context.keys());
         // Without the cells no barrier passes. A caller can turn to another member, and a broker can be waited out.
         stewardship = new Stewardship(
@@ -174,6 +180,7 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
         mesh.on(Topic.CHECKPOINTS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
+        mesh.on(Topic.RECORDING, recorders::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
         mesh.on(Topic.LARGE_ROOM, new Promotions(state, proposer)::onMessage);
@@ -297,6 +304,7 @@ public final class Registry implements Machine, Operations {
             voters.forgetTheDeparted();
             lapses.tend(now, leading, proposer);
             if (leading) {
+                producer.tend(now);
                 franchise.tend(proposer);
                 foundings.tend(proposer);
                 denials.tend(now, proposer);

@@ -52,6 +52,7 @@ public final class Capacity {
         return MIB
                 * switch (role) {
                     case REGISTRY -> 288;
+                    case RECORDER -> 256;
                     case DIRECTORY -> 96;
                     case VOICE -> 48;
                     case BRIDGE, BROKER -> 32;

@@ -27,6 +27,7 @@ public final class Catalog {
     private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final NavigableMap<String, Denial> denials = new TreeMap<>();
+    private final NavigableMap<Long, Recording> recordings = new TreeMap<>();
     private final Long2IntOpenHashMap removalsByRoom = new Long2IntOpenHashMap();
     private RoomTable rooms = new RoomTable.Builder().build();
     private long version;
@@ -105,7 +106,7 @@ public final class Catalog {
 
     /** Replaces everything by the {@link #entries()} of another version. */
     public void restore(long newVersion, Records records) {
-        List.of(nodes, cells, slots, removedParticipants, denials, removalsByRoom)
+        List.of(nodes, cells, slots, removedParticipants, denials, recordings, removalsByRoom)
                 .forEach(each -> each.clear());
         weight = 0;
         retiredTokenKeys = 0;
@@ -117,7 +118,8 @@ public final class Catalog {
     /** A copy of every record. */
     public Records entries() {
         List<Entry> others = new ArrayList<>();
-        List.of(nodes, cells, slots, removedParticipants, denials).forEach(each -> others.addAll(each.values()));
+        List.of(nodes, cells, slots, removedParticipants, denials, recordings)
+                .forEach(each -> others.addAll(each.values()));
         return new Records(others, rooms.copy());
     }
 
@@ -241,6 +243,15 @@ public final class Catalog {
         return Collections.unmodifiableCollection(denials.values());
     }
 
+    public @Nullable Recording recording(long id) {
+        return recordings.get(id);
+    }
+
+    /** By id. */
+    public NavigableMap<Long, Recording> recordings() {
+        return Collections.unmodifiableNavigableMap(recordings);
+    }
+
     public int retiredTokenKeyCount() {
         return retiredTokenKeys;
     }
@@ -268,6 +279,7 @@ public final class Catalog {
                 put(removedParticipants, removed.key(), removed);
             }
             case Room room -> rooms.put(room);
+            case Recording recording -> put(recordings, recording.id(), recording);
             case Denial denial -> {
                 retiredTokenKeys +=
                         denial.kind() == Denial.Kind.TOKEN_KEY && !denials.containsKey(denial.key()) ? 1 : 0;
@@ -285,6 +297,7 @@ public final class Catalog {
         switch (removal.kind()) {
             case NODE -> weight -= Weight.of(nodes.remove(removal.key()));
             case CELL -> weight -= Weight.of(cells.remove(removal.key()));
+            case RECORDING -> weight -= Weight.of(recordings.remove(Long.valueOf(removal.key())));
             case REMOVED_PARTICIPANT -> {
                 RemovedParticipant lifted = removedParticipants.remove(removal.key());
                 if (lifted != null) {

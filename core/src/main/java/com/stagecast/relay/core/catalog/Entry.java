@@ -7,15 +7,16 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
 /** One step in the {@link Catalog}'s history: a record that is put in place of its namesake, or one that is removed. */
-public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant, Denial, Entry.Removal {
-    /** Takes a record away. The key is the name of a node, cell or room, or {@link RemovedParticipant#key()}. */
+public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant, Denial, Recording, Entry.Removal {
+    /** Takes a record away. The key is the name of a node, cell or room, the id of a recording, or {@link RemovedParticipant#key()}. */
     record Removal(Kind kind, String key) implements Entry {
         /** The records that can be removed. */
         public enum Kind {
             NODE,
             CELL,
             ROOM,
-            REMOVED_PARTICIPANT
+            REMOVED_PARTICIPANT,
+            RECORDING
         }
     }
 
@@ -42,11 +43,15 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             when removed.seal() != 0 -> removed.write(out.u8(25).u64(removed.seal()));
             case RemovedParticipant removed -> removed.write(out.u8(5));
             case Denial denial -> Denial.write(out.u8(30), denial);
+            case Recording recording -> recording.write(out.u8(150));
             case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
         }
     }
 
     private static void writeRoom(Writer out, Room room) {
+        if (!room.options().equals(RoomOptions.NONE)) {
+            room.options().write(out.u8(151));
+        }
         if (!room.stage().isEmpty()) {
             room.stage().write(out.u8(160));
         }
@@ -55,6 +60,10 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     }
 
     private static Room readRoom(int tag, Reader in) {
+        if (tag == 151) {
+            RoomOptions options = RoomOptions.read(in);
+            return readRoom(in.u8(), in).with(options);
+        }
         if (tag == 160) {
             Stage stage = Stage.read(in);
             return readRoom(in.u8(), in).with(stage);
@@ -85,13 +94,14 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in, Tier.STANDARD);
             case 41 -> Slot.read(in, Tier.MAIN);
-            case 4, 20, 160 -> readRoom(tag, in);
+            case 4, 20, 151, 160 -> readRoom(tag, in);
             case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());
             case 21 -> Cell.readWithSeconds(in);
             case 27 -> Cell.readWithHistory(in);
             case 30 -> Denial.read(in);
+            case 150 -> Recording.read(in);
             case 25 -> {
                 long seal = in.u64();
                 yield RemovedParticipant.read(in).with(seal);

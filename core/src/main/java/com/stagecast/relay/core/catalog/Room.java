@@ -24,11 +24,23 @@ public record Room(
         Floor floor,
         Notice notice,
         Tier tier,
-        Stage stage)
+        Stage stage,
+        RoomOptions options)
         implements Entry {
 
     public Room(long id, String name, List<String> cells, int slotA, int slotB, boolean fastHandoff, Floor floor) {
-        this(id, name, cells, slotA, slotB, fastHandoff, floor, Notice.NONE, Tier.STANDARD, Stage.NONE);
+        this(
+                id,
+                name,
+                cells,
+                slotA,
+                slotB,
+                fastHandoff,
+                floor,
+                Notice.NONE,
+                Tier.STANDARD,
+                Stage.NONE,
+                RoomOptions.NONE);
     }
 
     public int slot(Lane lane) {
@@ -45,19 +57,19 @@ public record Room(
 
     /** With another floor, and no notice. */
     public Room with(Floor newFloor) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor, Notice.NONE, tier, stage);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, newFloor, Notice.NONE, tier, stage, options);
     }
 
     public Room with(Notice newNotice) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, newNotice, tier, stage);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, newNotice, tier, stage, options);
     }
 
     public Room with(Tier newTier) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, newTier, stage);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, newTier, stage, options);
     }
 
     public Room with(Stage newStage) {
-        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, tier, newStage);
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, tier, newStage, options);
     }
 
     /** The stage, unless the floor is leaving it. */
@@ -70,12 +82,16 @@ public record Room(
         return floor.isHeldBy(participant) || (floor.isHeldBy(Names.STAGE) && stage.voice(participant) != null);
     }
 
+    public Room with(RoomOptions newOptions) {
+        return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, tier, stage, newOptions);
+    }
+
     public Room withCells(List<String> newCells) {
-        return new Room(id, name, newCells, slotA, slotB, fastHandoff, floor, notice, tier, stage);
+        return new Room(id, name, newCells, slotA, slotB, fastHandoff, floor, notice, tier, stage, options);
     }
 
     public Room withSlots(int newA, int newB) {
-        return new Room(id, name, cells, newA, newB, fastHandoff, floor, notice, tier, stage);
+        return new Room(id, name, cells, newA, newB, fastHandoff, floor, notice, tier, stage, options);
     }
 
     /** Whether the other differs in nothing but its floor and notice. */
@@ -84,7 +100,7 @@ public record Room(
     }
 
     Room withKey(long newId, String newName) {
-        return new Room(newId, newName, cells, slotA, slotB, fastHandoff, floor, notice, tier, stage);
+        return new Room(newId, newName, cells, slotA, slotB, fastHandoff, floor, notice, tier, stage, options);
     }
 
     void write(Writer out) {

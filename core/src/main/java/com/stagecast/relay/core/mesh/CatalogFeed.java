@@ -95,7 +95,7 @@ public final class CatalogFeed {
         sources = new Sources(role, catalog, links, this::apply);
         followers = new Followers(env, role, catalog, links);
         floors = new FollowedFloors(catalog, links, room -> changed(room, null));
-        copyReceiver = new CopyReceiver(env, catalog, role != Role.VOICE, this::onCopy);
+        copyReceiver = new CopyReceiver(env, catalog, !Topology.isFedByBridges(role), this::onCopy);
         currency = new Currency(env, role, catalog, links);
         env.counters().get("catalog_capacity_bytes").set(context.catalogLimitBytes());
         versionGauge = env.counters().get("catalog_version");
@@ -190,7 +190,7 @@ public final class CatalogFeed {
                 }
             }
             case WANT_FLOORS -> {
-                if (isFollower && link.role() == Role.VOICE) {
+                if (isFollower && Topology.isFedByBridges(link.role())) {
                     floors.onAsk(link, in);
                 }
             }
@@ -262,7 +262,7 @@ public final class CatalogFeed {
 
     private void apply(Sources.Batch batch) {
         Reader in = new Reader(batch.entries());
-        if (role == Role.VOICE) {
+        if (Topology.isFedByBridges(role)) {
             applyBrief(batch.after(), in);
             return;
         }

@@ -86,7 +86,7 @@ final class Followers {
                 }
                 return;
             }
-            write(after, last, link.role() == Role.VOICE, link::mayCostAPage, datagrams);
+            write(after, last, Topology.isFedByBridges(link.role()), link::mayCostAPage, datagrams);
         }
         datagrams.forEach(link::send);
     }

@@ -39,5 +39,7 @@ public enum Topic {
     /** Which cells have no voice server, for doors: bridge to broker and back, and on to voice servers. */
     DEAD_CELLS,
     /** A bridge's roll call of its cell's voice servers. */
-    ROLL
+    ROLL,
+    /** Between a recorder and the registry. */
+    RECORDING
 }

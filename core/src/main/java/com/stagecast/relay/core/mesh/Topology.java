@@ -3,7 +3,7 @@ package com.stagecast.relay.core.mesh;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 
-/** Who talks to whom. A cell's only ways out are its bridges, to brokers, and its room server, to the registry. */
+/** Who talks to whom. A cell's only ways out are its bridges, to brokers, and its room server and recorders, to the registry. */
 final class Topology {
     private Topology() {}
 
@@ -21,17 +21,19 @@ final class Topology {
     static boolean mayDial(Role from, String fromCell, Role to, String toCell) {
         boolean sameCell = fromCell.equals(toCell);
         return switch (to) {
-            case VOICE, BRIDGE -> from == Role.VOICE && sameCell;
+            case VOICE -> from == Role.VOICE && sameCell;
+            case BRIDGE -> isFedByBridges(from) && sameCell;
             case DIRECTORY -> (from == Role.VOICE || from == Role.BRIDGE) && sameCell;
             case BROKER -> from == Role.BRIDGE || from == Role.BROKER;
-            case REGISTRY -> from == Role.DIRECTORY || from == Role.BROKER || from == Role.REGISTRY;
+            case REGISTRY -> from == Role.DIRECTORY || from == Role.RECORDER || !isInCell(from);
+            case RECORDER -> false;
         };
     }
 
     /** Whether a role takes the catalog on trust from another. Brokers of the two lanes stand in for the registry. */
     static boolean follows(Role follower, Role source) {
         return switch (follower) {
-            case VOICE -> source == Role.BRIDGE;
+            case VOICE, RECORDER -> source == Role.BRIDGE;
             case BRIDGE -> source == Role.BROKER || source == Role.DIRECTORY;
             case BROKER -> source == Role.REGISTRY || source == Role.BROKER;
             case DIRECTORY -> source == Role.REGISTRY;
@@ -42,6 +44,11 @@ final class Topology {
     /** Whether a role takes from another the entries that have a genuine {@link Seals seal}. */
     static boolean takesSealed(Role follower, Role source) {
         return follower == Role.BROKER && source == Role.BRIDGE;
+    }
+
+    /** Such a role is sent only the floors that it {@linkplain FollowedFloors follows}. */
+    static boolean isFedByBridges(Role role) {
+        return follows(role, Role.BRIDGE);
     }
 
     static boolean isInCell(Role role) {

@@ -198,7 +198,7 @@ final class Testbed implements AutoCloseable {
         return index == 0 ? SERVER : SERVER + "-" + (index + 1);
     }
 
-    private static String roomName(int room) {
+    static String roomName(int room) {
         return "room-" + room;
     }
 

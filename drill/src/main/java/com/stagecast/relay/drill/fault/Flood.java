@@ -47,7 +47,7 @@ final class Flood {
         forger = new Forger(context, mesh);
         outside = switch (role) {
             case BRIDGE -> List.of(Role.BROKER);
-            case DIRECTORY -> List.of(Role.REGISTRY);
+            case DIRECTORY, RECORDER -> List.of(Role.REGISTRY);
             case VOICE, BROKER, REGISTRY -> List.of();
         };
         Node self = context.self();

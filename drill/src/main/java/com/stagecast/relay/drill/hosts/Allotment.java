@@ -52,7 +52,7 @@ final class Allotment {
         }
         List<Host> pool = switch (role) {
             case REGISTRY, BROKER -> list.taking(Duty.CORE);
-            case DIRECTORY, BRIDGE ->
+            case DIRECTORY, BRIDGE, RECORDER ->
                 block(list.taking(Duty.CONTROL).isEmpty() ? Duty.VOICE : Duty.CONTROL, number(cell));
             case VOICE -> byCores(block(Duty.VOICE, number(cell)));
         };

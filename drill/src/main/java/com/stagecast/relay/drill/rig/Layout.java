@@ -110,6 +110,15 @@ public final class Layout {
         return node;
     }
 
+    public Node addRecorder(String cell) {
+        return add(
+                Role.RECORDER,
+                cell,
+                nodes(Role.RECORDER, cell).size(),
+                nodes(Role.BRIDGE, cell).getFirst().region(),
+                false);
+    }
+
     public Node addBridge(String cell, Lane lane) {
         List<Node> others = nodes(Role.BRIDGE, cell).stream()
                 .filter(bridge -> bridge.lane() == lane)

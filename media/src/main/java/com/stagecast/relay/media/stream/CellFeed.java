@@ -67,6 +67,11 @@ public final class CellFeed {
         return isAlive(room, Lane.A) || isAlive(room, Lane.B);
     }
 
+    /** The same for a room that may have just ended. */
+    public boolean isAlive(Room room) {
+        return laneA.isAlive(room, DEAD_AFTER_NS) || laneB.isAlive(room, DEAD_AFTER_NS);
+    }
+
     public boolean isAlive(long room, Lane lane) {
         Room known = mesh.catalog().room(room);
         return known != null && (lane == Lane.A ? laneA : laneB).isAlive(known, DEAD_AFTER_NS);

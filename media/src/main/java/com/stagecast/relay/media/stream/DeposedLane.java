@@ -56,6 +56,11 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
+    public void onLateFrame(long room, FrameBuffer frame) {
+        sink.onLateFrame(room, frame);
+    }
+
+    @Override
     public void onSpeakerPresent(long room) {
         sink.onSpeakerPresent(room);
     }

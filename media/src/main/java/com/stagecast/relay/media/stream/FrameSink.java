@@ -6,6 +6,9 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 public interface FrameSink {
     void onFrame(long room, FrameBuffer frame);
 
+    /** A frame that is too old to be played. */
+    default void onLateFrame(long room, FrameBuffer frame) {}
+
     /** A broker has just said that the room's floor holder is connected. */
     void onSpeakerPresent(long room);
 

@@ -157,6 +157,7 @@ public final class Subscriber {
             framesReceived.increment();
             if (frame.isTooOld(now)) {
                 expired.increment();
+                sink.onLateFrame(room, frame);
                 continue;
             }
             health.onTimelyFrame();

@@ -7,5 +7,7 @@ public enum Role {
     BROKER,
     REGISTRY,
     /** A cell's room server together with its directory shard. */
-    DIRECTORY
+    DIRECTORY,
+    /** It has the port on which a voice server takes WebRTC, so no node has both roles. */
+    RECORDER
 }

@@ -37,6 +37,12 @@ public final class OpusWriter implements AutoCloseable {
         this.serial = serial;
     }
 
+    /** For a file that must keep any speaker's stereo, whoever comes first. Call it before the first packet. */
+    public OpusWriter inStereo() {
+        lastToc |= STEREO;
+        return this;
+    }
+
     /** How much audio has been written. */
     public long endUs() {
         return endUs;
@@ -46,7 +52,7 @@ public final class OpusWriter implements AutoCloseable {
     public void write(byte[] packet) throws IOException {
         int durationUs = Opus.durationUs(packet);
         if (pageNumber == 0) {
-            writeHeaders((packet[0] & STEREO) != 0 ? 2 : 1);
+            writeHeaders(((packet[0] | lastToc) & STEREO) != 0 ? 2 : 1);
         }
         if (endUs - pageStartUs >= PAGE_US || segments + Page.segmentsOf(packet) > Page.MAX_SEGMENTS) {
             flush();

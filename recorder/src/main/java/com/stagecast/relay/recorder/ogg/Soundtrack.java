@@ -7,7 +7,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Puts what a listener hears on one timeline, which starts at the first frame and keeps every pause at its length. */
+/** Puts a room's frames on one timeline, which starts at the end of what is written already, and keeps every pause at its length. */
 public final class Soundtrack {
     /** A longer loss is left silent, since concealment soon sounds worse. */
     private static final long MAX_CONCEALED_US = 120_000;
@@ -45,6 +45,8 @@ public final class Soundtrack {
                 out.concealUntil(lastStartUs);
             }
             out.silenceUntil(lastStartUs);
+        } else {
+            lastStartUs = out.endUs();
         }
         out.write(frame.payload());
         last = frame;

@@ -17,8 +17,10 @@ import java.util.OptionalInt;
  *
  * @param development whether the layout may lack the {@link Redundancy} that the promises need
  * @param catalogMib the catalog's budget, if the file sets one
+ * @param recordings where they are kept, if the file says so
  */
-public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalInt catalogMib) {
+public record ClusterFile(
+        List<NodeConfig> nodes, boolean development, OptionalInt catalogMib, Optional<StoreSettings> recordings) {
     /** The line that marks a file as for development. It goes before the first node. */
     public static final String DEVELOPMENT_MARK = "development = true";
 
@@ -44,6 +46,14 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
         this(nodes, development, development ? OptionalInt.empty() : OptionalInt.of(DEFAULT_CATALOG_MIB));
     }
 
+    public ClusterFile(List<NodeConfig> nodes, boolean development, OptionalInt catalogMib) {
+        this(nodes, development, catalogMib, Optional.empty());
+    }
+
+    public ClusterFile with(StoreSettings store) {
+        return new ClusterFile(nodes, development, catalogMib, Optional.of(store));
+    }
+
     /** A cluster for development, of nodes that each bind the address that they advertise. */
     public static ClusterFile of(List<Node> nodes) {
         return new ClusterFile(nodes.stream().map(NodeConfig::of).toList());
@@ -61,15 +71,24 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
     /** Throws {@link IllegalArgumentException}, with the place and the cause, for a file that is not right. */
     public static ClusterFile parse(String toml) {
         ClusterFile file = Table.parse(toml, top -> {
-            top.allow(List.of("development", "catalog_mib", "node"));
+            top.allow(List.of("development", "catalog_mib", "recordings", "node"));
             return new ClusterFile(
                     top.tables("node", NodeTable::read),
                     top.flag("development"),
                     top.has("catalog_mib")
                             ? OptionalInt.of(top.whole("catalog_mib", 0, (int) (Capacity.LEAST / MIB), MAX_CATALOG_MIB))
-                            : OptionalInt.empty());
+                            : OptionalInt.empty(),
+                    top.has("recordings")
+                            ? Optional.of(top.table("recordings", StoreSettings::read))
+                            : Optional.empty());
         });
         Soundness.check(file.seeds());
+        if (!file.development
+                && file.recordings.isEmpty()
+                && !file.nodes(Role.RECORDER).isEmpty()) {
+            throw new IllegalArgumentException(
+                    "recorders need a store that they share. Add a [recordings] table, as docs/recording.md says");
+        }
         return file;
     }
 
@@ -146,6 +165,10 @@ public record ClusterFile(List<NodeConfig> nodes, boolean development, OptionalI
                 out.append(DEVELOPMENT_MARK + "\n");
             }
             catalogMib.ifPresent(mib -> out.append("catalog_mib = " + mib + "\n"));
+            if (recordings.isPresent()) {
+                out.append("\n[recordings]\n")
+                        .append(toml.writeValueAsString(recordings.get().write()));
+            }
             for (NodeConfig node : nodes) {
                 out.append("\n[[node]]\n").append(toml.writeValueAsString(NodeTable.write(node)));
             }

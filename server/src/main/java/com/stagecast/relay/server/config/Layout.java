@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Builds a list of nodes, giving each the next free ports of its host. */
 public final class Layout {
@@ -69,6 +70,26 @@ public final class Layout {
             }
         }
         return layout.nodes();
+    }
+
+    /** A cluster for one machine, and after its nodes some recorders, which are dealt round its cells. */
+    public static List<Node> withRecorders(List<Node> cluster, int recorders) {
+        List<String> cells = cluster.stream()
+                .map(Node::cell)
+                .filter(cell -> !cell.isEmpty())
+                .distinct()
+                .toList();
+        Layout more = new Layout(cluster.getLast().address().port() + NodeConfig.PORTS, 0);
+        for (int i = 0; i < recorders; i++) {
+            more.add(
+                    "recorder-" + (i + 1),
+                    InetAddress.getLoopbackAddress(),
+                    cells.get(i % cells.size()),
+                    Lane.A,
+                    false,
+                    List.of(Role.RECORDER));
+        }
+        return Stream.concat(cluster.stream(), more.nodes.stream()).toList();
     }
 
     public static Lane lane(int index) {

@@ -52,7 +52,10 @@ final class NodeTable {
         if (roles.isEmpty()) {
             throw in.bad("roles", "must name at least one of " + words(Role.values()));
         }
-        onlyFor(in, roles, List.of("cell"), Role.VOICE, Role.BRIDGE, Role.DIRECTORY);
+        if (roles.contains(Role.RECORDER) && roles.size() > 1) {
+            throw in.bad("roles", "cannot have recorder beside another role. Give the recorder a node of its own");
+        }
+        onlyFor(in, roles, List.of("cell"), Role.VOICE, Role.BRIDGE, Role.DIRECTORY, Role.RECORDER);
         onlyFor(in, roles, List.of("lane"), Role.BRIDGE, Role.BROKER);
         onlyFor(in, roles, List.of("spare"), Role.BROKER);
         onlyFor(in, roles, List.of("seats", "frames_per_datagram", "send_threads", "xdp_interface"), Role.VOICE);
@@ -134,7 +137,10 @@ final class NodeTable {
     }
 
     private static boolean isInCell(List<Role> roles) {
-        return roles.contains(Role.VOICE) || roles.contains(Role.BRIDGE) || roles.contains(Role.DIRECTORY);
+        return roles.contains(Role.VOICE)
+                || roles.contains(Role.BRIDGE)
+                || roles.contains(Role.DIRECTORY)
+                || roles.contains(Role.RECORDER);
     }
 
     private static boolean isInLane(List<Role> roles) {

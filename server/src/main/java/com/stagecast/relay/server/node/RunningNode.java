@@ -217,6 +217,7 @@ public final class RunningNode implements AutoCloseable {
                 case BRIDGE ->
                     checkLane(loop, run(role, loop, Bridge::new).machine().mesh());
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
+                case RECORDER -> run(role, loop, keep(new RecorderHost(dir, config.name()))::start);
                 case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
                 case VOICE -> {
                     warmUp(role, loop.counters().get("commits_total"));

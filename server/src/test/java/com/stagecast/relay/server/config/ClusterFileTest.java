@@ -102,7 +102,7 @@ class ClusterFileTest {
             seats = 500        | seats = 1.5         | seats must be a whole number
             seats = 500        | public_url = "example.com/live" | public_url must be a URL
             seats = 500        | seats = 5 000       | line 9
-            "voice",           | "vocie",            | node["one"].roles must be one of voice, bridge, broker, registry, directory, not "vocie"
+            "voice",           | "vocie",            | node["one"].roles must be one of voice, bridge, broker, registry, directory, recorder, not "vocie"
             203.0.113.7:7400   | 203.0.113.7         | address must be IP:PORT
             203.0.113.7:7400   | 203.0.113.7:65535   | address must be IP:PORT
             203.0.113.7:7400   | relay.example:7400  | DNS names go in host_names

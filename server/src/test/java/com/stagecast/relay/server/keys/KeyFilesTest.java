@@ -349,7 +349,13 @@ class KeyFilesTest {
     private static ClusterFile at(String ip) {
         InetAddress host = InetAddress.ofLiteral(ip);
         return new ClusterFile(new Layout(7400, 10)
-                        .add("one", host, "west", Lane.A, false, List.of(Role.values()))
+                        .add(
+                                "one",
+                                host,
+                                "west",
+                                Lane.A,
+                                false,
+                                List.of(Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY))
                         .add("two", host, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER))
                         .nodes()
                         .stream()

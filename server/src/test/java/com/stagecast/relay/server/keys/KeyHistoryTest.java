@@ -25,7 +25,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyHistoryTest {
     private static final Node NODE = new Layout(7400, 1)
-            .add("one", InetAddress.getLoopbackAddress(), "west", Lane.A, false, List.of(Role.values()))
+            .add(
+                    "one",
+                    InetAddress.getLoopbackAddress(),
+                    "west",
+                    Lane.A,
+                    false,
+                    List.of(Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY))
             .nodes()
             .getFirst();
 

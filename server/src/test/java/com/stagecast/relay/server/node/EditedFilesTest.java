@@ -152,7 +152,13 @@ class EditedFilesTest {
     private ClusterDir describe(Lane ofTheLastTwo) throws IOException {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(firstPort, 10)
-                .add("one", host, "west", Lane.A, false, List.of(Role.values()))
+                .add(
+                        "one",
+                        host,
+                        "west",
+                        Lane.A,
+                        false,
+                        List.of(Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY))
                 .add("two", host, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER))
                 .add("broker", host, "", ofTheLastTwo, false, List.of(Role.BROKER))
                 .add("bridge", host, "west", ofTheLastTwo, false, List.of(Role.BRIDGE));

@@ -100,7 +100,7 @@ class RunningNodeTest {
 
     @BeforeEach
     void describe() throws IOException {
-        describe(folder, List.of(Role.values()));
+        describe(folder, List.of(Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY));
     }
 
     private void describe(Path folder, List<Role> rolesOfOne) throws IOException {

@@ -27,6 +27,9 @@ class HostileNodeTest {
         for (int seed = 0; seed < Mutator.rounds(1); seed++) {
             SimCluster cluster = SimCluster.start(Scale.of(1, 2, 10), seed);
             cluster.ok(new Write.CreateRoom("final"));
+            if (role == Role.RECORDER) {
+                cluster.ok(new Write.PutNode(cluster.layout().addRecorder("cell-1")));
+            }
             cluster.ok(new Write.GrantFloor("final", "caster"));
             Mesh mesh = replace(cluster, cluster.nodes(role).getFirst(), role);
             Mutator mutator = new Mutator(seed);

@@ -25,6 +25,7 @@ class BenchCommandsTest {
             joins --rates 50 --seconds 1                  | joins_per_s=[1-9]
             joins --rates 200 --seconds 2 --resume        | 'joins_per_s=[1-9].* resumed_share=(1|0.[5-9])'
             catalog --rooms 2000 --rate 50 --seconds 1    | listed_with_holder=2000
+            recording --rooms 20 --seconds 3 --warm-up 0  | frames=[1-9].* wrong=0
             idle --seconds 1                              | nodes=7 .* resident_mib=[1-9]
             api --rooms 100 --calls 1                     | rooms=100 call=hand_off callers=64
             handoffs --rooms 30 --rate 10 --seconds 3 --warm-up 0 | completed_per_s=[1-9].* wrong=0

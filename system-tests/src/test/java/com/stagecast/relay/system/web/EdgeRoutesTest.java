@@ -83,7 +83,13 @@ class EdgeRoutesTest {
     static void start(@TempDir Path folder) throws Exception {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(FreePorts.forNodes(2), 10)
-                .add("one", host, "west", Lane.A, false, List.of(Role.values()))
+                .add(
+                        "one",
+                        host,
+                        "west",
+                        Lane.A,
+                        false,
+                        List.of(Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY))
                 .add("two", host, "west", Lane.B, false, List.of(Role.BRIDGE, Role.BROKER));
         EdgeSettings settings = new EdgeSettings(List.of("127.0.0.1/32"), true);
         ClusterFile file = new ClusterFile(layout.nodes().stream()

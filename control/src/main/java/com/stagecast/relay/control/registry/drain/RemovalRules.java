@@ -59,9 +59,22 @@ public final class RemovalRules {
                     case BROKER -> checkBroker(node, going);
                     case BRIDGE -> checkBridge(node, going);
                     case VOICE -> checkServer(node, reports);
+                    case RECORDER -> checkRecorder(node);
                     case DIRECTORY -> checkDirectory(node, going, groups.get(node.cell()));
                 }
             }
+        }
+    }
+
+    /** One that is down may go, which gives up what only its disk has. */
+    private void checkRecorder(Node recorder) {
+        Link link = mesh.link(recorder.name(), Role.RECORDER);
+        boolean owes = catalog.recordings().values().stream()
+                .anyMatch(each -> each.recorders().contains(recorder.name())
+                        && !each.handedIn().contains(recorder.name()));
+        if (owes && link != null && link.isUp()) {
+            throw conflict("node \"" + recorder.name()
+                    + "\" is recording. Drain it, and remove it when its recordings have finished");
         }
     }
 

@@ -116,7 +116,7 @@ public final class ClusterView {
                 replies.byCell().containsKey(node.cell()) ? health(reports.isSeen(node)) : byBridges(node, bridged);
             case BRIDGE -> health(voters.isHeard(node.name()) || rolls.hears(node.name()));
             case BROKER -> health(brokers.isAnswering(node.name()));
-            case REGISTRY, DIRECTORY -> {
+            case REGISTRY, DIRECTORY, RECORDER -> {
                 Link link = mesh.link(node.name(), node.roles().getFirst());
                 yield health(node.name().equals(self) || (link != null && link.isUp()));
             }

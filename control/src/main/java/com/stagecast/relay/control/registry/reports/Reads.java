@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.registry.load.Intake;
+import com.stagecast.relay.control.registry.recording.Recorders;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Webhooks;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
@@ -38,6 +39,7 @@ public final class Reads {
     private final Diagnoses diagnoses;
     private final ClusterView cluster;
     private final Overviews overviews;
+    private final Recorders recorders;
     private final Keyring keys;
     private final LookUps lookUps;
     private final Intake pages;
@@ -49,7 +51,9 @@ public final class Reads {
             Diagnoses diagnoses,
             ClusterView cluster,
             Rolls rolls,
+            Recorders recorders,
             Keyring keys) {
+        this.recorders = recorders;
         this.overviews = new Overviews(env, state, rolls);
         this.diagnoses = diagnoses;
         this.state = state;
@@ -110,6 +114,7 @@ public final class Reads {
             case Read.GetOverview r -> overviews.overview(r, cells, done::accept);
             case Read.ListSpeakers r -> done.accept(overviews.speakers(room(r.room()), r.after(), r.limit()));
             case Read.ListEvents r -> done.accept(events(r));
+            case Read.ListRecordings r -> done.accept(recorders.list(r));
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
             case Read.GetAssignment r -> lookUps.start(room(r.room()), r.participant(), latestNs, done::accept);

@@ -6,7 +6,9 @@ import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -106,6 +108,16 @@ public sealed interface Command {
 
     /** A call that sets a stage. A new one is refused if a slot of its room has this many already. */
     record Staged(Call call, int mostPerSlot) implements Command {}
+    /** Has one more recorder take a recording. */
+    record AddRecorder(long recording, String recorder) implements Command {}
+
+    /** A recorder's whole copy is in the store. */
+    record HandIn(String recorder, Recording recording) implements Command {}
+
+    /** Has a recorder make the file that follows this edition. */
+    record NameAssembler(long recording, long lastEdition, String recorder) implements Command {}
+
+    record FileRecording(RecorderMessage.Assembled made, long atMs) implements Command {}
 
     /** Makes a bridge its cell's voter in its lane. */
     record Enlist(String bridge) implements Command {}
@@ -232,6 +244,14 @@ public sealed interface Command {
                 write(out.u8(160), call);
                 out.varint(most);
             }
+            case AddRecorder(long recording, String recorder) ->
+                out.u8(150).varint(recording).text(recorder);
+            case HandIn(String recorder, Recording recording) ->
+                recording.write(out.u8(151).text(recorder));
+            case NameAssembler(long recording, long lastEdition, String recorder) ->
+                out.u8(152).varint(recording).varint(lastEdition).text(recorder);
+            case FileRecording(RecorderMessage.Assembled made, long atMs) ->
+                made.writeFields(out.u8(153)).varint(atMs);
             case Enlist(String bridge) -> out.u8(7).text(bridge);
             case Appoint(String cell, Lane lane, List<String> seconds) ->
                 out.u8(70).text(cell).choice(lane).list(seconds, Writer::text);
@@ -302,6 +322,10 @@ public sealed interface Command {
             case 93 -> new AgeKeys(in.varint());
             case 92 -> new PassRestore(in.varint());
             case 120 -> new Nominate(in.count(), in.varint(), in.text());
+            case 150 -> new AddRecorder(in.varint(), in.text());
+            case 151 -> new HandIn(in.text(), Recording.read(in));
+            case 152 -> new NameAssembler(in.varint(), in.varint(), in.text());
+            case 153 -> new FileRecording(RecorderMessage.Assembled.readFields(in), in.varint());
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
             case 123 -> new AddMainSlot(in.count(), in.text());

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
@@ -73,6 +74,11 @@ final class CommandRules {
             case Command.Regroup regroup -> regroup(regroup);
             case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
             case Command.Promote(long room, int most) -> state.rooms.promote(room, most);
+            case Command.AddRecorder(long id, String recorder) -> state.recordings.addRecorder(id, recorder);
+            case Command.HandIn(String recorder, Recording recording) -> state.recordings.handIn(recorder, recording);
+            case Command.NameAssembler(long id, long lastEdition, String recorder) ->
+                state.recordings.appoint(id, lastEdition, recorder);
+            case Command.FileRecording filed -> state.recordings.onAssembled(filed.made(), filed.atMs());
             case Command.Enlist(String bridge) -> state.cluster.enlist(bridge);
             case Command.Appoint(String cell, Lane lane, List<String> seconds) ->
                 state.cluster.appoint(cell, lane, seconds);
@@ -138,6 +144,8 @@ final class CommandRules {
                     new Result.RoomIs(state.rooms.create(w, form instanceof Command.Place place ? place : null, atMs));
                 case Write.EndRoom w ->
                     new Result.RoomIs(state.checkpoints.onEnded(state.speakers.onEnded(state.rooms.end(w, atMs))));
+                case Write.StartRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), true, atMs));
+                case Write.StopRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), false, atMs));
                 case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));
                 case Write.GrantFloor w ->
                     new Result.RoomIs(state.rooms.setFloor(

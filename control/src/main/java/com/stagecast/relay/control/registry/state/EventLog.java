@@ -2,6 +2,7 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -93,6 +94,19 @@ public final class EventLog {
                 room.floor().grant()));
     }
 
+    /** The room may have ended. */
+    void add(long version, long atMs, RecordingInfo recording) {
+        add(new Event(
+                lastId(version - 1) + 1,
+                Event.Type.RECORDING_FINISHED,
+                atMs,
+                recording.room(),
+                recording.roomId(),
+                "",
+                0,
+                recording));
+    }
+
     void add(Event event) {
         byId.put(event.id(), event);
         if (byId.size() > KEPT) {
@@ -134,16 +148,22 @@ public final class EventLog {
     private static void write(Writer out, Event event) {
         out.varint(event.id()).choice(event.type()).varint(event.atMs()).text(event.room());
         out.varint(event.roomId()).text(event.participant()).varint(event.grant());
+        if (event.recording() != null) {
+            RecordingInfo.write(out, event.recording());
+        }
     }
 
     private static Event read(Reader in) {
+        long id = in.varint();
+        Event.Type type = in.choice(Event.Type.values());
         return new Event(
+                id,
+                type,
                 in.varint(),
-                in.choice(Event.Type.values()),
+                in.text(),
                 in.varint(),
                 in.text(),
                 in.varint(),
-                in.text(),
-                in.varint());
+                type == Event.Type.RECORDING_FINISHED ? RecordingInfo.read(in) : null);
     }
 }

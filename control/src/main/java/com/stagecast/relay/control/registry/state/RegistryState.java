@@ -41,6 +41,7 @@ public final class RegistryState implements ReplicatedState {
     final ConnectedSpeakers speakers;
     final Checkpoints checkpoints;
     final DenialRules denials;
+    final RecordingRules recordings;
     final RoomRules rooms;
     final SlotRules slots;
     final ClusterRules cluster;
@@ -81,7 +82,8 @@ public final class RegistryState implements ReplicatedState {
         placement = new Placement(catalog);
         speakers = new ConnectedSpeakers(catalog, events);
         checkpoints = new Checkpoints(catalog);
-        rooms = new RoomRules(catalog, feed, fences, placement, events, restoreBarrier);
+        recordings = new RecordingRules(catalog, feed, events);
+        rooms = new RoomRules(catalog, feed, fences, placement, events, restoreBarrier, recordings);
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
         restores = new RestoreRules(this);
@@ -127,6 +129,10 @@ public final class RegistryState implements ReplicatedState {
 
     public DenialRules denials() {
         return denials;
+    }
+
+    public RecordingRules recordings() {
+        return recordings;
     }
 
     public Webhooks webhooks() {

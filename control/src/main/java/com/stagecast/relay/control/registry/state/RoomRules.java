@@ -38,6 +38,7 @@ public final class RoomRules {
     private final Placement placement;
     private final EventLog events;
     private final RestoreBarrier restoreBarrier;
+    private final RecordingRules recordings;
 
     /** The version of each room's last assignment. No snapshot has them, so one that is read stands for them all. */
     private final Long2LongMap assignedAt = new Long2LongOpenHashMap();
@@ -48,7 +49,9 @@ public final class RoomRules {
             Fences fences,
             Placement placement,
             EventLog events,
-            RestoreBarrier restoreBarrier) {
+            RestoreBarrier restoreBarrier,
+            RecordingRules recordings) {
+        this.recordings = recordings;
         this.catalog = catalog;
         this.feed = feed;
         this.fences = fences;
@@ -76,9 +79,26 @@ public final class RoomRules {
                         .id();
         boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
         Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE).with(write.tier());
+        List<String> recorders = write.record() ? recordings.recordersFor(room) : List.of();
         placement.count(room, 1);
         feed.publish(room);
-        return announce(Event.Type.ROOM_CREATED, room, "", atMs);
+        announce(Event.Type.ROOM_CREATED, room, "", atMs);
+        if (write.record()) {
+            room = recordings.start(room, recorders, true, atMs);
+            feed.publish(room);
+        }
+        return room;
+    }
+
+    Room setRecording(String name, boolean records, long atMs) {
+        Room old = require(name);
+        if (records == (old.options().recording() != 0)) {
+            return old;
+        }
+        Room room =
+                records ? recordings.start(old, recordings.recordersFor(old), false, atMs) : recordings.stop(old, atMs);
+        feed.publish(room);
+        return room;
     }
 
     Room end(Write.EndRoom write, long atMs) {
@@ -93,6 +113,7 @@ public final class RoomRules {
         }
         placement.count(room, -1);
         assignedAt.remove(room.id());
+        room = recordings.stop(room, atMs);
         catalog.removedParticipants(room.id()).forEach(removed -> strays.keep(name, removed));
         feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
         return announce(Event.Type.ROOM_ENDED, room.with(Floor.FREE), "", atMs);

@@ -37,6 +37,7 @@ final class SnapshotFormat {
     static final int BOOKMARKS_A = 15;
     static final int BOOKMARKS_B = 16;
     static final int CHECKPOINTS = 40;
+    static final int RECORDING_FILES = 150;
     static final int STRAY_REMOVALS = 17;
 
     static final int FOUNDED_CELLS = 19;
@@ -81,6 +82,7 @@ final class SnapshotFormat {
                 .with(BOOKMARKS_B, state.checkpoints.old.table(Lane.B))
                 .with(CHECKPOINTS, state.checkpoints.table())
                 .with(STRAY_REMOVALS, new Table<byte[]>(strays::written, Writer::bytes, Reader::bytes, strays::restore))
+                .with(RECORDING_FILES, state.recordings.table())
                 .with(LEAVING_NODES, state.denials.table())
                 .with(FOUNDED_CELLS, state.foundedCells.table())
                 .with(REMOVED_CELLS, Table.of(state.cluster.removedCells, Writer::text, Reader::text))

@@ -18,7 +18,8 @@ final class WriteFormat {
     static void write(Writer out, Write<?> write) {
         switch (write) {
             case Write.CreateRoom w ->
-                out.u8(w.tier() == Tier.MAIN ? 120 : 1)
+                (w.hasOptions() ? out.u8(150).bool(w.record()) : out)
+                        .u8(w.tier() == Tier.MAIN ? 120 : 1)
                         .text(w.room())
                         .list(w.cells(), Writer::text)
                         .choice(w.handoff())
@@ -26,6 +27,8 @@ final class WriteFormat {
             case Write.EndRoom w
             when w.expectedId() == Write.EndRoom.ANY_ID -> out.u8(2).text(w.room());
             case Write.EndRoom w -> out.u8(15).text(w.room()).varint(w.expectedId());
+            case Write.StartRecording w -> out.u8(151).text(w.room());
+            case Write.StopRecording w -> out.u8(152).text(w.room());
             case Write.AssignCells w -> out.u8(3).text(w.room()).list(w.cells(), Writer::text);
             case Write.GrantFloor w ->
                 out.u8(4).text(w.room()).text(w.speaker()).u64(w.expectedGrant());
@@ -59,6 +62,9 @@ final class WriteFormat {
         return switch (in.u8()) {
             case 1 -> readCreation(in, Tier.STANDARD);
             case 120 -> readCreation(in, Tier.MAIN);
+            case 150 -> readCreationWithOptions(in);
+            case 151 -> new Write.StartRecording(in.text());
+            case 152 -> new Write.StopRecording(in.text());
             case 2 -> new Write.EndRoom(in.text());
             case 3 -> new Write.AssignCells(in.text(), in.list(Reader::text));
             case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64());
@@ -84,6 +90,11 @@ final class WriteFormat {
             case 100 -> new Write.RetireTokenKey(in.text());
             default -> throw new MalformedException("unknown write");
         };
+    }
+
+    private static Write.CreateRoom readCreationWithOptions(Reader in) {
+        boolean record = in.bool();
+        return readCreation(in, in.u8() == 120 ? Tier.MAIN : Tier.STANDARD).withRecording(record);
     }
 
     private static Write.CreateRoom readCreation(Reader in, Tier tier) {

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             FanOutCommand.class,
             RoomsCommand.class,
+            RecordingBenchCommand.class,
             IdleBench.class,
             CatalogBench.class,
             JoinsCommand.class,

@@ -45,6 +45,7 @@ public final class SimNode {
     private final @Nullable SimMember member;
     private final Servers servers;
     private final UsageTotals totals = new UsageTotals();
+    private SimStorage storage = new SimStorage();
     private Conditions conditions = Conditions.NONE;
     private @Nullable Life life;
     private @Nullable Machine machine;
@@ -78,6 +79,11 @@ public final class SimNode {
     /** What its cluster file will say from its next start. */
     public void setCatalogBudgetBytes(long bytes) {
         catalogBudgetBytes = bytes;
+    }
+
+    /** What a recorder uses from its next start. A cluster's recorders must share it. */
+    public void setStorage(SimStorage shared) {
+        storage = shared;
     }
 
     /** Has its disk keep the highest catalog version that it has had. Otherwise each start forgets that, which is the harder case. */
@@ -186,6 +192,7 @@ public final class SimNode {
             case BROKER -> new Broker(context, Math.min(servers.shards(), Broker.MOST_THREADS));
             case REGISTRY -> new Registry(context, opener);
             case DIRECTORY -> new RoomServer(context, opener);
+            case RECORDER -> storage.start(context);
         };
     }
 

@@ -1,0 +1,131 @@
+package com.stagecast.relay.control.registry.recording;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.mesh.ClusterClock;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.recording.RecorderMessage;
+import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** What the recorders say. Every member hears them, so a new leader knows at once which are up. */
+public final class Recorders {
+    private static final long DOWN_AFTER_NS = 6 * RecorderMessage.REPEAT_NS;
+
+    private final Env env;
+    private final RegistryState state;
+    private final Proposer proposer;
+    private final ClusterClock clock;
+    private final long startedNs;
+    private final Map<String, Heard> heard = new HashMap<>();
+
+    private record Heard(long atNs, String trouble) {}
+
+    public Recorders(Env env, ClusterClock clock, RegistryState state, Proposer proposer) {
+        this.env = env;
+        this.clock = clock;
+        this.state = state;
+        this.proposer = proposer;
+        startedNs = env.nowNs();
+    }
+
+    public void onMessage(Link from, Reader in) {
+        if (from.role() != Role.RECORDER) {
+            throw new MalformedException("only recorders report on recordings");
+        }
+        switch (RecorderMessage.read(in)) {
+            case RecorderMessage.Alive(String trouble) -> heard.put(from.node(), new Heard(env.nowNs(), trouble));
+            case RecorderMessage.HandedIn(Recording recording) -> onHandedIn(from, recording);
+            case RecorderMessage.Assembled made -> {
+                Recording listed = state.catalog().recording(made.recording());
+                if (listed != null && listed.assembler().equals(from.node())) {
+                    proposer.propose(new Command.FileRecording(made, clock.nowMs()));
+                }
+            }
+            case RecorderMessage.Finished _ -> throw new MalformedException("only the registry says what is finished");
+        }
+    }
+
+    /** The newest recordings whose ids are below {@code before}, of one room or, with the empty name, of all. */
+    public Read.RecordingPage list(Read.ListRecordings asked) {
+        long before = asked.before() == 0 ? Long.MAX_VALUE : asked.before();
+        Predicate<String> isWanted =
+                room -> asked.room().isEmpty() || asked.room().equals(room);
+        NavigableMap<Long, RecordingInfo> found = new TreeMap<>(Comparator.reverseOrder());
+        state.recordings().files().headMap(before, false).descendingMap().values().stream()
+                .filter(info -> isWanted.test(info.room()))
+                .limit(asked.limit() + 1L)
+                .forEach(info -> found.put(info.id(), info));
+        state.catalog().recordings().headMap(before, false).descendingMap().values().stream()
+                .filter(entry -> isWanted.test(entry.roomName()))
+                .limit(asked.limit() + 1L)
+                .forEach(entry -> found.put(entry.id(), describe(entry)));
+        List<RecordingInfo> page = found.values().stream().limit(asked.limit()).toList();
+        return new Read.RecordingPage(
+                page, found.size() > page.size() ? page.getLast().id() : 0);
+    }
+
+    /** A member that has just started takes every recorder for up. */
+    boolean isUp(String recorder) {
+        return state.catalog().node(recorder) != null
+                && env.nowNs() - lastOf(recorder).atNs() < DOWN_AFTER_NS;
+    }
+
+    /** Whether it is up, and its disk and the store work. */
+    boolean isWell(String recorder) {
+        return isUp(recorder) && lastOf(recorder).trouble().isEmpty();
+    }
+
+    private Heard lastOf(String recorder) {
+        return heard.getOrDefault(recorder, new Heard(startedNs, ""));
+    }
+
+    private void onHandedIn(Link from, Recording recording) {
+        if (state.catalog().recording(recording.id()) == null
+                && state.recordings().files().containsKey(recording.id())) {
+            from.send(new RecorderMessage.Finished(recording.id()).write());
+        } else if (isWithinBounds(recording)) {
+            proposer.propose(new Command.HandIn(from.node(), recording));
+        } else {
+            throw new MalformedException("no catalog could hold this recording");
+        }
+    }
+
+    private static boolean isWithinBounds(Recording recording) {
+        return recording.roomName().getBytes(UTF_8).length <= Names.MAX_BYTES
+                && recording.recorders().size() <= Recording.MAX_RECORDERS
+                && recording.recorders().stream()
+                        .allMatch(name -> name.getBytes(UTF_8).length <= Names.MAX_LABEL_LENGTH);
+    }
+
+    private RecordingInfo describe(Recording entry) {
+        String trouble = entry.recorders().stream()
+                .filter(name -> state.catalog().node(name) != null && !isWell(name))
+                .map(name -> isUp(name) ? name + ": " + lastOf(name).trouble() : name + " is down, or hears no bridge")
+                .collect(Collectors.joining(". "));
+        RecordingInfo last = state.recordings().files().get(entry.id());
+        if (last != null) {
+            return RecordingInfo.of(entry, last.state(), last.file(), last.awaited(), trouble);
+        }
+        RecordingInfo.State now = entry.isStopped() ? RecordingInfo.State.FINISHING : RecordingInfo.State.RECORDING;
+        return RecordingInfo.of(entry, now, RecordingFile.NONE, List.of(), trouble);
+    }
+}

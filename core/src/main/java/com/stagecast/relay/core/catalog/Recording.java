@@ -1,0 +1,87 @@
+package com.stagecast.relay.core.catalog;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * A recording that has no final file yet.
+ *
+ * @param id the catalog version that started it
+ * @param fromCreation whether it started with its room, so that nothing was said before it
+ * @param stoppedAtMs 0 while it runs
+ * @param recorders every node that has been asked to record it
+ * @param handedIn those of them whose whole copy is in the store
+ * @param assembler the one that is to make the file from the copies, or empty
+ * @param edition the catalog version that last named an assembler. It is in the file's name, so no file replaces another
+ */
+public record Recording(
+        long id,
+        long room,
+        String roomName,
+        boolean fromCreation,
+        long startedAtMs,
+        long stoppedAtMs,
+        List<String> recorders,
+        List<String> handedIn,
+        String assembler,
+        long edition)
+        implements Entry {
+    /** With the longest names, this many fit a catalog entry. */
+    public static final int MAX_RECORDERS = 8;
+
+    public boolean isStopped() {
+        return stoppedAtMs != 0;
+    }
+
+    public Recording stoppedAt(long atMs) {
+        return new Recording(
+                id,
+                room,
+                roomName,
+                fromCreation,
+                startedAtMs,
+                Math.max(atMs, startedAtMs),
+                recorders,
+                handedIn,
+                assembler,
+                edition);
+    }
+
+    public Recording withRecorders(List<String> all, List<String> thoseHandedIn) {
+        return new Recording(
+                id, room, roomName, fromCreation, startedAtMs, stoppedAtMs, all, thoseHandedIn, assembler, edition);
+    }
+
+    public Recording withAssembler(String recorder, long newEdition) {
+        return new Recording(
+                id, room, roomName, fromCreation, startedAtMs, stoppedAtMs, recorders, handedIn, recorder, newEdition);
+    }
+
+    public Writer write(Writer out) {
+        out.varint(id)
+                .varint(room)
+                .text(roomName)
+                .bool(fromCreation)
+                .varint(startedAtMs)
+                .varint(stoppedAtMs);
+        return out.list(recorders, Writer::text)
+                .list(handedIn, Writer::text)
+                .text(assembler)
+                .varint(edition);
+    }
+
+    public static Recording read(Reader in) {
+        return new Recording(
+                in.varint(),
+                in.varint(),
+                in.text(),
+                in.bool(),
+                in.varint(),
+                in.varint(),
+                in.list(Reader::text),
+                in.list(Reader::text),
+                in.text(),
+                in.varint());
+    }
+}

@@ -1,0 +1,27 @@
+package com.stagecast.relay.core.recording;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/**
+ * What was made of a recording.
+ *
+ * @param audio where the Ogg Opus file is: a path, or an {@code s3://} URL
+ * @param index the same for the list of who spoke when
+ * @param whole whether the next two are 0
+ * @param missingFrames how many frames the speakers' sequence numbers show that it lacks
+ * @param unwatchedMs for how long no recorder was getting the room, if something may have been said then
+ */
+public record RecordingFile(
+        String audio, String index, long durationMs, long bytes, boolean whole, long missingFrames, long unwatchedMs) {
+    public static final RecordingFile NONE = new RecordingFile("", "", 0, 0, false, 0, 0);
+
+    public Writer write(Writer out) {
+        out.text(audio).text(index).varint(durationMs).varint(bytes);
+        return out.bool(whole).varint(missingFrames).varint(unwatchedMs);
+    }
+
+    public static RecordingFile read(Reader in) {
+        return new RecordingFile(in.text(), in.text(), in.varint(), in.varint(), in.bool(), in.varint(), in.varint());
+    }
+}

@@ -1,0 +1,118 @@
+package com.stagecast.relay.drill.rig.sim;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.recorder.Recorder;
+import com.stagecast.relay.recorder.spool.Spool;
+import com.stagecast.relay.recorder.spool.SpoolDisk;
+import com.stagecast.relay.recorder.store.Store;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The store of a simulated cluster's recordings, and its recorders' disks. Each can be made to fail. */
+public final class SimStorage implements Store {
+    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private final Map<String, Disk> disks = new HashMap<>();
+    private boolean isDown;
+    private long maxUnwrittenBytes = Spool.MAX_UNWRITTEN_BYTES;
+
+    /** One recorder's, through all of its lives. */
+    public static final class Disk implements SpoolDisk {
+        private final Map<String, ByteArrayOutputStream> files = new TreeMap<>();
+        private boolean isFull;
+
+        /** A full disk takes half of a block before it refuses. */
+        public void setFull(boolean full) {
+            isFull = full;
+        }
+
+        @Override
+        public List<String> list() {
+            return List.copyOf(files.keySet());
+        }
+
+        @Override
+        public void append(String file, List<byte[]> blocks) throws IOException {
+            ByteArrayOutputStream bytes = files.computeIfAbsent(file, _ -> new ByteArrayOutputStream());
+            if (isFull) {
+                bytes.write(blocks.getFirst(), 0, blocks.getFirst().length / 2);
+                throw new IOException("No space left on device");
+            }
+            blocks.forEach(bytes::writeBytes);
+        }
+
+        @Override
+        public void sync(String file) {}
+
+        @Override
+        public byte[] read(String file) {
+            return files.getOrDefault(file, new ByteArrayOutputStream()).toByteArray();
+        }
+
+        @Override
+        public void delete(String file) {
+            files.remove(file);
+        }
+    }
+
+    public Disk diskOf(String recorder) {
+        return disks.computeIfAbsent(recorder, _ -> new Disk());
+    }
+
+    public void setDown(boolean down) {
+        isDown = down;
+    }
+
+    /** For recorders that start from now on. */
+    public void setMaxUnwrittenBytes(long bytes) {
+        maxUnwrittenBytes = bytes;
+    }
+
+    /** By key. A test may change them. */
+    public NavigableMap<String, byte[]> objects() {
+        return objects;
+    }
+
+    Recorder start(NodeContext context) {
+        return new Recorder(context, diskOf(context.self().name()), this, Runnable::run, maxUnwrittenBytes);
+    }
+
+    @Override
+    public void put(String key, Content content) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        content.writeTo(bytes);
+        reached().put(key, bytes.toByteArray());
+    }
+
+    @Override
+    public byte @Nullable [] get(String key) throws IOException {
+        return reached().get(key);
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+        return List.copyOf(reached().subMap(folder + "/", folder + "0").keySet()); // '0' follows '/'
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        reached().remove(key);
+    }
+
+    @Override
+    public String locate(String key) {
+        return key;
+    }
+
+    private NavigableMap<String, byte[]> reached() throws IOException {
+        if (isDown) {
+            throw new IOException("Connection refused");
+        }
+        return objects;
+    }
+}

@@ -1,0 +1,226 @@
+package com.stagecast.relay.recorder;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.recording.RecorderMessage;
+import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.recorder.assembly.Assembly;
+import com.stagecast.relay.recorder.piece.Pieces;
+import com.stagecast.relay.recorder.spool.Errands;
+import com.stagecast.relay.recorder.spool.Spool;
+import com.stagecast.relay.recorder.store.Store;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each of a recorder's recordings through its steps. Its pieces are deleted only on the registry's word that the file is final,
+ * so a recording that a restored registry has lost is handed in like any other.
+ */
+final class Jobs {
+    /** Frames are still on their way at the stop, and the feed must be seen alive well past it. */
+    private static final long RUN_ON_MS = 1500;
+    /** Each may hold 8 MiB of a file. */
+    private static final int ERRANDS_AT_ONCE = 8;
+    /** Well within what the registry takes from one link. */
+    private static final int REPEATS_AT_ONCE = 250;
+
+    private final Env env;
+    private final String self;
+    private final Mesh mesh;
+    private final Tapes tapes;
+    private final Spool spool;
+    private final Store store;
+    private final Errands errands;
+    private final Map<Long, Job> byId = new LinkedHashMap<>();
+    private final SequencedSet<Job> queue = new LinkedHashSet<>();
+    private int running;
+    private long awaited;
+
+    private enum Step {
+        RECORDING,
+        SHIPPING,
+        HANDED_IN,
+        FINISHED
+    }
+
+    private static final class Job {
+        Recording recording;
+        Step step = Step.RECORDING;
+
+        @Nullable
+        Tape tape;
+        /** The place in the spool after its last note. */
+        long end;
+
+        RecorderMessage.@Nullable Assembled assembled;
+        boolean isBusy;
+        long retryAtNs;
+        long repeatAtNs;
+
+        Job(Recording recording) {
+            this.recording = recording;
+        }
+    }
+
+    Jobs(NodeContext context, Mesh mesh, Tapes tapes, Spool spool, Store store, Errands errands) {
+        this.env = context.env();
+        this.self = context.self().name();
+        this.mesh = mesh;
+        this.tapes = tapes;
+        this.spool = spool;
+        this.store = store;
+        this.errands = errands;
+    }
+
+    /** The catalog has this entry. */
+    void onListed(Recording recording) {
+        if (recording.recorders().contains(self)) {
+            review(byId.computeIfAbsent(recording.id(), _ -> new Job(recording)));
+        }
+    }
+
+    /** The spool has notes of this recording. */
+    void onSpooled(Recording recording) {
+        byId.computeIfAbsent(recording.id(), _ -> new Job(recording));
+    }
+
+    void onFinished(long id) {
+        Job job = byId.get(id);
+        if (job != null && job.step == Step.HANDED_IN) {
+            job.step = Step.FINISHED;
+        }
+    }
+
+    /** The furthest place in the spool that a file is waiting for. */
+    long awaited() {
+        return awaited;
+    }
+
+    void tend(long now) {
+        byId.values().forEach(this::review);
+        byId.values().stream()
+                .filter(job -> job.step == Step.HANDED_IN && now >= job.repeatAtNs)
+                .sorted(Comparator.comparingLong(job -> job.repeatAtNs))
+                .limit(REPEATS_AT_ONCE)
+                .forEach(this::report);
+        startErrands();
+        env.counters().get("recordings_unfinished").set(byId.size());
+    }
+
+    private void review(Job job) {
+        Catalog catalog = mesh.catalog();
+        Recording listed = catalog.recording(job.recording.id());
+        if (listed != null) {
+            job.recording = listed;
+            // A restore can bring back, as running, one that had stopped.
+            job.step = listed.isStopped() || job.isBusy ? job.step : Step.RECORDING;
+        } else if (!job.recording.isStopped() && catalog.hasCaughtUp() && job.recording.id() <= catalog.version()) {
+            job.recording = job.recording.stoppedAt(mesh.clock().nowMs());
+        }
+        if (job.step == Step.RECORDING) {
+            record(job);
+        }
+        if (!job.isBusy && env.nowNs() >= job.retryAtNs && hasErrand(job)) {
+            queue.add(job);
+        }
+    }
+
+    private void record(Job job) {
+        if (job.recording.isStopped() && mesh.clock().nowMs() >= job.recording.stoppedAtMs() + RUN_ON_MS) {
+            if (job.tape != null) {
+                tapes.stop(job.tape);
+                job.tape = null;
+            }
+            job.step = Step.SHIPPING;
+            job.end = spool.end();
+            awaited = job.end;
+        } else if (job.tape != null) {
+            job.tape.recording = job.recording;
+        } else {
+            Room room = mesh.catalog().room(job.recording.room());
+            job.tape = room == null ? null : tapes.start(job.recording, room);
+        }
+    }
+
+    private boolean hasErrand(Job job) {
+        return switch (job.step) {
+            case RECORDING -> false;
+            case SHIPPING -> spool.isShippedUpTo(job.end);
+            case HANDED_IN -> isAssembler(job) && !hasAssembled(job);
+            case FINISHED -> true;
+        };
+    }
+
+    private boolean isAssembler(Job job) {
+        return job.recording.assembler().equals(self) && mesh.catalog().recording(job.recording.id()) != null;
+    }
+
+    private static boolean hasAssembled(Job job) {
+        return job.assembled != null && job.assembled.edition() == job.recording.edition();
+    }
+
+    private void startErrands() {
+        while (running < ERRANDS_AT_ONCE && !queue.isEmpty()) {
+            Job job = queue.removeFirst();
+            if (hasErrand(job)) {
+                startErrand(job, job.recording);
+            }
+        }
+    }
+
+    private void startErrand(Job job, Recording recording) {
+        Pieces pieces = new Pieces(store, recording);
+        switch (job.step) {
+            case SHIPPING -> run(job, () -> pieces.handIn(self), () -> job.step = Step.HANDED_IN);
+            case HANDED_IN -> {
+                List<RecordingFile> made = new ArrayList<>();
+                run(
+                        job,
+                        () -> made.add(Assembly.make(store, recording)),
+                        () -> job.assembled = new RecorderMessage.Assembled(
+                                recording.id(), recording.edition(), recording.handedIn(), made.getFirst()));
+            }
+            case FINISHED -> run(job, pieces::deleteAll, () -> byId.remove(recording.id()));
+            case RECORDING -> {}
+        }
+    }
+
+    private void run(Job job, Errands.Work work, Runnable onSuccess) {
+        running++;
+        job.isBusy = true;
+        errands.run(work, succeeded -> {
+            running--;
+            job.isBusy = false;
+            if (succeeded) {
+                onSuccess.run();
+                report(job);
+            } else {
+                job.retryAtNs = env.nowNs() + Errands.RETRY_NS;
+            }
+            startErrands();
+        });
+    }
+
+    /** Tells the registry what the catalog does not show yet. */
+    private void report(Job job) {
+        job.repeatAtNs = env.nowNs() + RecorderMessage.REPEAT_NS;
+        Recording listed = mesh.catalog().recording(job.recording.id());
+        RecorderMessage news = listed == null || !listed.handedIn().contains(self)
+                ? new RecorderMessage.HandedIn(job.recording)
+                : isAssembler(job) && hasAssembled(job) ? job.assembled : null;
+        if (news != null && job.step == Step.HANDED_IN) {
+            mesh.links(Role.REGISTRY).forEach(member -> member.send(news.write()));
+        }
+    }
+}

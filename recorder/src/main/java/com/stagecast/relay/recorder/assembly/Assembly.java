@@ -1,0 +1,156 @@
+package com.stagecast.relay.recorder.assembly;
+
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.recorder.ogg.OpusWriter;
+import com.stagecast.relay.recorder.ogg.Soundtrack;
+import com.stagecast.relay.recorder.piece.Note;
+import com.stagecast.relay.recorder.piece.Pieces;
+import com.stagecast.relay.recorder.store.Store;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Merges every piece of a recording into one Ogg Opus file, which runs from its start to its stop. It holds a few pieces at a time. */
+public final class Assembly {
+    private static final DateTimeFormatter STAMP =
+            DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final int MAX_FOLDER_LENGTH = 64;
+
+    private final Recording recording;
+    private final Pieces pieces;
+    private final NavigableMap<Mark, Frame> waiting =
+            new TreeMap<>(Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence));
+    private final Gaps gaps;
+    private final Speech speech = new Speech();
+    private long bytes;
+    private long durationMs;
+
+    private Assembly(Recording recording, Pieces pieces) {
+        this.recording = recording;
+        this.pieces = pieces;
+        gaps = new Gaps(recording);
+    }
+
+    /** The index is written last. So if it is there, an earlier run has made this edition, and the pieces may have gone since. */
+    public static RecordingFile make(Store store, Recording recording) throws IOException {
+        String audio = nameOf(recording) + ".opus";
+        String index = nameOf(recording) + ".json";
+        byte[] made = store.get(index);
+        if (made != null) {
+            return RecordingIndex.parse(made).file();
+        }
+        Pieces pieces = new Pieces(store, recording);
+        List<String> keys = pieces.list(recording.handedIn());
+        Assembly assembly = new Assembly(recording, pieces);
+        store.put(audio, out -> assembly.merge(keys, out));
+        RecordingIndex result = assembly.index(store.locate(audio), store.locate(index));
+        store.put(index, out -> out.write(result.toJson()));
+        return result.file();
+    }
+
+    /** A room's name is any text, so only its plainest characters go into a path. The edition tells rooms apart that look alike there. */
+    private static String nameOf(Recording recording) {
+        String folder = recording.roomName().replaceAll("^-|[^A-Za-z0-9_-]", "_");
+        return folder.substring(0, Math.min(folder.length(), MAX_FOLDER_LENGTH)) + "/"
+                + STAMP.format(Instant.ofEpochMilli(recording.startedAtMs())) + "-" + recording.edition();
+    }
+
+    private void merge(List<String> keys, OutputStream out) throws IOException {
+        OpusWriter ogg =
+                new OpusWriter(counted(out), Long.hashCode(recording.startedAtMs() + recording.id())).inStereo();
+        Soundtrack track = new Soundtrack(ogg);
+        for (String key : keys) {
+            writeBefore(pieces.lowestOf(key), track, ogg);
+            for (Note note : pieces.read(key)) {
+                switch (note) {
+                    case Note.Audio(Frame frame) -> waiting.putIfAbsent(Mark.of(frame), frame);
+                    case Note.Holder holder -> speech.onHolder(holder);
+                    case Note.Watch watch -> gaps.onWatch(watch);
+                }
+            }
+        }
+        writeBefore(Mark.LAST, track, ogg);
+        ogg.silenceUntil(1000 * (recording.stoppedAtMs() - recording.startedAtMs()));
+        ogg.close();
+        durationMs = ogg.endUs() / 1000;
+    }
+
+    private void writeBefore(Mark mark, Soundtrack track, OpusWriter ogg) throws IOException {
+        Map<Mark, Frame> due = waiting.headMap(mark);
+        for (Frame frame : due.values()) {
+            gaps.onFrame(frame);
+            if (frame.captureNs()
+                    < recording.stoppedAtMs() * Timing.MS) { // a recorder hears of the stop a little later
+                write(frame, track, ogg);
+            }
+        }
+        due.clear();
+    }
+
+    private void write(Frame frame, Soundtrack track, OpusWriter ogg) throws IOException {
+        long before = track.packets();
+        if (before == 0) {
+            ogg.silenceUntil(frame.captureNs() / 1000 - 1000 * recording.startedAtMs());
+        }
+        track.add(frame);
+        if (track.packets() > before) {
+            speech.onFrame(frame, Math.max(0, ogg.endUs() - frame.durationUs()) / 1000, ogg.endUs() / 1000);
+        } else {
+            gaps.onUnusable(frame);
+        }
+    }
+
+    private RecordingIndex index(String audio, String index) {
+        List<RecordingIndex.Hole> holes = gaps.holes();
+        List<RecordingIndex.Span> unwatched = gaps.unwatched();
+        RecordingFile file = new RecordingFile(
+                audio,
+                index,
+                durationMs,
+                bytes,
+                holes.isEmpty() && unwatched.isEmpty(),
+                holes.stream().mapToLong(RecordingIndex.Hole::frames).sum(),
+                unwatched.stream()
+                        .mapToLong(span -> span.endMs() - span.startMs())
+                        .sum());
+        return new RecordingIndex(
+                RecordingIndex.FORMAT,
+                recording.id(),
+                recording.roomName(),
+                recording.room(),
+                recording.startedAtMs(),
+                recording.stoppedAtMs(),
+                file,
+                speech.turns(),
+                holes,
+                unwatched);
+    }
+
+    /** It passes on neither a flush nor a close, which are the store's to do. */
+    private OutputStream counted(OutputStream out) {
+        return new OutputStream() {
+            @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] page, int offset, int length) throws IOException {
+                out.write(page, offset, length);
+                bytes += length;
+            }
+        };
+    }
+}

@@ -1,0 +1,107 @@
+package com.stagecast.relay.recorder.spool;
+
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.recorder.piece.Pieces;
+import com.stagecast.relay.recorder.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Takes a {@link Spool}'s segments to the store, oldest first, as one piece for each recording. It tries until the store has them. */
+public final class Shipper {
+    /** What the loss of a recorder's machine can lose of its copy. Each piece is a request, which a store may charge for. */
+    private static final long SHIP_EVERY_NS = 30 * Timing.SECOND;
+    /** While a file waits for the segment, or the disk does not take it. */
+    private static final long HURRIED_NS = Timing.SECOND;
+    /** Hurry makes at most 100 pieces a second. */
+    private static final long HURRIED_NS_PER_PIECE = 10 * Timing.MS;
+    /** Enough for a thousand rooms, if the store takes 150 ms for each piece. */
+    private static final int PIECES_AT_ONCE = 32;
+
+    private final Env env;
+    private final String self;
+    private final Spool spool;
+    private final Store store;
+    private final Errands errands;
+    private final Consumer<Recording> onPiece;
+    private final Deque<SegmentFormat.Part> unsent = new ArrayDeque<>();
+    private boolean hasSegment;
+    private int running;
+    private int piecesInLast;
+    private long retryAtNs;
+
+    /** {@code onPiece} hears of the recording of each piece before it is sent, since it may be of an earlier run. */
+    public Shipper(Env env, String self, Spool spool, Store store, Errands errands, Consumer<Recording> onPiece) {
+        this.env = env;
+        this.self = self;
+        this.spool = spool;
+        this.store = store;
+        this.errands = errands;
+        this.onPiece = onPiece;
+    }
+
+    /** {@code awaited} is the furthest {@linkplain Spool#end place} that a file is waiting for. */
+    public void onTick(long now, long awaited) {
+        if (now < retryAtNs) {
+            return;
+        }
+        while (running < PIECES_AT_ONCE && !unsent.isEmpty()) {
+            send(unsent.removeFirst());
+        }
+        if (running > 0) {
+            return;
+        }
+        if (hasSegment) {
+            hasSegment = false;
+            spool.onShipped();
+        }
+        boolean hurries = spool.isRefused() || !spool.isShippedUpTo(awaited);
+        long everyNs =
+                hurries ? Math.clamp(piecesInLast * HURRIED_NS_PER_PIECE, HURRIED_NS, SHIP_EVERY_NS) : SHIP_EVERY_NS;
+        if (spool.oldest() == null && spool.openForNs() >= everyNs) {
+            spool.cut();
+        }
+        Segment oldest = spool.oldest();
+        if (oldest != null) {
+            split(oldest);
+        }
+    }
+
+    /** A block that is being written meanwhile may be read twice, and so be noted twice. */
+    private void split(Segment segment) {
+        List<byte[]> runs = new ArrayList<>(segment.unwritten);
+        List<SegmentFormat.Part> parts = new ArrayList<>();
+        running++;
+        spool.errands.run(
+                () -> {
+                    runs.addFirst(spool.disk.read(segment.file));
+                    parts.addAll(SegmentFormat.split(segment.file, runs));
+                },
+                succeeded -> {
+                    hasSegment = succeeded;
+                    unsent.addAll(parts);
+                    piecesInLast = parts.size();
+                    parts.forEach(part -> onPiece.accept(part.recording));
+                    onDone(succeeded);
+                });
+    }
+
+    private void send(SegmentFormat.Part part) {
+        running++;
+        errands.run(() -> new Pieces(store, part.recording).add(self, part.notes.toBytes()), succeeded -> {
+            if (!succeeded) {
+                unsent.addLast(part);
+            }
+            onDone(succeeded);
+        });
+    }
+
+    private void onDone(boolean succeeded) {
+        running--;
+        retryAtNs = succeeded ? retryAtNs : env.nowNs() + Errands.RETRY_NS;
+    }
+}

@@ -1,0 +1,70 @@
+package com.stagecast.relay.recorder.piece;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.recorder.assembly.Assembly;
+import com.stagecast.relay.recorder.store.FolderStore;
+import com.stagecast.relay.recorder.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PiecesTest {
+    private static final Recording RECORDING =
+            new Recording(5, 4, "final", true, 1000, 2000, List.of("a", "b"), List.of("a", "b"), "a", 9);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aPieceOfFormatOneKeepsItsBytes() throws IOException {
+        Pieces pieces = new Pieces(new FolderStore(folder), RECORDING);
+        Writer notes = Note.writeWatch(Note.writeHolder(new Writer(), 7, "ann"), 1, 2);
+        Note.writeAudio(
+                notes, new FrameBuffer().set(new Frame(7, 3, true, 0, 20_000, 0, Lane.A, 0, new byte[] {0x78})), 9);
+
+        pieces.add("a", notes.toBytes());
+
+        String key = pieces.list(List.of()).getFirst();
+        assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve(key))))
+                .startsWith("01" + "020703616e6e" + "030102" + "0107030100a09c01090178");
+        assertThat(pieces.lowestOf(key)).isEqualTo(new Mark(7, 3));
+        assertThat(pieces.read(key)).hasSize(3).startsWith(new Note.Holder(7, "ann"), new Note.Watch(1, 2));
+    }
+
+    @Test
+    void noFileIsMadeInAFolderThatTheOtherRecorderDoesNotShare() throws IOException {
+        Store store = new FolderStore(folder);
+        new Pieces(store, RECORDING).handIn("a");
+
+        assertThatThrownBy(() -> Assembly.make(store, RECORDING)).hasMessageContaining("lacks what b has put there");
+    }
+
+    @Test
+    void anAssemblerThatRestartsAfterThePiecesHaveGoneLeavesItsFileAlone() throws IOException {
+        Store store = new FolderStore(folder);
+        Pieces pieces = new Pieces(store, RECORDING);
+        pieces.add("a", Note.writeWatch(new Writer(), 1000, 4000).toBytes());
+        pieces.handIn("a");
+        pieces.handIn("b");
+        RecordingFile first = Assembly.make(store, RECORDING);
+        pieces.deleteAll();
+        assertThat(folder.resolve(".pieces")).isEmptyDirectory();
+        pieces.handIn("a");
+        pieces.handIn("b");
+
+        assertThat(Assembly.make(store, RECORDING)).isEqualTo(first).matches(RecordingFile::whole);
+    }
+}

@@ -1,0 +1,59 @@
+package com.stagecast.relay.server.node;
+
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.recorder.Recorder;
+import com.stagecast.relay.recorder.spool.Spool;
+import com.stagecast.relay.recorder.spool.SpoolDisk;
+import com.stagecast.relay.recorder.spool.SpoolFolder;
+import com.stagecast.relay.recorder.store.Store;
+import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.StoreSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lends a {@link Recorder} its disk, the store and the threads that wait for them, and logs what goes wrong there. */
+final class RecorderHost implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RecorderHost.class);
+
+    private final SpoolDisk disk;
+    private final Store store;
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("recorder-io").daemon().factory());
+
+    RecorderHost(ClusterDir dir, String node) throws IOException {
+        disk = new SpoolFolder(dir.data(node).resolve("spool"));
+        store = dir.read().recordings().orElse(StoreSettings.LOCAL).open(dir.path());
+    }
+
+    Recorder start(NodeContext context) {
+        Recorder recorder = new Recorder(context, disk, store, threads, Spool.MAX_UNWRITTEN_BYTES);
+        threads.execute(() -> logTrouble(recorder));
+        return recorder;
+    }
+
+    /** It does not wait, since a recorder may be ended at any moment. */
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private static void logTrouble(Recorder recorder) {
+        try {
+            for (String last = ""; ; Thread.sleep(Duration.ofSeconds(last.isEmpty() ? 1 : 10))) {
+                String trouble = recorder.trouble();
+                if (!trouble.isEmpty()) {
+                    LOG.warn("the recorder goes on trying, but {}", trouble);
+                } else if (!last.isEmpty()) {
+                    LOG.info("the recorder's disk and store work again");
+                }
+                last = trouble;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

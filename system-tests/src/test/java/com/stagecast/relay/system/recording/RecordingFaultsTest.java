@@ -1,0 +1,333 @@
+package com.stagecast.relay.system.recording;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RecordingInfo.State;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.Slow;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordingFaultsTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theFileIsWholeThoughOneRecorderIsKilledForGood(int victim) throws IOException {
+        Taping taping = new Taping(1, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        taping.kill(victim);
+        taping.run(4 * SECOND);
+        assertThat(taping.newest().trouble())
+                .contains(taping.recorders.get(victim).name() + " is down");
+        taping.end(ann);
+
+        RecordingInfo info = taping.assertWhole();
+
+        taping.start(victim);
+        taping.run(10 * SECOND);
+        assertThat(taping.announced()).containsExactly(info);
+        assertThat(taping.storage.objects()).hasSize(2);
+        assertThat(taping.storage.diskOf(taping.recorders.get(victim).name()).list())
+                .isEmpty();
+    }
+
+    @Test
+    void theFileIsWholeThoughEachRecorderIsKilledInTurnWhileTheStoreAndTheRegistryAreDown() throws IOException {
+        Taping taping = new Taping(2, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        taping.storage.setDown(true);
+        List<Node> registry = taping.cluster.layout().nodes(Role.REGISTRY, "");
+        registry.forEach(taping.cluster.fleet()::kill);
+        for (int turn = 0; turn < 4; turn++) {
+            taping.kill(turn % 2);
+            taping.run(5 * SECOND);
+            taping.start(turn % 2);
+            taping.run(SECOND);
+        }
+        registry.forEach(taping.cluster.fleet()::start);
+        taping.run(5 * SECOND);
+        taping.end(ann);
+        taping.run(90 * SECOND);
+        assertThat(taping.newest().state()).isEqualTo(State.FINISHING);
+        assertThat(taping.newest().trouble()).contains("its store fails: Connection refused");
+
+        taping.storage.setDown(false);
+
+        taping.assertWhole();
+    }
+
+    @Test
+    void aFileThatLacksADeadRecordersFramesIsProvisionalAndIsMadeAgainWhenItIsBack() throws IOException {
+        Taping taping = new Taping(3, 2);
+        RecordingInfo first = endWithOnlyCopyOnDeadRecorder(taping);
+        assertThat(first.file().whole()).isFalse();
+        assertThat(first.awaited()).containsExactly(taping.recorders.get(1).name());
+        assertThat(first.file().missingFrames())
+                .isEqualTo(taping.sent.size() - taping.captures(first).size());
+
+        taping.start(1);
+
+        RecordingInfo second = taping.assertWhole();
+        assertThat(taping.announced()).extracting(RecordingInfo::file).containsExactly(first.file(), second.file());
+    }
+
+    @Test
+    void removingAnAwaitedRecorderMakesTheFileFinal() {
+        Taping taping = new Taping(4, 2);
+        endWithOnlyCopyOnDeadRecorder(taping);
+
+        taping.cluster.ok(new Write.RemoveNode(taping.recorders.get(1).name()));
+
+        assertThat(taping.await(State.FINISHED).file().whole()).isFalse();
+    }
+
+    private static RecordingInfo endWithOnlyCopyOnDeadRecorder(Taping taping) {
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        taping.kill(0);
+        taping.run(2 * SECOND);
+        taping.start(0);
+        taping.run(2 * SECOND);
+        taping.kill(1);
+        taping.end(ann);
+        return taping.await(State.PROVISIONAL);
+    }
+
+    @Test
+    void lastWordsThatNoRecorderGotMakeTheFileNotWholeThoughNoNumberIsSkipped() throws IOException {
+        Taping taping = new Taping(5, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        int got = taping.sent.size();
+        taping.kill(0);
+        taping.kill(1);
+        taping.run(SECOND);
+        ann.talking = false;
+        taping.start(0);
+        taping.start(1);
+        taping.run(3 * SECOND);
+        taping.end(ann);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(taping.captures(info)).hasSizeBetween(got - 1, got);
+        assertThat(info.file().whole()).isFalse();
+        assertThat(info.file().unwatchedMs()).isBetween(1000L, 2500L);
+    }
+
+    @Test
+    void firstWordsThatNoRecorderGotMakeTheFileNotWhole() {
+        Taping taping = new Taping(6, 2);
+        taping.recorders.forEach(taping.cluster.fleet()::pause);
+        Taping.Caster ann = taping.open();
+        taping.cluster.world().runUntil(() -> taping.sent.size() == 5, SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::resume);
+        taping.run(2 * SECOND);
+        taping.end(ann);
+
+        assertThat(taping.await(State.FINISHED).file().missingFrames()).isPositive();
+    }
+
+    @Test
+    void aThirdRecorderStepsInSoThatBothFirstOnesMayDie() throws IOException {
+        Taping taping = new Taping(7, 3);
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        for (String first : taping.newest().recorders()) {
+            taping.cluster.fleet().kill(taping.cluster.node(first).node());
+            taping.run(40 * SECOND);
+        }
+        taping.end(ann);
+
+        assertThat(taping.assertWhole().recorders()).hasSize(3);
+    }
+
+    @Test
+    void aRecorderThatIsRecordingIsNotRemovedAndOneThatIsDrainedGetsNoNewRoom() {
+        Taping taping = new Taping(8, 3);
+        taping.open();
+        String leaver = taping.newest().recorders().getFirst();
+
+        assertThat(taping.cluster.call(new Write.RemoveNode(leaver))).asString().contains("CONFLICT", "is recording");
+
+        taping.cluster.ok(new Write.Drain(Write.Target.NODE, leaver, 0));
+        taping.run(SECOND);
+        assertThat(taping.newest().recorders()).hasSize(3);
+        for (int i = 0; i < 5; i++) {
+            taping.cluster.ok(new Write.CreateRoom("room-" + i).withRecording(true));
+            assertThat(taping.newest().recorders()).doesNotContain(leaver);
+        }
+    }
+
+    @Test
+    void fullDisksLoseNothingWhileTheStoreWorks() throws IOException {
+        Taping taping = withLittleMemory(9);
+        Taping.Caster ann = taping.open();
+        for (boolean full : List.of(false, true, false, true)) {
+            taping.fillDisks(full);
+            taping.run(20 * SECOND);
+        }
+        assertThat(taping.newest().trouble()).contains("its disk fails: No space left");
+        taping.end(ann);
+
+        taping.assertWhole();
+    }
+
+    @Test
+    void blocksAfterThoseThatAFullDiskToreAreReadAfterARestart() throws IOException {
+        Taping taping = new Taping(10, 2);
+        taping.storage.setDown(true);
+        taping.kill(1);
+        Taping.Caster ann = taping.open();
+        for (boolean full : List.of(false, true, false)) {
+            taping.fillDisks(full);
+            taping.run(4 * SECOND);
+        }
+        taping.end(ann);
+        taping.run(2 * SECOND);
+        taping.kill(0);
+        taping.start(0);
+        taping.storage.setDown(false);
+
+        taping.assertWhole();
+    }
+
+    @Test
+    void withFullDisksAndNoStoreMemoryIsBoundedAndTheLossIsCounted() throws IOException {
+        Taping taping = withLittleMemory(11);
+        Taping.Caster ann = taping.open();
+        taping.fillDisks(true);
+        taping.storage.setDown(true);
+        taping.run(30 * SECOND);
+        assertThat(taping.cluster.nodes(Role.RECORDER))
+                .allMatch(recorder -> recorder.counter("spool_unwritten_bytes") < 51_000);
+        taping.storage.setDown(false);
+        taping.run(5 * SECOND);
+        taping.end(ann);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().whole()).isFalse();
+        assertThat(info.file().missingFrames())
+                .isPositive()
+                .isEqualTo(taping.sent.size() - taping.captures(info).size());
+    }
+
+    /** Its recorders hold ten seconds of the room in memory. */
+    private static Taping withLittleMemory(long seed) {
+        Taping taping = new Taping(seed, 2);
+        taping.storage.setMaxUnwrittenBytes(50_000);
+        for (int i = 0; i < 2; i++) {
+            taping.kill(i);
+            taping.start(i);
+        }
+        taping.run(SECOND);
+        return taping;
+    }
+
+    @Test
+    void framesThatWaitedOutAPauseOfBothRecordersAreKept() throws IOException {
+        Taping taping = new Taping(12, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::pause);
+        taping.run(700 * MS);
+        taping.recorders.forEach(taping.cluster.fleet()::resume);
+        taping.run(2 * SECOND);
+        taping.end(ann);
+
+        taping.assertWhole();
+    }
+
+    @Test
+    void aDamagedPieceIsMadeUpForByTheOtherRecorders() throws IOException {
+        Taping taping = new Taping(13, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(35 * SECOND);
+        byte[] piece = taping.storage.objects().firstEntry().getValue();
+        Arrays.fill(piece, 1000, 2000, (byte) 7);
+        taping.end(ann);
+
+        taping.assertWhole();
+    }
+
+    @Test
+    void aRecordingThatARestoredRegistryHasLostStillGetsItsFile() throws IOException {
+        Taping taping = new Taping(14, 2);
+        SimCluster cluster = taping.cluster;
+        byte[] backup = bytesOf(cluster.nodes(Role.REGISTRY).getFirst().records());
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        ann.talking = false;
+        List<Node> registry = cluster.layout().nodes(Role.REGISTRY, "");
+        registry.forEach(cluster.fleet()::kill);
+        NodeContext context = cluster.nodes(Role.REGISTRY).getFirst().context(cluster.client());
+        RegistryState restored =
+                new RegistryState(context, new Mesh(context, Role.REGISTRY), RegistryState.Observer.NONE);
+        restored.restore(new ByteArrayInputStream(backup));
+        restored.onRecovered(cluster.wallMs());
+        restored.salvage(_ -> {}, List.of()).forEach(restored::apply);
+        cluster.replaceRegistryRecords(bytesOf(restored));
+        registry.forEach(cluster.fleet()::start);
+        taping.run(15 * SECOND);
+
+        assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
+    }
+
+    private static byte[] bytesOf(ReplicatedState state) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        state.snapshot().writeTo(bytes);
+        return bytes.toByteArray();
+    }
+
+    @Slow
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void underRandomFaultsAFileIsMadeAndIsCalledWholeOnlyIfItIs(long seed) throws IOException {
+        Taping taping = withLittleMemory(seed);
+        Random dice = taping.cluster.world().random();
+        Taping.Caster ann = taping.open();
+        List<Node> bridges =
+                taping.cluster.nodes(Role.BRIDGE).stream().map(SimNode::node).toList();
+        int endAt = dice.nextInt(3, 20);
+        for (int step = 0; step < endAt + 10; step++) {
+            taping.run(dice.nextLong(600 * MS, 3 * SECOND));
+            switch (step == endAt ? -1 : dice.nextInt(9)) {
+                case -1 -> taping.end(ann);
+                case 0, 1 -> taping.kill(dice.nextInt(2));
+                case 2 -> taping.storage.setDown(dice.nextBoolean());
+                case 3 -> taping.fillDisks(dice.nextBoolean());
+                case 4 -> ann.talking = step < endAt && !ann.talking;
+                case 5 -> taping.cluster.fleet().kill(bridges.get(dice.nextInt(bridges.size())));
+                default -> taping.cluster.layout().nodes().forEach(taping.cluster.fleet()::start);
+            }
+        }
+        taping.cluster.layout().nodes().forEach(taping.cluster.fleet()::start);
+        taping.storage.setDown(false);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        List<Long> kept = taping.captures(info);
+        assertThat(kept).isSorted().doesNotHaveDuplicates().isSubsetOf(taping.sent);
+        assertThat(info.file().whole() ? kept : taping.sent).isEqualTo(taping.sent);
+    }
+}
