@@ -42,7 +42,7 @@ public final class Encoder {
 
     /** When the block that was read just now was complete. Call it for every block, sent or not. */
     public long captureNs(long nowNs) {
-        return Math.min(nowNs, clock.startOf(BLOCK, nowNs));
+        return clock.startOf(BLOCK, nowNs);
     }
 
     public byte[] encode(short[] block) {

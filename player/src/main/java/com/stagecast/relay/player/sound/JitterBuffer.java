@@ -48,9 +48,8 @@ public final class JitterBuffer {
         dropExpired(nowNs);
         long dueNs = playout.schedule(frame, nowNs);
         if (dueNs != Playout.MISSED) {
-            long slackNs = SLACK_NS + clock.leadNs();
-            long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - slackNs - 2 * Stretch.TOLERANCE_NS;
-            waiting.add(new Waiting(frame, Math.min(dueNs + slackNs, latestNs)));
+            long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - clock.lagNs() - SLACK_NS - 2 * Stretch.TOLERANCE_NS;
+            waiting.add(new Waiting(frame, Math.min(dueNs + SLACK_NS, latestNs)));
         }
     }
 

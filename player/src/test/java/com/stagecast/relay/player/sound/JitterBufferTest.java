@@ -59,7 +59,7 @@ class JitterBufferTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 10, 14})
+    @ValueSource(ints = {4, 10, 14, 15, 20, 25})
     void aDeviceThatTakesManyBlocksAtOnceIsNotStarvedOnAnUnevenLink(int blocks) {
         send(1000, i -> (i % 13 == 3 ? 100 : 20) * MS);
         show.play(2 * SECOND, 10 * MS * blocks, blocks);
@@ -68,6 +68,28 @@ class JitterBufferTest {
         show.play(17 * SECOND, 10 * MS * blocks, blocks);
 
         assertThat(show.buffer.stats().concealedNs()).isEqualTo(learningNs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 20, 30})
+    void aBluetoothHeadsetThatTakes150MsOrMoreAtOnceHasNoFlawAfterItsFirstTwoSeconds(int blocks) {
+        send(1000, i -> (20 + random.nextInt(20)) * MS);
+
+        show.play(19 * SECOND, 10 * MS * blocks, blocks);
+
+        assertThat(show.flaws()).allMatch(block -> block < 200);
+        assertThat(show.longestDelayNs).isLessThan(Timing.MAX_AGE_NS);
+    }
+
+    @Test
+    void aDeviceThatFillsADeepBufferAtItsStartGetsTheUsualDelay() {
+        send(200, i -> 20 * MS);
+        show.play(10 * MS, 10 * MS, 14);
+
+        show.play(3 * SECOND);
+
+        assertThat(show.flaws()).isEmpty();
+        assertThat(show.longestDelayNs).isLessThan(110 * MS);
     }
 
     @Test
