@@ -336,6 +336,13 @@
   </build>
 
   <profiles>
+    <!-- Android's classes are a large download, so only the release and the linter build the library. -->
+    <profile>
+      <id>android</id>
+      <modules>
+        <module>android</module>
+      </modules>
+    </profile>
     <!-- The linter and the null checker triple the compile time, so only `./stagecast test lint` turns them on. -->
     <profile>
       <id>lint</id>

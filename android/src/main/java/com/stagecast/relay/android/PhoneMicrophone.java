@@ -1,0 +1,93 @@
+package com.stagecast.relay.android;
+
+import android.Manifest;
+import android.content.Context;
+import android.content.pm.PackageManager;
+import android.os.Handler;
+import android.os.Looper;
+import com.stagecast.relay.player.Microphone;
+import com.stagecast.relay.player.MicrophoneEvents;
+import com.stagecast.relay.player.TokenSource;
+import com.stagecast.relay.protocol.wire.Reason;
+
+/** A {@link Microphone} on the phone's input for calls, which follows the phone's network. Call it on the main thread, where its events come too. */
+public final class PhoneMicrophone implements AutoCloseable {
+    private final Handler main = new Handler(Looper.getMainLooper());
+    private final Microphone microphone;
+    private final NetworkWatch network;
+    private boolean closed;
+
+    private PhoneMicrophone(Context app, String url, TokenSource tokens, MicrophoneEvents events) {
+        microphone = Microphone.start(url, tokens, RecordInput::new, new Events(events));
+        network = new NetworkWatch(app, microphone::networkChanged);
+    }
+
+    /**
+     * Returns at once.
+     *
+     * @throws SecurityException if the user has not granted {@code RECORD_AUDIO}
+     * @throws IllegalArgumentException for a malformed URL
+     */
+    public static PhoneMicrophone start(Context context, String url, TokenSource tokens, MicrophoneEvents events) {
+        if (context.checkSelfPermission(Manifest.permission.RECORD_AUDIO) != PackageManager.PERMISSION_GRANTED) {
+            throw new SecurityException("Declare RECORD_AUDIO in the manifest, and ask the user for it first");
+        }
+        return new PhoneMicrophone(context.getApplicationContext(), url, tokens, events);
+    }
+
+    /** While it is muted it sends no sound, and keeps the floor. */
+    public void setMuted(boolean isMuted) {
+        microphone.setMuted(isMuted);
+    }
+
+    /** Returns at once. Nothing that is captured afterwards is sent, and no event follows. */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            microphone.setMuted(true);
+            network.stop();
+            new Thread(microphone::close, "stagecast-close").start();
+        }
+    }
+
+    /** Called on the microphone's thread. */
+    private final class Events implements MicrophoneEvents {
+        private final MicrophoneEvents application;
+
+        Events(MicrophoneEvents application) {
+            this.application = application;
+        }
+
+        @Override
+        public void onFloor(long grant) {
+            tell(() -> application.onFloor(grant));
+        }
+
+        @Override
+        public void onLanes(int connected) {
+            tell(() -> application.onLanes(connected));
+        }
+
+        @Override
+        public void onFailure(Exception cause) {
+            tell(() -> application.onFailure(cause));
+        }
+
+        @Override
+        public void onEnded(Reason reason) {
+            tell(() -> {
+                close();
+                application.onEnded(reason);
+            });
+        }
+
+        private void tell(Runnable event) {
+            main.post(() -> {
+                if (!closed) {
+                    event.run();
+                }
+            });
+        }
+    }
+}
