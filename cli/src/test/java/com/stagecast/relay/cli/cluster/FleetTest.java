@@ -1,5 +1,11 @@
 package com.stagecast.relay.cli.cluster;
 
+import java.util.ArrayList;
+import com.stagecast.relay.core.token.Claims;
+import java.time.Duration;
+import com.stagecast.relay.server.keys.FreshClaims;
+import java.util.List;
+import com.stagecast.relay.sdk.Listener;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.Build;
@@ -23,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @RealTime
 class FleetTest {
     private static final String CELL = "cell-1";
+    private static final int FIXED_SEATS = 3;
 
     @TempDir
     static Path folder;
@@ -45,7 +52,7 @@ class FleetTest {
     @BeforeAll
     static void up() throws IOException {
         terminal = new Terminal(folder);
-        terminal.ok("up", "--recorders", 0, "--cells", 1, "--voice-servers", 3, "--port", FreePorts.forNodes(6));
+        terminal.ok("up", "--recorders", 0, "--cells", 1, "--voice-servers", FIXED_SEATS, "--seats", 1, "--port", FreePorts.forNodes(6));
         api = terminal.dir.apiUrls().getFirst().toString();
     }
 
@@ -134,6 +141,30 @@ class FleetTest {
 
         assertThat(other.status()).isOne();
         assertThat(other.err()).contains("has not come back well", "should all run 0.9.0");
+    }
+
+    @Test
+    void sigtermMovesAJoinedServersListenersAwayAndTellsTheRegistry() throws Exception {
+        Server server = join(mint(3600));
+        terminal.run("room", "create", "final");
+        List<Listener> fans = new ArrayList<>();
+        try {
+            for (int i = 0; i < 2 * FIXED_SEATS; i++) {
+                String token = terminal.dir.minter().mint(FreshClaims.of("fan-" + i, "final", Claims.Access.LISTENER, Duration.ofHours(1)));
+                fans.add(Listener.join(terminal.dir.relayUrl(), token, _ -> {}));
+            }
+            Terminal.await("it has listeners", () -> server.metric("listeners") > 0);
+            Terminal.await("it says what the cell needs", () -> server.metric("cell_servers_wanted") >= 3);
+
+            server.process().destroy();
+
+            Terminal.await("it has stopped", () -> !server.process().isAlive());
+            assertThat(terminal.logOf(server.process())).contains("moves its listeners away first");
+            Terminal.await("no door names it", () -> terminal.joined().stream().allMatch(node -> node.drainByMs() != 0));
+        } finally {
+            fans.forEach(Listener::close);
+            Terminal.await("the room is gone", () -> terminal.run("room", "end", "final").err().contains("no room"));
+        }
     }
 
     private static void assertRefused(String why, String url, Path token, String cell, Object... more) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
     private final NavigableMap<String, Node> nodes = new TreeMap<>();
+    private final Map<String, Long> leavers = new TreeMap<>();
     private final NavigableMap<String, Cell> cells = new TreeMap<>();
     private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
@@ -123,8 +124,20 @@ public final class Catalog {
         return new Records(others, rooms.copy());
     }
 
+    /** A voice server that has said that it is leaving reads as draining. */
     public @Nullable Node node(String name) {
-        return nodes.get(name);
+        Node node = nodes.get(name);
+        Long byMs = leavers.isEmpty() ? null : leavers.get(name);
+        return node == null || byMs == null || (node.drainByMs() != 0 && node.drainByMs() < byMs) ? node : node.withDrain(byMs);
+    }
+
+    /** For a voice server, which hears from its peers by when they leave, or 0. That is part of no version, and needs no registry. */
+    public void setLeaving(String server, long byMs) {
+        if (byMs == 0) {
+            leavers.remove(server);
+        } else {
+            leavers.put(server, byMs);
+        }
     }
 
     public Collection<Node> nodes() {

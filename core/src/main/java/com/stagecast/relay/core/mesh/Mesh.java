@@ -72,6 +72,7 @@ public final class Mesh implements Machine {
     private boolean saidCaughtUp;
     private boolean saidBehind;
     private long pingAtNs;
+    private long leavesByMs;
 
     /** Reads one topic's messages. It checks {@link Link#role()} itself, and may throw {@link MalformedException}. */
     public interface Handler {
@@ -141,6 +142,13 @@ public final class Mesh implements Machine {
     /** Has a voice server keep links to the others of its cell as well. */
     public void dialVoiceServers() {
         nodesChanged |= dialedRoles.add(Role.VOICE);
+    }
+
+    /** Drains this voice server until its process ends. Its pings tell the others of its cell. */
+    public void leave(long byMs) {
+        leavesByMs = byMs;
+        catalog().setLeaving(context.self().name(), byMs);
+        links(Role.VOICE).forEach(this::ping);
     }
 
     /** The links to and from a role, whether up or not. The list does not change once returned. */
@@ -400,6 +408,9 @@ public final class Mesh implements Machine {
     }
 
     private void drop(Link link) {
+        if (link.role() == Role.VOICE) {
+            catalog().setLeaving(link.node(), 0);
+        }
         endSessions(link);
         calls.values().removeIf(call -> call.link() == link);
         links.remove(new Peer(link.node(), link.role(), link.isDialed()));
@@ -432,6 +443,9 @@ public final class Mesh implements Machine {
                 .varint(context.syncedVersion().getAsLong())
                 .varint(histories.own() + 1)
                 .choice(feed.touch());
+        if (role == Role.VOICE && link.role() == Role.VOICE) {
+            out.varint(leavesByMs);
+        }
         link.send(link.denials().write(role, link.role(), context.keys().denyList(), out));
     }
 
@@ -447,6 +461,9 @@ public final class Mesh implements Machine {
         link.remembers(in.varint());
         histories.onClaim(link, in.varint() - 1);
         link.claimsTouch(in.choice(Currency.Touch.values()));
+        if (role == Role.VOICE && link.role() == Role.VOICE) {
+            catalog().setLeaving(link.node(), in.varint());
+        }
         link.denials().read(link.role(), role, context.keys().denyList(), context.seeds(), in);
     }
 

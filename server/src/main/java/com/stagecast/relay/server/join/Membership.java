@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.join;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.stagecast.relay.api.wire.Enrolment;
@@ -39,10 +40,12 @@ public final class Membership implements KeySource, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final Duration JOIN_WITHIN = Duration.ofSeconds(30);
+    private static final Duration GOODBYE_WITHIN = Duration.ofSeconds(2);
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final CompletableFuture<Void> leaveIsKnown = new CompletableFuture<>();
     private final ScratchFolder folder;
     private final EnrolmentClient client;
     private final byte[] secret;
@@ -122,8 +125,12 @@ public final class Membership implements KeySource, AutoCloseable {
         return "the identity from the registry";
     }
 
+    /** A server that is leaving first gives the registry a moment to hear of it, so that no other cell's door names it. */
     @Override
     public void close() throws IOException {
+        if (phase.get() == Joiners.Phase.LEAVING) {
+            CompletableFuture.anyOf(leaveIsKnown, failure).completeOnTimeout(null, GOODBYE_WITHIN.toMillis(), TimeUnit.MILLISECONDS).join();
+        }
         renewer.interrupt();
         client.close();
         folder.close();
@@ -177,6 +184,9 @@ public final class Membership implements KeySource, AutoCloseable {
     private void renew(Joiners.Phase now) throws IOException, InterruptedException {
         Enrolment.Grant next = send(now);
         known = next.starting() && now == Joiners.Phase.SERVING ? Joiners.Phase.STARTING : now;
+        if (now == Joiners.Phase.LEAVING) {
+            leaveIsKnown.complete(null);
+        }
         if (next.equals(grant)) {
             return;
         }

@@ -17,7 +17,7 @@ final class Departure {
     private static final long UNKNOWN = -1;
 
     /** A voice server takes this long after its deadline to tell every listener who is left. */
-    private static final long GOODBYES_MS = 600;
+    static final long GOODBYES_MS = 600;
 
     private final String name;
     private final LongSupplier startedMs;

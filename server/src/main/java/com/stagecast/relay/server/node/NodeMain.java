@@ -46,7 +46,11 @@ public final class NodeMain {
     }
 
     private static void run(RunningNode node, String name) throws IOException {
-        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+        Runnable stop = () -> {
+            node.leave();
+            node.close();
+        };
+        Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
         if (CompletableFuture.anyOf(node.failure(), node.drained()).join() instanceof Throwable cause) {
             throw new IOException(name + " cannot go on: " + cause, cause);
         }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.media.roster.Demand;
+import com.stagecast.relay.media.voice.Leaving;
 import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.control.cell.RoomServer;
@@ -67,6 +69,8 @@ public final class RunningNode implements AutoCloseable {
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private final CompletableFuture<Void> toldToLeave = new CompletableFuture<>();
+    private final CompletableFuture<Void> hasLeft = new CompletableFuture<>();
     private final Health health = new Health();
     private final ClusterDir dir;
     private final EdgeUrls edgeUrls;
@@ -124,10 +128,12 @@ public final class RunningNode implements AutoCloseable {
             String unknown = "the registry has yet to hear that it is ready";
             node.health.readyWhen(unknown, () -> member.knownPhase() != Joiners.Phase.STARTING);
             start(node);
-            member.follow(() ->
-                    List.of(unknown).containsAll(node.whyNotReady()) || member.knownPhase() == Joiners.Phase.SERVING
-                            ? Joiners.Phase.SERVING
-                            : Joiners.Phase.STARTING);
+            member.follow(() -> {
+                if (node.toldToLeave.isDone()) {
+                    return Joiners.Phase.LEAVING;
+                }
+                return List.of(unknown).containsAll(node.whyNotReady()) ? Joiners.Phase.SERVING : member.knownPhase();
+            });
             return node;
         } catch (IOException | RuntimeException e) {
             member.close();
@@ -163,6 +169,19 @@ public final class RunningNode implements AutoCloseable {
     /** Completes when a drain of this node has reached its deadline, and nothing needs the node any more. */
     public CompletableFuture<Void> drained() {
         return drained;
+    }
+
+    /** Moves a voice server's listeners to the others, and returns once they have gone, or at the drain's deadline. */
+    public void leave() {
+        if (config.node().has(Role.VOICE) && !failure.isDone() && !drained.isDone()) {
+            LOG.info("{} is told to stop, and moves its listeners away first", config.name());
+            health.readyWhen("voice is leaving", () -> false);
+            toldToLeave.complete(null);
+            CompletableFuture.anyOf(hasLeft, failure)
+                    .completeOnTimeout(null, Node.LEAVES_WITHIN_MS + Departure.GOODBYES_MS, TimeUnit.MILLISECONDS)
+                    .join();
+            LOG.info("{} stops{}", config.name(), hasLeft.isDone() ? "" : ", and cuts off those who could not move");
+        }
     }
 
     @Override
@@ -223,6 +242,7 @@ public final class RunningNode implements AutoCloseable {
                     warmUp(role, loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
                     watchDrain(role, loop, voice.machine().mesh());
+                    watchFleet(loop, voice);
                     serveEdges(loop, voice);
                     startCanary(voice);
                 }
@@ -281,6 +301,22 @@ public final class RunningNode implements AutoCloseable {
         };
         var _ = timer("departure")
                 .scheduleWithFixedDelay(() -> loop.post(look), 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void watchFleet(MachineLoop loop, Started<VoiceServer> voice) {
+        ScheduledExecutorService timer = timer("fleet");
+        VoiceServer server = voice.machine();
+        Runnable measure = () -> Demand.of(server.peers(), server.mesh().catalog(), config.node().cell()).show(loop.counters());
+        var _ = timer.scheduleWithFixedDelay(() -> loop.post(measure), 1, 1, TimeUnit.SECONDS);
+        var _ = toldToLeave.thenRunAsync(() -> {
+            Leaving leaving = new Leaving(voice.context(), server);
+            Runnable look = () -> {
+                if (leaving.isOver()) {
+                    hasLeft.complete(null);
+                }
+            };
+            var _ = timer.scheduleWithFixedDelay(() -> loop.post(look), Leaving.LOOK_EVERY_NS, Leaving.LOOK_EVERY_NS, TimeUnit.NANOSECONDS);
+        }, loop::post);
     }
 
     private ScheduledExecutorService timer(String name) {

@@ -17,6 +17,8 @@ public final class Rules {
     private final Catalog catalog;
     private final ClusterClock clock;
     private final Node seed;
+    private long seenDrainByMs;
+    private long halfOverMs;
 
     public Rules(Catalog catalog, ClusterClock clock, Node seed) {
         this.clock = clock;
@@ -40,7 +42,21 @@ public final class Rules {
     /** Whether the room's listeners have to go to another cell. */
     boolean mustLeaveCell(long roomId) {
         Room room = catalog.room(roomId);
-        return cellDrainByMs() != 0 || (room != null && !room.allows(seed.cell()));
+        return cellDrainByMs() != 0 || (room != null && (!room.allows(seed.cell()) || (isDrainHalfOver() && hasOtherCell(room))));
+    }
+
+    /** Whoever is still here by then has found no place in the cell, not even in a reserve. */
+    private boolean isDrainHalfOver() {
+        long byMs = self().drainByMs();
+        if (byMs != seenDrainByMs) {
+            seenDrainByMs = byMs;
+            halfOverMs = (clock.nowMs() + byMs) / 2;
+        }
+        return byMs != 0 && clock.nowMs() >= halfOverMs;
+    }
+
+    private boolean hasOtherCell(Room room) {
+        return catalog.cells().stream().anyMatch(cell -> !cell.name().equals(seed.cell()) && cell.drainByMs() == 0 && room.allows(cell.name()));
     }
 
     /** Why a newcomer cannot have a session here, or null if it can. */
