@@ -1,22 +1,22 @@
 package com.stagecast.relay.cli.cluster;
 
-import java.util.ArrayList;
-import com.stagecast.relay.core.token.Claims;
-import java.time.Duration;
-import com.stagecast.relay.server.keys.FreshClaims;
-import java.util.List;
-import com.stagecast.relay.sdk.Listener;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.Build;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.server.join.JoinToken;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -52,7 +52,18 @@ class FleetTest {
     @BeforeAll
     static void up() throws IOException {
         terminal = new Terminal(folder);
-        terminal.ok("up", "--recorders", 0, "--cells", 1, "--voice-servers", FIXED_SEATS, "--seats", 1, "--port", FreePorts.forNodes(6));
+        terminal.ok(
+                "up",
+                "--recorders",
+                0,
+                "--cells",
+                1,
+                "--voice-servers",
+                FIXED_SEATS,
+                "--seats",
+                1,
+                "--port",
+                FreePorts.forNodes(6));
         api = terminal.dir.apiUrls().getFirst().toString();
     }
 
@@ -150,7 +161,9 @@ class FleetTest {
         List<Listener> fans = new ArrayList<>();
         try {
             for (int i = 0; i < 2 * FIXED_SEATS; i++) {
-                String token = terminal.dir.minter().mint(FreshClaims.of("fan-" + i, "final", Claims.Access.LISTENER, Duration.ofHours(1)));
+                String token = terminal.dir
+                        .minter()
+                        .mint(FreshClaims.of("fan-" + i, "final", Claims.Access.LISTENER, Duration.ofHours(1)));
                 fans.add(Listener.join(terminal.dir.relayUrl(), token, _ -> {}));
             }
             Terminal.await("it has listeners", () -> server.metric("listeners") > 0);
@@ -160,10 +173,13 @@ class FleetTest {
 
             Terminal.await("it has stopped", () -> !server.process().isAlive());
             assertThat(terminal.logOf(server.process())).contains("moves its listeners away first");
-            Terminal.await("no door names it", () -> terminal.joined().stream().allMatch(node -> node.drainByMs() != 0));
+            Terminal.await(
+                    "no door names it", () -> terminal.joined().stream().allMatch(node -> node.drainByMs() != 0));
         } finally {
             fans.forEach(Listener::close);
-            Terminal.await("the room is gone", () -> terminal.run("room", "end", "final").err().contains("no room"));
+            Terminal.await(
+                    "the room is gone",
+                    () -> terminal.run("room", "end", "final").err().contains("no room"));
         }
     }
 

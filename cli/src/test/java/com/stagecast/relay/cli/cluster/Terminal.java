@@ -50,15 +50,17 @@ final class Terminal implements AutoCloseable {
     }
 
     Process start(Object... words) throws IOException {
-        Path log = Files.createTempFile(dir.path(), "node", ".log");
-        Process process = Jvm.LIGHT
-                .running(Main.class)
-                .owned()
-                .with("-Djava.io.tmpdir=" + dir.path())
-                .builder(arguments(words))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+        return start(stagecast().builder(arguments(words)));
+    }
+
+    Jvm stagecast() {
+        return Jvm.LIGHT.running(Main.class).owned().with("-Djava.io.tmpdir=" + dir.path());
+    }
+
+    Process start(ProcessBuilder builder) throws IOException {
+        Path log = Files.createTempFile(dir.path(), "process", ".log");
+        Process process =
+                builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
         logs.put(process, log);
         return process;
     }

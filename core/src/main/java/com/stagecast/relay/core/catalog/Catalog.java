@@ -128,7 +128,9 @@ public final class Catalog {
     public @Nullable Node node(String name) {
         Node node = nodes.get(name);
         Long byMs = leavers.isEmpty() ? null : leavers.get(name);
-        return node == null || byMs == null || (node.drainByMs() != 0 && node.drainByMs() < byMs) ? node : node.withDrain(byMs);
+        return node == null || byMs == null || (node.drainByMs() != 0 && node.drainByMs() < byMs)
+                ? node
+                : node.withDrain(byMs);
     }
 
     /** For a voice server, which hears from its peers by when they leave, or 0. That is part of no version, and needs no registry. */

@@ -1,16 +1,16 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.catalog.Catalog;
-import java.util.stream.Collectors;
-import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.catalog.Machines;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import com.stagecast.relay.core.catalog.Machines;
 import java.util.Map;
-import com.stagecast.relay.core.catalog.Node;
 import java.util.Objects;
-import com.stagecast.relay.protocol.wire.Role;
+import java.util.stream.Collectors;
 
 /**
  * How many voice servers a cell should have, for an autoscaler. Each of its servers works that out from the others' reports.
@@ -33,7 +33,8 @@ public record Demand(int servers, int joinedServers) {
                 .sum();
         Map<Boolean, LongSummaryStatistics> seats = live.stream()
                 .filter(server -> Joined.isName(server.name()) || server.drainByMs() == 0)
-                .collect(Collectors.partitioningBy(server -> Joined.isName(server.name()), Collectors.summarizingLong(Node::seats)));
+                .collect(Collectors.partitioningBy(
+                        server -> Joined.isName(server.name()), Collectors.summarizingLong(Node::seats)));
         LongSummaryStatistics fixed = Objects.requireNonNull(seats.get(false));
         LongSummaryStatistics joined = Objects.requireNonNull(seats.get(true));
         double seatsOfNext = Math.max(1, (joined.getCount() > 0 ? joined : fixed).getAverage());

@@ -1,11 +1,11 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import java.util.Map;
-import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.core.directory.Vitals;
 
 /**
  * The drain of a voice server that has been told to stop. It needs no registry, and leaves no record there, so the server takes
@@ -15,7 +15,8 @@ public final class Leaving {
     public static final long LOOK_EVERY_NS = 100 * Timing.MS;
 
     /** Those who would miss it: its listeners, those whose own server may be leaving too, and speakers on air. */
-    private static final List<String> DEPENDANTS = List.of("joining", "listeners", "standbys", "whep_standing_by", Vitals.ON_AIR_GAUGE);
+    private static final List<String> DEPENDANTS =
+            List.of("joining", "listeners", "standbys", "whep_standing_by", Vitals.ON_AIR_GAUGE);
 
     private final NodeContext context;
     private final VoiceServer voice;

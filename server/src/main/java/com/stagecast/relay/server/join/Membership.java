@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.join;
 
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.stagecast.relay.api.wire.Enrolment;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,7 +129,9 @@ public final class Membership implements KeySource, AutoCloseable {
     @Override
     public void close() throws IOException {
         if (phase.get() == Joiners.Phase.LEAVING) {
-            CompletableFuture.anyOf(leaveIsKnown, failure).completeOnTimeout(null, GOODBYE_WITHIN.toMillis(), TimeUnit.MILLISECONDS).join();
+            CompletableFuture.anyOf(leaveIsKnown, failure)
+                    .completeOnTimeout(null, GOODBYE_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
         }
         renewer.interrupt();
         client.close();

@@ -1,7 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import com.stagecast.relay.media.roster.Demand;
-import com.stagecast.relay.media.voice.Leaving;
 import com.stagecast.relay.api.ApiServer;
 import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.control.cell.RoomServer;
@@ -22,7 +20,9 @@ import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.host.send.ShortestPath;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.roster.Demand;
 import com.stagecast.relay.media.stream.Homecoming;
+import com.stagecast.relay.media.voice.Leaving;
 import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.mixer.Mixers;
@@ -306,17 +306,22 @@ public final class RunningNode implements AutoCloseable {
     private void watchFleet(MachineLoop loop, Started<VoiceServer> voice) {
         ScheduledExecutorService timer = timer("fleet");
         VoiceServer server = voice.machine();
-        Runnable measure = () -> Demand.of(server.peers(), server.mesh().catalog(), config.node().cell()).show(loop.counters());
+        Runnable measure = () -> Demand.of(
+                        server.peers(), server.mesh().catalog(), config.node().cell())
+                .show(loop.counters());
         var _ = timer.scheduleWithFixedDelay(() -> loop.post(measure), 1, 1, TimeUnit.SECONDS);
-        var _ = toldToLeave.thenRunAsync(() -> {
-            Leaving leaving = new Leaving(voice.context(), server);
-            Runnable look = () -> {
-                if (leaving.isOver()) {
-                    hasLeft.complete(null);
-                }
-            };
-            var _ = timer.scheduleWithFixedDelay(() -> loop.post(look), Leaving.LOOK_EVERY_NS, Leaving.LOOK_EVERY_NS, TimeUnit.NANOSECONDS);
-        }, loop::post);
+        var _ = toldToLeave.thenRunAsync(
+                () -> {
+                    Leaving leaving = new Leaving(voice.context(), server);
+                    Runnable look = () -> {
+                        if (leaving.isOver()) {
+                            hasLeft.complete(null);
+                        }
+                    };
+                    var _ = timer.scheduleWithFixedDelay(
+                            () -> loop.post(look), Leaving.LOOK_EVERY_NS, Leaving.LOOK_EVERY_NS, TimeUnit.NANOSECONDS);
+                },
+                loop::post);
     }
 
     private ScheduledExecutorService timer(String name) {

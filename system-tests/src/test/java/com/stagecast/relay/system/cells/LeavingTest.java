@@ -1,22 +1,23 @@
 package com.stagecast.relay.system.cells;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.media.roster.Demand;
 import com.stagecast.relay.media.voice.Leaving;
-import java.util.List;
-import com.stagecast.relay.core.catalog.Node;
-import org.junit.jupiter.params.ParameterizedTest;
+import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.sdk.listen.Seating;
-import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.sim.World;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import com.stagecast.relay.media.voice.VoiceServer;
-import com.stagecast.relay.sim.World;
-import static org.assertj.core.api.Assertions.assertThat;
-import static com.stagecast.relay.protocol.wire.Timing.SECOND;
-import static com.stagecast.relay.protocol.wire.Timing.MS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Voice servers that get SIGTERM, and whose processes end as soon as their drains allow. */
 class LeavingTest {
@@ -42,7 +43,9 @@ class LeavingTest {
         Show show = new Show(Scale.of(2, 3, 100), 1);
         List<Show.Fan> fans = show.seat(100, ONE);
         Node server = show.serverOf(fans.getFirst());
-        List<Node> control = Stream.concat(show.nodes(Role.REGISTRY, "").stream(), show.nodes(Role.DIRECTORY, ONE).stream()).toList();
+        List<Node> control = Stream.concat(
+                        show.nodes(Role.REGISTRY, "").stream(), show.nodes(Role.DIRECTORY, ONE).stream())
+                .toList();
         control.forEach(show.cluster.fleet()::kill);
 
         assertThat(terminate(show, List.of(server), 0)).isLessThan(5 * SECOND);
@@ -111,10 +114,19 @@ class LeavingTest {
         long startNs = world.nowNs();
         for (int i = 0; i < servers.size(); i++) {
             SimNode node = show.cluster.node(servers.get(i).name());
-            world.after(i * apartNs, () -> node.process().post(() -> endWhenOver(show, node, new Leaving(node.context(), node.machine(VoiceServer.class)))));
+            world.after(
+                    i * apartNs,
+                    () -> node.process()
+                            .post(() -> endWhenOver(
+                                    show, node, new Leaving(node.context(), node.machine(VoiceServer.class)))));
         }
-        world.runUntil(() -> servers.stream().noneMatch(server -> show.cluster.node(server.name()).isAlive()), Node.LEAVES_WITHIN_MS * MS);
-        servers.stream().filter(server -> show.cluster.node(server.name()).isAlive()).forEach(show.cluster.fleet()::kill);
+        world.runUntil(
+                () -> servers.stream()
+                        .noneMatch(server -> show.cluster.node(server.name()).isAlive()),
+                Node.LEAVES_WITHIN_MS * MS);
+        servers.stream()
+                .filter(server -> show.cluster.node(server.name()).isAlive())
+                .forEach(show.cluster.fleet()::kill);
         return world.nowNs() - startNs;
     }
 

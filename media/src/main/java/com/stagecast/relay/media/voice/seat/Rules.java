@@ -42,7 +42,8 @@ public final class Rules {
     /** Whether the room's listeners have to go to another cell. */
     boolean mustLeaveCell(long roomId) {
         Room room = catalog.room(roomId);
-        return cellDrainByMs() != 0 || (room != null && (!room.allows(seed.cell()) || (isDrainHalfOver() && hasOtherCell(room))));
+        return cellDrainByMs() != 0
+                || (room != null && (!room.allows(seed.cell()) || (isDrainHalfOver() && hasOtherCell(room))));
     }
 
     /** Whoever is still here by then has found no place in the cell, not even in a reserve. */
@@ -56,7 +57,9 @@ public final class Rules {
     }
 
     private boolean hasOtherCell(Room room) {
-        return catalog.cells().stream().anyMatch(cell -> !cell.name().equals(seed.cell()) && cell.drainByMs() == 0 && room.allows(cell.name()));
+        return catalog.cells().stream()
+                .anyMatch(
+                        cell -> !cell.name().equals(seed.cell()) && cell.drainByMs() == 0 && room.allows(cell.name()));
     }
 
     /** Why a newcomer cannot have a session here, or null if it can. */

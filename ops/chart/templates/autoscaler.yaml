@@ -1,0 +1,27 @@
+{{- if .Values.autoscaling.enabled }}
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata:
+  name: {{ .Release.Name }}-voice
+  labels: {{- include "stagecast.labels" . | nindent 4 }}
+spec:
+  scaleTargetRef: { apiVersion: apps/v1, kind: Deployment, name: {{ .Release.Name }}-voice }
+  minReplicas: {{ int .Values.autoscaling.minReplicas }}
+  maxReplicas: {{ int .Values.autoscaling.maxReplicas }}
+  metrics:
+    # The metric is a number of servers, so each pod stands for 1 of it.
+    - type: External
+      external:
+        metric:
+          name: stagecast_cell_joined_servers_wanted
+          selector:
+            matchLabels: { cell: {{ .Values.cell | quote }} }
+        target: { type: AverageValue, averageValue: "1" }
+  behavior:
+    scaleUp:
+      policies: [{ type: Pods, value: {{ int .Values.autoscaling.maxReplicas }}, periodSeconds: 15 }]
+    # An audience that leaves for a break comes back.
+    scaleDown:
+      stabilizationWindowSeconds: 900
+      policies: [{ type: Percent, value: 25, periodSeconds: 60 }]
+{{- end }}
