@@ -4,6 +4,7 @@
  *
  * It takes from handoff.pml that a promise is asked for only once every new lease carries its notice, and has one lane too.
  * A message arrives at once, later, again or never; one that tells of a wait is shortest when it arrives at once.
+ * The first notice may have a cue. A broker reads that by its wall clock, so here it may lie ahead at any moment, or not.
  * A run is one leader's barrier for one notice. With LEADERS 2 there is no second grant, and both run the first notice.
  * FAULT plants one of the mistakes below; tools/model/run tries them all.
  */
@@ -18,7 +19,8 @@
 #define WAIT_IS_FORGOTTEN 8      /* a notice that is overtaken passes at once */
 #define TURN_OUTLIVES_RESTART 9  /* a broker with no lease at the second notice keeps the turn in between */
 #define COUNTS_DOWN_TOO_SOON 10  /* a broker is told the wait before the other lane's promise is in it */
-#define NEVER_IN_BETWEEN 11      /* no fault: it asserts that the speaker in between is never heard under a moved deadline */
+#define CUE_MOVES_A_PROMISE 11   /* a deadline follows the cue after it has been promised */
+#define NEVER_IN_BETWEEN 12      /* no fault: it asserts that the speaker in between is never heard under a moved deadline */
 
 #define AGE 2
 #define FOR 3
@@ -45,7 +47,7 @@ byte passesIn = NONE;     /* until a leader may pass the first notice */
 byte playable[2];         /* for how long something of each speaker's can still be played */
 byte playableElsewhere;   /* the same for the holder in the other lane */
 byte betweenIn = NONE, lastIn = NONE; /* until the other lane may start each successor */
-bit betweenPlayed, restarted;
+bit betweenPlayed, restarted, cueIsAhead;
 
 /* The broker, and its two turns. A turn with fence 0 does not exist, and one with NONE is under no notice. */
 byte version, admitted;
@@ -62,11 +64,12 @@ bit fixed[3];
 #define MAY_ASK(r) (r < (LEADERS == 2 -> 2 : 3) && bound >= NOTICE_OF(r))
 #define IS_CLOSED(t, r) (fence[t] > 0 && fence[t] <= NOTICE_OF(r))
 
+#define FIRST_DEADLINE(r) (cueIsAhead && NOTICE_OF(r) == FIRST -> FOR : admitted)
 #define CLOSE(t, r) \
   if \
   :: IS_CLOSED(t, r) && !(FAULT == CLOSES_ONLY_OPEN_TURNS && t == BETWEEN && opensIn > 0) -> \
        promisedTo[t] = (deadline[t] == NONE || promisedTo[t] == r || FAULT == ANY_RUN_MOVES -> r : NONE); \
-       deadline[t] = (deadline[t] == NONE -> admitted : deadline[t]); \
+       deadline[t] = (deadline[t] == NONE || (FAULT == CUE_MOVES_A_PROMISE && cueIsAhead) -> FIRST_DEADLINE(r) : deadline[t]); \
        deadline[t] = (promisedTo[t] == r -> MAX(deadline[t], moveTo[r]) : deadline[t]) \
   :: else \
   fi
@@ -117,6 +120,7 @@ active proctype world() {
   :: d_step { bound < committed -> bound = committed }
   :: d_step { lease = version >= bound }
   :: d_step { lease = 0 }
+  :: d_step { cueIsAhead = !cueIsAhead }
 
   :: d_step { version < committed -> version++;
        if

@@ -52,6 +52,8 @@ final class Airtime {
         final long grant;
         boolean open;
         long opensAtNs = NEVER;
+        boolean told;
+        long tellAtNs = NEVER;
         long fence = NEVER;
         long deadlineNs = NEVER;
         long silentEverywhereAtNs = NEVER;
@@ -112,11 +114,22 @@ final class Airtime {
                     catalog.version(),
                     room.floor().isHeldBy(speaker) ? room.floor().grant() : 0);
         }
-        Turn turn = onAir(room);
+        Turn turn = toldOrOnAir(room, speaker);
         return turn == null
                 ? new Standing(0, 0)
                 : new Standing(
                         Math.min(catalog.version(), turn.fence - 1), turn.speaker.equals(speaker) ? turn.grant : 0);
+    }
+
+    /** A successor is told of its turn a round trip early, so that its first frame arrives as the turn opens. */
+    void onRoundTrip(long room, String speaker, long roundTripNs) {
+        for (Turn turn : turnsOf(room)) {
+            if (turn.opensAtNs != NEVER && turn.speaker.equals(speaker)) {
+                long atNs = turn.opensAtNs - roundTripNs;
+                turn.tellAtNs = turn.tellAtNs == NEVER ? atNs : Math.max(turn.tellAtNs, atNs);
+                openAtNs = Math.min(openAtNs, turn.tellAtNs);
+            }
+        }
     }
 
     /** Whom the room's listeners are waiting to hear. */
@@ -221,14 +234,18 @@ final class Airtime {
                         && (turn.offeredNs > Math.max(turn.promisedNs, recentNs) || env.nowNs() >= turn.opensAtNs));
     }
 
-    /** Names each room in which a successor's turn has come, and returns when to call again. */
+    /** Names each room in which a successor's turn has come, or is to be told of, and returns when to call again. */
     long onTick(LongConsumer opened) {
         long now = env.nowNs();
         if (now >= openAtNs) {
             openAtNs = NEVER;
             byRoom.forEach((room, turns) -> turns.forEach(turn -> {
                 if (now < turn.opensAtNs) {
-                    openAtNs = Math.min(openAtNs, turn.opensAtNs);
+                    if (!turn.told && now >= turn.tellAtNs) {
+                        turn.told = true;
+                        opened.accept(room);
+                    }
+                    openAtNs = Math.min(openAtNs, Math.min(turn.opensAtNs, turn.told ? NEVER : turn.tellAtNs));
                 } else if (now < turn.deadlineNs) {
                     turn.open = true;
                     turn.opensAtNs = NEVER;
@@ -299,6 +316,15 @@ final class Airtime {
                     old -> (!old.open && old.deadlineNs == NEVER) || old.deadlineNs < env.nowNs() - Timing.MAX_AGE_NS);
             turns.add(turn);
         }
+    }
+
+    private @Nullable Turn toldOrOnAir(Room room, String speaker) {
+        for (Turn turn : turnsOf(room.id()).reversed()) {
+            if (turn.open || (turn.told && turn.opensAtNs < turn.deadlineNs && turn.speaker.equals(speaker))) {
+                return turn;
+            }
+        }
+        return null;
     }
 
     private @Nullable Turn onAir(Room room) {

@@ -170,6 +170,9 @@ final class Statuses {
         microphone.isVoice = room.stageWithFloor().voice(microphone.speaker) != null;
         microphone.patienceNs = hasOrGetsTheFloor ? Triage.patienceNs(room, sizes) : Triage.WITHOUT_FLOOR_NS;
         connection.flow.patienceNs = microphone.patienceNs;
+        if (hasOrGetsTheFloor && connection.clock.isKnown()) {
+            airtime.onRoundTrip(room.id(), microphone.speaker, connection.clock.bestRttNs());
+        }
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
                 env.nowNs(),
