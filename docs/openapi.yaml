@@ -105,6 +105,7 @@ paths:
               required: [speaker]
               properties:
                 speaker: { type: string, description: The `sub` of the speaker's token. }
+                cue_ms: { type: integer, minimum: 0, maximum: 5000, default: 0, description: "Tell both speakers and answer now, and change the floor this much later." }
                 expected_grant: { $ref: "#/components/schemas/ExpectedGrant" }
       responses:
         "200": { $ref: "#/components/responses/Room" }
@@ -701,6 +702,7 @@ components:
             grant: { type: integer, description: Rises whenever the floor changes hands. }
             speaker: { type: string, description: Empty if the floor is free. }
             pending: { type: boolean, description: "The barrier has yet to pass. After a grant, the last holder may still be heard." }
+        cue_at_ms: { type: integer, description: "The Unix time at which a cued hand-off changes the floor, or 0." }
         recording: { type: integer, description: "The id of the recording that is running, or 0." }
         slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
         stage: { type: array, items: { $ref: "#/components/schemas/StageVoice" }, description: "The voices, while the floor's speaker is `@stage`." }
@@ -711,6 +713,7 @@ components:
       additionalProperties: false
       properties:
         participant: { type: string, description: The `sub` of the speaker's token. }
+                cue_ms: { type: integer, minimum: 0, maximum: 5000, default: 0, description: "Tell both speakers and answer now, and change the floor this much later." }
         gain_db: { type: integer, minimum: -60, maximum: 20, default: 0 }
         muted: { type: boolean, default: false }
 

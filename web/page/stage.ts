@@ -20,7 +20,9 @@ export function listenersHeadline({ speaker, speakerState, handOff, grant }: Sta
 }
 
 export function speakersHeadline(status: Status): Headline {
-  if (status.onAir) return { words: "You are on air" };
+  const seconds = Math.ceil((status.handOff?.inMs ?? 0) / 1000);
+  if (status.onAir) return { words: seconds ? `You are on air for ${seconds} s more` : "You are on air" };
+  if (seconds && status.handOff?.speaker === status.participant) return { words: `You go on air in ${seconds} s` };
   if (status.late) return { words: "You may be on air" };
   return { words: status.speaker === status.participant ? "You are not on air" : "Waiting for the floor…" };
 }

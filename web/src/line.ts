@@ -23,8 +23,11 @@ export interface Status {
   speaker: string;
   /** The number of the floor's present grant, which rises with each change. It is 0 during a hand-off. */
   grant: number;
-  /** During a hand-off: the grant that is to come, and its holder, who is empty if the floor is being freed. */
-  handOff?: { grant: number; speaker: string };
+  /**
+   * During a hand-off: the grant that is to come, and its holder, who is empty if the floor is being freed.
+   * If the hand-off was cued, `inMs` is the time left until the floor changes.
+   */
+  handOff?: { grant: number; speaker: string; inMs?: number };
   /** For a listener: whether the holder is connected, so that a silence is their own, or is lost. */
   speakerState: "connected" | "lost" | "none" | "unknown";
   /** How old the room's last frame was when it left the server. */

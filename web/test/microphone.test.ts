@@ -220,3 +220,15 @@ test("somebody who takes the floor while the registry has no majority gets it af
   await signal("SIGCONT");
   await max.sees(ON_AIR, 40_000);
 });
+
+test("a holder sees the countdown of a cued hand-off, and loses the floor at its end", async (t) => {
+  const name = await studio.room();
+  const token = await studio.cluster.token(name, "guest", "speaker");
+  const page = `${await studio.cluster.url(NODE)}/#token=${token}`;
+  const zoe = await onAir(await Visitor.open(t, studio.browser, page, "Zoë"));
+  await Promise.all([
+    zoe.sees(/You are on air for [1-5] s more/, 40_000),
+    studio.cluster.run("floor", "grant", name, "max", "--cue-ms", "5000"),
+  ]);
+  await zoe.sees(/has the floor now/);
+});

@@ -2,6 +2,7 @@ package com.stagecast.relay.player;
 
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -105,6 +106,11 @@ public final class Microphone implements AutoCloseable {
 
         Events(boolean isRenewal) {
             mayRenew = !isRenewal;
+        }
+
+        @Override
+        public void onCue(Cue cue, long atNs) {
+            control.post(() -> events.onCue(cue, atNs));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -88,6 +89,11 @@ abstract class Callbacks {
 
         OfSpeaker(SpeakerEvents application) {
             this.application = application;
+        }
+
+        @Override
+        public void onCue(Cue cue, long atNs) {
+            call("onCue", () -> application.onCue(cue, atNs));
         }
 
         @Override

@@ -37,7 +37,7 @@ public final class Endpoints {
                     .withDefaults(Map.of("expected_id", Write.EndRoom.ANY_ID)),
             Endpoint.of("PUT /v1/rooms/{room}/cells", Write.AssignCells.class, RoomInfo.class),
             Endpoint.of("PUT /v1/rooms/{room}/floor", Write.GrantFloor.class, RoomInfo.class)
-                    .withDefaults(ANY_GRANT),
+                    .withDefaults(Map.of("expected_grant", Write.ANY_GRANT, "cue_ms", 0)),
             Endpoint.of("DELETE /v1/rooms/{room}/floor", Write.RevokeFloor.class, RoomInfo.class)
                     .withDefaults(ANY_GRANT),
             Endpoint.of("PUT /v1/rooms/{room}/stage", Write.SetStage.class, RoomInfo.class)

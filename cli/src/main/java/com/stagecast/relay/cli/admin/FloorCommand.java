@@ -23,9 +23,15 @@ public final class FloorCommand {
             @Mixin Api api,
             @Mixin Condition condition,
             @Parameters(paramLabel = "ROOM") String room,
-            @Parameters(paramLabel = "SPEAKER") String speaker)
+            @Parameters(paramLabel = "SPEAKER") String speaker,
+            @Option(
+                            names = "--cue-ms",
+                            paramLabel = "MS",
+                            description =
+                                    "Tell both speakers and return now, and change the floor this much later (up to 5000).")
+                    long cueMs)
             throws IOException {
-        api.run(new Write.GrantFloor(room, speaker, condition.expectedGrant));
+        api.run(new Write.GrantFloor(room, speaker, condition.expectedGrant, cueMs));
     }
 
     @Command(description = "List a room's connected speakers, with or without the floor.")

@@ -2,6 +2,7 @@ package com.stagecast.relay.control.ops;
 
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.protocol.name.Names;
@@ -98,8 +99,13 @@ public final class RequestChecks {
             case Write.StartRecording w -> new Write.StartRecording(Names.room(w.room()));
             case Write.StopRecording w -> new Write.StopRecording(Names.room(w.room()));
             case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
-            case Write.GrantFloor w ->
-                new Write.GrantFloor(Names.room(w.room()), person(w.speaker()), grant(w.expectedGrant()));
+            case Write.GrantFloor w -> {
+                require(
+                        w.cueMs() >= 0 && w.cueMs() <= Notice.MAX_CUE_MS,
+                        "a cue is from 0 to " + Notice.MAX_CUE_MS + " ms ahead");
+                yield new Write.GrantFloor(
+                        Names.room(w.room()), person(w.speaker()), grant(w.expectedGrant()), w.cueMs());
+            }
             case Write.SetStage w ->
                 new Write.SetStage(Names.room(w.room()), voices(w.voices()), grant(w.expectedGrant()));
             case Write.RevokeFloor w -> new Write.RevokeFloor(Names.room(w.room()), grant(w.expectedGrant()));

@@ -13,6 +13,7 @@ public record RoomInfo(
         Handoff handoff,
         Tier tier,
         Floor floor,
+        long cueAtMs,
         long recording,
         List<Integer> slots,
         List<StageVoice> stage) {
@@ -30,6 +31,7 @@ public record RoomInfo(
                 room.fastHandoff() ? Handoff.FAST : Handoff.BARRIER,
                 room.tier(),
                 room.floor(),
+                room.notice().cueAtMs(),
                 room.options().recording(),
                 List.of(room.slotA(), room.slotB()),
                 room.stageWithFloor().voices().stream()

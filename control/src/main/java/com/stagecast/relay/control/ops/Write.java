@@ -73,8 +73,14 @@ public sealed interface Write<A> extends Request<A> {
     /**
      * Answers once the barrier has passed. A speaker who has the floor already keeps the grant. Of two that contest
      * the floor both succeed, and the higher grant holds it.
+     *
+     * @param cueMs 0, or how long from now the floor is to change. The answer then comes as soon as the cue has spread
      */
-    record GrantFloor(String room, String speaker, long expectedGrant) implements OfRoom {
+    record GrantFloor(String room, String speaker, long expectedGrant, long cueMs) implements OfRoom {
+        public GrantFloor(String room, String speaker, long expectedGrant) {
+            this(room, speaker, expectedGrant, 0);
+        }
+
         public GrantFloor(String room, String speaker) {
             this(room, speaker, ANY_GRANT);
         }

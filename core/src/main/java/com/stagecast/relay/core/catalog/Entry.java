@@ -56,6 +56,9 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             room.stage().write(out.u8(160));
         }
         Notice notice = room.notice();
+        if (notice.isCued()) {
+            out.u8(140).varint(notice.cueAtMs());
+        }
         room.write(notice.isGiven() ? out.u8(20).varint(notice.fence()).varint(notice.opensAfterNs()) : out.u8(4));
     }
 
@@ -68,10 +71,15 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             Stage stage = Stage.read(in);
             return readRoom(in.u8(), in).with(stage);
         }
+        if (tag == 140) {
+            long cueAtMs = in.varint();
+            Room room = readRoom(in.u8(), in);
+            return room.with(room.notice().cuedAt(cueAtMs));
+        }
         if (tag != 4 && tag != 20) {
             throw new MalformedException("only a room has a tier");
         }
-        Notice notice = tag == 20 ? new Notice(in.varint(), in.varint()) : Notice.NONE;
+        Notice notice = tag == 20 ? new Notice(in.varint(), in.varint(), 0) : Notice.NONE;
         return Room.read(in).with(notice);
     }
 
@@ -94,7 +102,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in, Tier.STANDARD);
             case 41 -> Slot.read(in, Tier.MAIN);
-            case 4, 20, 151, 160 -> readRoom(tag, in);
+            case 4, 20, 140, 151, 160 -> readRoom(tag, in);
             case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());

@@ -7,6 +7,7 @@ import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.TwinProgress;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -212,6 +213,11 @@ public final class Source implements Session, SpeakerEvents {
         } else if (connected == 0) {
             owner.client().onChanged();
         }
+    }
+
+    @Override
+    public void onCue(Cue cue, long atNs) {
+        owner.client().onChanged();
     }
 
     @Override

@@ -52,6 +52,14 @@ final class Statuses {
                 json.writeObjectFieldStart("handOff");
                 json.writeNumberField("grant", room.floor().grant());
                 json.writeStringField("speaker", room.floor().speaker());
+                if (room.notice().isCued()) {
+                    json.writeNumberField(
+                            "inMs",
+                            room.notice()
+                                            .untilCueNs(
+                                                    sockets.voice.mesh().clock().nowMs())
+                                    / Timing.MS);
+                }
                 json.writeEndObject();
             }
             if (status.packets() > 0) {

@@ -9,8 +9,12 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.ClusterClock;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -36,6 +40,7 @@ final class Airtime {
 
     private final Env env;
     private final Catalog catalog;
+    private final ClusterClock clock;
     private final Lease lease;
     private final Holds holds;
     private final Long2ObjectMap<List<Turn>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
@@ -69,12 +74,13 @@ final class Airtime {
         }
     }
 
-    Airtime(Env env, Catalog catalog, CatalogFeed feed, Lease lease, Holds holds) {
+    Airtime(Env env, Mesh mesh, Lease lease, Holds holds) {
         this.holds = holds;
         this.env = env;
-        this.catalog = catalog;
+        catalog = mesh.catalog();
+        clock = mesh.clock();
         this.lease = lease;
-        feed.watch(this::onChange);
+        mesh.feed().watch(this::onChange);
     }
 
     /** Says whether the frame's speaker has the turn, and cuts the frame's life to the turn's deadline. */
@@ -119,6 +125,22 @@ final class Airtime {
                 ? new Standing(0, 0)
                 : new Standing(
                         Math.min(catalog.version(), turn.fence - 1), turn.speaker.equals(speaker) ? turn.grant : 0);
+    }
+
+    /** Null unless the room is under notice. */
+    SpeakMessage.@Nullable Forecast forecast(Room room, String speaker) {
+        if (!room.notice().isGiven()) {
+            return null;
+        }
+        Cue cue = Cue.NONE;
+        if (room.notice().isCued() && concerns(room, speaker)) {
+            cue = speaker.equals(room.floor().speaker()) ? Cue.GAINS_FLOOR : Cue.LOSES_FLOOR;
+        }
+        return new SpeakMessage.Forecast(catalog.version(), cue, untilCueNs(room) / Timing.MS);
+    }
+
+    long untilCueNs(Room room) {
+        return room.notice().untilCueNs(clock.nowMs());
     }
 
     /** A successor is told of its turn a round trip early, so that its first frame arrives as the turn opens. */

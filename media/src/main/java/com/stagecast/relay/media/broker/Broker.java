@@ -61,7 +61,7 @@ public final class Broker implements Machine {
         lease = new Lease(env, mesh, self, context.syncedVersion().getAsLong());
         tenures = new Tenures(self.name());
         Holds holds = new Holds(env);
-        airtime = new Airtime(env, mesh.catalog(), mesh.feed(), lease, holds);
+        airtime = new Airtime(env, mesh, lease, holds);
         holdover = new Holdover(env, mesh, self, lease, airtime, holds);
         witness = new Witness(env, mesh.catalog(), airtime, holds);
         filing = new Filing(mesh, self);

@@ -1,7 +1,6 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -76,7 +75,7 @@ final class Holdover {
         Slot slot = room == null ? null : mesh.catalog().slot(room.slot(self.lane()));
         return room != null
                 && slot != null
-                && room.notice().equals(new Notice(notice, 0))
+                && room.notice().isOpen(notice)
                 && slot.isHeldBy(self.name())
                 && slot.epoch() < notice
                 && lease.isHeld(env.nowNs())

@@ -190,7 +190,8 @@ final class Statuses {
                 lease.isHeld(env.nowNs()),
                 otherAddressOf(room, Lane.A, to),
                 otherAddressOf(room, Lane.B, to),
-                connections.size() > CROWDED_ABOVE && !room.isMain());
+                connections.size() > CROWDED_ABOVE && !room.isMain(),
+                to.equals(connection.session.peer()) ? airtime.forecast(room, microphone.speaker) : null);
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);
     }

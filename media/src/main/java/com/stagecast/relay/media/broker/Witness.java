@@ -96,14 +96,16 @@ final class Witness {
         answers.add(asker, new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo())::append);
     }
 
-    /** The first deadline is the earliest that can be kept: when the frames that are already out expire. */
+    /** The first deadline is the earliest that can be kept: when the frames that are already out expire. A cue may put it later. */
     private void promise(Link asker, FenceMessage.Close close) {
         long now = env.nowNs();
         Room room = catalog.room(close.room());
         long expiresNs = orStart(lastCaptureByRoom.get(close.room())) + Timing.MAX_AGE_NS;
+        long cueNs = room == null ? 0 : airtime.untilCueNs(room);
         long silentAtNs = room != null && room.fastHandoff()
-                ? airtime.close(close, now, now < expiresNs)
-                : airtime.close(close, expiresNs, now < expiresNs) + Timing.CLOCK_MARGIN_NS;
+                ? airtime.close(close, now + cueNs, now < expiresNs)
+                : airtime.close(close, cueNs > 0 ? Math.max(expiresNs, now + cueNs) : expiresNs, now < expiresNs)
+                        + Timing.CLOCK_MARGIN_NS;
         long leftNs = Math.max(0, silentAtNs - now);
         answers.add(
                 asker,

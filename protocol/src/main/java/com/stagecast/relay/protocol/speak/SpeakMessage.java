@@ -145,6 +145,13 @@ public enum SpeakMessage {
     }
 
     /**
+     * What a hand-off that is under way means for a speaker.
+     *
+     * @param version the broker's catalog version, which is ahead of its status's until the floor has changed
+     */
+    public record Forecast(long version, Cue cue, long inMs) {}
+
+    /**
      * What a broker knows.
      *
      * @param version the broker's catalog version: of two statuses, the higher one's floor and brokers are right
@@ -175,7 +182,8 @@ public enum SpeakMessage {
             boolean leased,
             @Nullable Address otherA,
             @Nullable Address otherB,
-            boolean mayPair) {
+            boolean mayPair,
+            @Nullable Forecast forecast) {
         public Writer write(Writer out) {
             STATUS.start(out)
                     .u64(askedNs)
@@ -191,6 +199,12 @@ public enum SpeakMessage {
                     .varint(highestMediaUs)
                     .bool(leased);
             optional(optional(out, otherA), otherB);
+            if (forecast != null) {
+                return out.bool(mayPair)
+                        .varint(forecast.version())
+                        .choice(forecast.cue())
+                        .varint(forecast.inMs());
+            }
             return mayPair ? out.bool(true) : out;
         }
 
@@ -211,7 +225,8 @@ public enum SpeakMessage {
                     in.bool(),
                     optional(in),
                     optional(in),
-                    in.remaining() > 0 && in.bool());
+                    in.remaining() > 0 && in.bool(),
+                    in.remaining() > 0 ? new Forecast(in.varint(), in.choice(Cue.values()), in.varint()) : null);
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

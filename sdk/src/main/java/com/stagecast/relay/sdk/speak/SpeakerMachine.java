@@ -57,6 +57,7 @@ public final class SpeakerMachine implements Machine {
     private final SleepWatch sleep;
     private final ServerTime serverTime;
     private final Take take;
+    private final Cues cues;
     private final boolean yields;
     private final Place place;
     private final RecentFrames recent = new RecentFrames();
@@ -91,6 +92,7 @@ public final class SpeakerMachine implements Machine {
     public SpeakerMachine(Env env, Relay relay, String token, SpeakerOptions options, SpeakerEvents events) {
         this.env = env;
         this.events = events;
+        cues = new Cues(events);
         long source = options.source() != 0 ? options.source() : env.random().nextLong();
         lines = List.of(
                 line(0, relay, token, source, options.origin()), line(1, relay, token, source, options.origin()));
@@ -430,6 +432,7 @@ public final class SpeakerMachine implements Machine {
             grant = status.grant();
             boundGrant = boundGrant == SpeakerOptions.NEXT_GRANT && grant != 0 ? grant : boundGrant;
         }
+        cues.onStatus(status, env.nowNs());
         if (grant() != toldGrant) {
             toldGrant = grant();
             events.onFloor(toldGrant);

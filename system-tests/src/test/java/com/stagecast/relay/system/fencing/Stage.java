@@ -17,6 +17,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -55,6 +56,7 @@ final class Stage {
 
     final SimCluster cluster;
     final World world;
+    final List<Cued> cues = new ArrayList<>();
     final List<Played> played = new ArrayList<>();
 
     private final Map<Address, String> clientNames = new HashMap<>();
@@ -82,6 +84,8 @@ final class Stage {
                             : 0;
         }
     }
+
+    record Cued(String speaker, Cue cue, long forNs) {}
 
     record Played(long atNs, String listener, String speaker, Frame frame) {}
 
@@ -129,7 +133,12 @@ final class Stage {
                 name,
                 process,
                 process.run(new SpeakerMachine(
-                        process, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {})));
+                        process, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {
+                            @Override
+                            public void onCue(Cue cue, long atNs) {
+                                cues.add(new Cued(name, cue, world.nowNs() + atNs - process.nowNs()));
+                            }
+                        })));
     }
 
     void listen(String name, String cell) {

@@ -286,6 +286,7 @@ public final class Calls {
                 namesakes.add(new Namesake(call, room));
             }
             case Write.CreateRoom _ when state.fences().holdUp(room, room.id()) -> awaitFences(call, room, room.id());
+            case Write.GrantFloor cued when cued.cueMs() > 0 -> answerOnceSpread(call, room);
             case Write.GrantFloor _, Write.RevokeFloor _, Write.SetStage _
             when floor.pending() || state.restoreBarrier().isUp() -> awaitFences(call, room, floor.grant());
             default -> answerOnceSpread(call, room);

@@ -14,6 +14,7 @@ import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
@@ -56,6 +57,7 @@ public final class Barrier {
     private static final long LONGEST_GATHER_NS = 4 * Timing.MS;
 
     private final Env env;
+    private final ClusterClock clock;
     private final RegistryState state;
     private final Catalog catalog;
     private final Fences fences;
@@ -86,6 +88,7 @@ public final class Barrier {
             Warden warden,
             Proposer proposer) {
         this.env = env;
+        clock = mesh.clock();
         this.state = state;
         this.catalog = state.catalog();
         this.fences = state.fences();
@@ -359,6 +362,7 @@ public final class Barrier {
             }
             againNs = changeover.advance(
                     notice,
+                    notice.untilCueNs(clock.nowMs()),
                     slot -> blockedIn(slot.lane()).bindsWordOn(fence),
                     slot -> blockedIn(slot.lane()).below() >= fence.version(),
                     now);

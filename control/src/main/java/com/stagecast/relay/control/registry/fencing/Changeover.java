@@ -37,6 +37,9 @@ final class Changeover {
     /** A log that is slow must not get more work for it. */
     private static final long LONGEST_REPEAT_NS = 4 * ROUND_NS;
 
+    /** Promises are asked for this long before a cue, which leaves a frame's life after the slowest round trips. */
+    private static final long CUE_LEAD_NS = Timing.SECOND;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Env env;
@@ -151,13 +154,17 @@ final class Changeover {
      * @param bound whether a slot's broker would keep a promise across a restart
      * @param deposable whether a slot's cells have the notice
      */
-    long advance(Notice notice, Predicate<Slot> bound, Predicate<Slot> deposable, long now) {
+    long advance(Notice notice, long untilCueNs, Predicate<Slot> bound, Predicate<Slot> deposable, long now) {
         if (notice.isScheduled()) {
             scheduled = true;
             silentAtNs = Math.min(silentAtNs, now + notice.opensAfterNs());
             return NEVER;
         }
         sides.stream().filter(Side::isPast).forEach(side -> side.silentAtNs = Math.min(side.silentAtNs, now));
+        if (askedNs == NEVER && untilCueNs > CUE_LEAD_NS) {
+            // Until it is scheduled, a notice can be given again to a broker that has restarted, or lose its cue.
+            return now + Math.min(untilCueNs - CUE_LEAD_NS, BrokerWatch.PROBE_INTERVAL_NS);
+        }
         if (silentAtNs == NEVER) {
             silentAtNs = sides.stream().mapToLong(side -> side.silentAtNs).max().orElseThrow();
             roundAtNs = silentAtNs == NEVER ? roundAtNs : now;

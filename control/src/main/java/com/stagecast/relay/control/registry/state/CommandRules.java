@@ -147,6 +147,7 @@ final class CommandRules {
                 case Write.StartRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), true, atMs));
                 case Write.StopRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), false, atMs));
                 case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));
+                case Write.GrantFloor w when w.cueMs() > 0 -> new Result.RoomIs(state.rooms.cueFloor(w, atMs));
                 case Write.GrantFloor w ->
                     new Result.RoomIs(state.rooms.setFloor(
                             w.room(), w.speaker(), w.expectedGrant(), form instanceof Command.Announce, atMs));

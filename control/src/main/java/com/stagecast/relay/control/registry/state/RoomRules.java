@@ -166,6 +166,20 @@ public final class RoomRules {
         return room.floor().speaker().equals(speaker) ? room : moveFloor(room, speaker, announced, atMs);
     }
 
+    /** Even a free floor goes under notice, which is what holds the successor back. */
+    Room cueFloor(Write.GrantFloor write, long atMs) {
+        Room room = require(write.room(), write.expectedGrant());
+        if (room.floor().isHeldBy(write.speaker())) {
+            return room;
+        }
+        if (room.floor().pending() || fences.oldestOf(room.name()) != Long.MAX_VALUE || restoreBarrier.isUp()) {
+            throw new RefusedException(
+                    Problem.CONFLICT,
+                    "an earlier change of this floor has yet to finish. Cue the hand-off after that, or grant the floor with no cue");
+        }
+        return giveNotice(room, write.speaker(), atMs + write.cueMs(), atMs);
+    }
+
     /** Taking a voice off is a hand-off from the old stage to the new, so it is fenced as any speaker is. */
     Room setStage(Write.SetStage write, int mostPerSlot, long atMs) {
         Room old = require(write.room(), write.expectedGrant());
@@ -204,7 +218,7 @@ public final class RoomRules {
     private Room moveFloor(Room room, String speaker, boolean announced, long atMs) {
         Floor floor = room.floor();
         if (announced && (floor.isHeldBy(floor.speaker()) || room.notice().isGiven())) {
-            return giveNotice(room, speaker, atMs);
+            return giveNotice(room, speaker, 0, atMs);
         }
         // A floor that is free, and not pending, has been through a barrier since anybody last spoke.
         boolean pending =
@@ -252,7 +266,7 @@ public final class RoomRules {
         }
         if (afterNs > 0) {
             fences.setWait(version, afterNs);
-            feed.publish(room.with(new Notice(version, afterNs)));
+            feed.publish(room.with(room.notice().openingAfter(afterNs)));
         } else {
             fences.pass(fence);
             pass(fence);
@@ -265,7 +279,7 @@ public final class RoomRules {
         if (room != null && removedAtMs(room.id(), leaver.speaker()) == removedAtMs) {
             Room before = room.with(leaver);
             feed.publish(before);
-            feed.publish(room.with(newNotice(before)));
+            feed.publish(room.with(newNotice(before).cuedAt(room.notice().cueAtMs())));
         }
     }
 
@@ -306,12 +320,12 @@ public final class RoomRules {
     }
 
     /** Until a notice is scheduled no successor can have spoken, so it serves later grants too. */
-    private Room giveNotice(Room old, String speaker, long atMs) {
+    private Room giveNotice(Room old, String speaker, long cueAtMs, long atMs) {
         Notice notice = old.notice();
         if (!notice.isGiven() || notice.isScheduled()) {
             notice = newNotice(old);
         }
-        Room room = old.with(new Floor(nextVersion(), speaker, true)).with(notice);
+        Room room = old.with(new Floor(nextVersion(), speaker, true)).with(notice.cuedAt(cueAtMs));
         feed.publish(room);
         return announce(Event.Type.FLOOR_GRANTED, room, speaker, atMs);
     }
@@ -319,13 +333,13 @@ public final class RoomRules {
     private Notice newNotice(Room before) {
         fence(before);
         fences.setLeaver(nextVersion(), before);
-        return new Notice(nextVersion(), 0);
+        return new Notice(nextVersion(), 0, 0);
     }
 
     private @Nullable Room underOpenNotice(long version) {
         Fence fence = fences.at(version);
         Room room = fence == null ? null : catalog.room(fence.roomId());
-        return room != null && room.notice().equals(new Notice(version, 0)) ? room : null;
+        return room != null && room.notice().isOpen(version) ? room : null;
     }
 
     Room grant(Room old, String speaker, boolean pending, long atMs) {

@@ -30,6 +30,13 @@ final class WriteFormat {
             case Write.StartRecording w -> out.u8(151).text(w.room());
             case Write.StopRecording w -> out.u8(152).text(w.room());
             case Write.AssignCells w -> out.u8(3).text(w.room()).list(w.cells(), Writer::text);
+            case Write.GrantFloor w
+            when w.cueMs() > 0 ->
+                out.u8(140)
+                        .text(w.room())
+                        .text(w.speaker())
+                        .u64(w.expectedGrant())
+                        .varint(w.cueMs());
             case Write.GrantFloor w ->
                 out.u8(4).text(w.room()).text(w.speaker()).u64(w.expectedGrant());
             case Write.SetStage w ->
@@ -73,6 +80,7 @@ final class WriteFormat {
                         in.text(),
                         in.list(from -> new StageVoice(from.text(), (byte) from.u8(), from.bool())),
                         in.u64());
+            case 140 -> new Write.GrantFloor(in.text(), in.text(), in.u64(), in.varint());
             case 5 -> new Write.RevokeFloor(in.text(), in.u64());
             case 6 -> new Write.RemoveParticipant(in.text(), in.text());
             case 7 -> new Write.PutNode(entry(in, Node.class));
