@@ -713,7 +713,6 @@ components:
       additionalProperties: false
       properties:
         participant: { type: string, description: The `sub` of the speaker's token. }
-                cue_ms: { type: integer, minimum: 0, maximum: 5000, default: 0, description: "Tell both speakers and answer now, and change the floor this much later." }
         gain_db: { type: integer, minimum: -60, maximum: 20, default: 0 }
         muted: { type: boolean, default: false }
 

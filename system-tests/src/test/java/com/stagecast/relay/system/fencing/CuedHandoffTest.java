@@ -90,7 +90,9 @@ class CuedHandoffTest {
             assertThat(stage.fencedFrames()).isEmpty();
             for (String fan : fans) {
                 assertThat(stage.turns(fan)).containsExactly("dan", "eve");
-                assertThat(stage.longestGapNs(fan)).as("%s with %s", fan, regions).isLessThan(300 * MS);
+                assertThat(stage.longestGapNs(fan))
+                        .as("%s with %s", fan, regions)
+                        .isLessThan(300 * MS);
             }
         }
     }
