@@ -137,6 +137,7 @@ public final class CellSeats {
         setClaims(seat, row, before, after);
         return new Verdict(
                 true,
+                report.joining() != 0 && seated != 0,
                 report.hasClaimBelow(seated) ? seated : 0,
                 report.joining() != 0 && report.joining() <= latest ? latest : 0);
     }

@@ -9,23 +9,32 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * Where joins wait for one thread's time or for a seat, before any costly work is done on them. Displaced listeners go before
- * newcomers, and within each kind the hosts take turns. It takes a join that it expects to reach within a second, at the rate
- * that it has lately kept. Any other is told how long the queue is, and nothing is remembered of it.
+ * newcomers, and within each kind the hosts take turns. It takes a join that it expects to reach within two seconds, at the rate
+ * that it has lately kept, unless other servers would reach it much sooner. Any other is told to go there or to come back, and nothing
+ * is remembered of it. So nobody rests outside unless every server has work for longer than that rest.
  */
 public final class AdmissionQueue {
     /** In place of a time to stay away: the client should try another server. It is 0 ms on the wire. */
     public static final long ELSEWHERE = 1;
 
-    /** Enough to keep the workers busy until those who were turned away are back. */
-    public static final long LONGEST_WAIT_NS = Timing.SECOND;
+    /** How long those who find the queue full stay away at most, unless they are a flood. */
+    public static final long RETRY_NS = Timing.SECOND;
+
+    /** Keeps the workers busy until those are back, even if the rate doubles. */
+    public static final long LONGEST_WAIT_NS = 2 * RETRY_NS;
 
     /** A join is dropped if the queue has slowed down this much. Its client may do better elsewhere. */
-    public static final long DEADLINE_NS = 2 * LONGEST_WAIT_NS;
+    public static final long DEADLINE_NS = 3 * Timing.SECOND;
+
+    /** Until a queue has stood for this long it knows neither its rate, nor how long the same crowd has made the others' queues. */
+    private static final long MEASURED_AFTER_NS = 400 * Timing.MS;
+
+    /** About what a client loses by starting again at another server. */
+    private static final long DETOUR_NS = 100 * Timing.MS;
 
     /** Far longer than any check of a token. A turn that a bug has left open ends then, or a few would stop the queue for good. */
     private static final long LONGEST_TURN_NS = 4 * Timing.SECOND;
@@ -33,10 +42,13 @@ public final class AdmissionQueue {
     /** Bounds the memory, at about a kilobyte each. One host can fill only half of it. */
     private static final int MAX_WAITING = 16_384;
 
-    /** This much work is under way at once. It covers the hops between threads, and a receipt's signature waits no longer. */
-    private static final long UNDER_WAY_NS = 30 * Timing.MS;
+    /** This much work is given to the workers at once, so a receipt's signature waits no longer for them. */
+    private static final long AT_WORKERS_NS = 20 * Timing.MS;
 
-    private static final int LEAST_UNDER_WAY = 4;
+    private static final int LEAST_AT_WORKERS = 2;
+
+    /** So many times as much may be under way in all. On a busy machine the hops between threads take far longer than the work. */
+    private static final int UNDER_WAY_FACTOR = 8;
 
     /** A hundred a second take a few hundredths of a core, so they are let in even while audio is late. */
     private static final int SLOW_JOINS_PER_STEP = 2;
@@ -51,7 +63,10 @@ public final class AdmissionQueue {
     private final Suspects suspects = new Suspects();
     private final Counter turnedAway;
 
+    private int atWorkers;
     private int finishedSince;
+    private long standsSinceNs;
+    private long evenWaitNs = LONGEST_WAIT_NS;
     private long sweepAtNs;
     private int startedInStep;
     private boolean isServing;
@@ -69,11 +84,19 @@ public final class AdmissionQueue {
 
     /** A join that has been given a place. Exactly one of these is called. */
     public interface Join {
-        /** Its turn lasts until it tells {@code done} whether its credential was genuine. It must, and only the first word counts. */
-        void start(Consumer<Boolean> done);
+        void start(Turn turn);
 
         /** It has lost its place, and is to stay away for this long. */
         void turnAway(long forNs);
+    }
+
+    /** The time in which a join is worked on. */
+    public interface Turn {
+        /** Its first piece of work is done, so the workers have room for another join's. */
+        void onWorked();
+
+        /** Every turn must be ended, and only the first call counts. */
+        void end(boolean wasGenuine);
     }
 
     public AdmissionQueue(Env env, Supplier<Passage> passage) {
@@ -84,17 +107,18 @@ public final class AdmissionQueue {
 
     /** 0 if a join from this address would get a place, and otherwise how long it is to stay away. The address may be forged. */
     public long refusalNs(Address from, boolean isDisplaced) {
-        if (passage.get() == Passage.DIVERTED) {
+        int ahead = ahead(from.host(), isDisplaced);
+        long waitNs = measuredWaitNs(ahead);
+        if (passage.get() == Passage.DIVERTED || waitNs > soonerElsewhereNs()) {
             turnedAway.increment();
             return ELSEWHERE;
         }
-        int ahead = ahead(from.host(), isDisplaced);
         int rivals = isDisplaced ? displaced.size() : size();
-        if (rate.timeForNs(ahead) < LONGEST_WAIT_NS && rivals + ahead < MAX_WAITING) {
+        if (waitNs < LONGEST_WAIT_NS && rivals + ahead < MAX_WAITING) {
             return 0;
         }
         turnedAway.increment();
-        retry.onRefused();
+        retry.onAsked();
         return state().retryNs(turnedAway.value() * 79 % 128 / 128.0);
     }
 
@@ -105,14 +129,15 @@ public final class AdmissionQueue {
             join.turnAway(refusalNs);
         } else if (!suspects.admits(from, env.nowNs())) {
             env.counters().dropped("suspect_host").increment();
-            join.turnAway(LONGEST_WAIT_NS);
+            join.turnAway(RETRY_NS);
         } else {
             if (size() == 0) {
 
                 finishedSince = 0;
+                standsSinceNs = env.nowNs();
                 rate.restart(env.nowNs());
             }
-            retry.onPlaced();
+            retry.onAsked();
             (isDisplaced ? displaced : newcomers).add(from.host(), new Place(from, join, env.nowNs()));
             serve();
         }
@@ -128,15 +153,25 @@ public final class AdmissionQueue {
     }
 
     public QueueState state() {
-        long fairWaitNs = Math.min(LONGEST_WAIT_NS, rate.timeForNs(displaced.size() + newcomers.hosts()));
-        return new QueueState(size(), waitNs(), fairWaitNs, retry.longestNs());
+        long fairWaitNs = Math.min(LONGEST_WAIT_NS, measuredWaitNs(displaced.size() + newcomers.hosts()));
+        return new QueueState(
+                size(),
+                size() > 0 && isMeasured() ? rate.joinsIn(Timing.SECOND) : 0,
+                waitNs(),
+                fairWaitNs,
+                retry.longestNs());
+    }
+
+    /** Takes how long the wait would be if the cell's servers shared all who wait by their rates. */
+    public void setEvenWaitNs(long waitNs) {
+        evenWaitNs = waitNs;
     }
 
     /** Call it every 20 ms. */
     public void step(long nowNs) {
         startedInStep = 0;
         while (!underWay.isEmpty() && nowNs - underWay.getFirst().startedNs >= LONGEST_TURN_NS) {
-            underWay.getFirst().finish(true);
+            underWay.getFirst().end(true);
         }
         retry.step(state().welcome(), nowNs);
         if (size() == 0) {
@@ -146,18 +181,47 @@ public final class AdmissionQueue {
         rate.count(0, nowNs);
         boolean isDiverted = passage.get() == Passage.DIVERTED;
         if (isDiverted || nowNs >= sweepAtNs) {
-            sweepAtNs = nowNs + DEADLINE_NS / 16;
-            // It took these at a rate that it has not kept up.
-            int inReach = isDiverted ? 0 : rate.joinsIn(DEADLINE_NS + LONGEST_WAIT_NS);
-            for (FairQueue<Place> kind : List.of(displaced, newcomers)) {
-                sendOn(kind.removeOldest(place -> nowNs - place.sinceNs >= DEADLINE_NS));
-                if (kind.size() > inReach) {
-                    sendOn(kind.removeAllBut(inReach));
-                }
-                inReach -= kind.size();
-            }
+            sweepAtNs = nowNs + DETOUR_NS;
+            sweep(isDiverted ? 0 : inReach(), nowNs);
         }
         serve();
+    }
+
+    /** Sends on those who have waited for too long, and all but so many of the rest. */
+    private void sweep(int mostKept, long nowNs) {
+        long deadlineNs = passage.get() == Passage.SHUT ? LONGEST_WAIT_NS : DEADLINE_NS;
+        int left = mostKept;
+        for (FairQueue<Place> kind : List.of(displaced, newcomers)) {
+            sendOn(kind.removeOldest(place -> nowNs - place.sinceNs >= deadlineNs));
+            if (kind.size() > left) {
+                sendOn(kind.removeAllBut(left));
+            }
+            left -= kind.size();
+        }
+    }
+
+    /** How many are worth keeping. The rest were taken at a rate that it has not kept up, or would now do better elsewhere. */
+    private int inReach() {
+        return isMeasured() ? rate.joinsIn(Math.min(soonerElsewhereNs(), DEADLINE_NS + LONGEST_WAIT_NS)) : MAX_WAITING;
+    }
+
+    /** The wait beyond which a join does better at another server. None does if their queues are nearly full too. */
+    private long soonerElsewhereNs() {
+        long waitNs = evenWaitNs * 5 / 4 + DETOUR_NS;
+        return waitNs < LONGEST_WAIT_NS ? waitNs : Long.MAX_VALUE;
+    }
+
+    private long measuredWaitNs(int ahead) {
+        return isMeasured() ? rate.timeForNs(ahead) : 0;
+    }
+
+    /** A queue that lasts cannot serve everybody, and those who have waited longest are the likeliest to have given up. */
+    private boolean isFlooded() {
+        return env.nowNs() - standsSinceNs >= DEADLINE_NS;
+    }
+
+    private boolean isMeasured() {
+        return env.nowNs() - standsSinceNs >= MEASURED_AFTER_NS;
     }
 
     private void sendOn(List<Place> lost) {
@@ -176,9 +240,11 @@ public final class AdmissionQueue {
         isServing = true;
         try {
             while (size() > 0 && mayStart()) {
-                Place next = (displaced.isEmpty() ? newcomers : displaced).next();
+                Place next =
+                        !displaced.isEmpty() ? displaced.next() : isFlooded() ? newcomers.newest() : newcomers.next();
                 underWay.add(next);
                 startedInStep++;
+                retry.onServed();
                 next.start();
             }
         } finally {
@@ -188,7 +254,9 @@ public final class AdmissionQueue {
 
     /** The rate is a guess at first, so more are put under way only as others finish. */
     private boolean mayStart() {
-        return underWay.size() < LEAST_UNDER_WAY + Math.min(finishedSince, rate.joinsIn(UNDER_WAY_NS))
+        int window = LEAST_AT_WORKERS + Math.min(finishedSince, rate.joinsIn(AT_WORKERS_NS));
+        return atWorkers < window
+                && underWay.size() < UNDER_WAY_FACTOR * window
                 && switch (passage.get()) {
                     case OPEN -> true;
                     case SLOW -> startedInStep < SLOW_JOINS_PER_STEP;
@@ -196,11 +264,12 @@ public final class AdmissionQueue {
                 };
     }
 
-    private final class Place {
+    private final class Place implements Turn {
         final Address from;
         final Join join;
         final long sinceNs;
         long startedNs;
+        boolean isAtWorker;
 
         Place(Address from, Join join, long sinceNs) {
             this.from = from;
@@ -210,16 +279,31 @@ public final class AdmissionQueue {
 
         void start() {
             startedNs = env.nowNs();
+            isAtWorker = true;
+            atWorkers++;
             try {
-                join.start(this::finish);
+                join.start(this);
             } catch (RuntimeException bug) {
-                finish(true);
+                end(true);
                 throw bug;
             }
         }
 
-        private void finish(boolean wasGenuine) {
+        @Override
+        public void onWorked() {
+            leaveWorkers();
+            serve();
+        }
+
+        private void leaveWorkers() {
+            atWorkers -= isAtWorker ? 1 : 0;
+            isAtWorker = false;
+        }
+
+        @Override
+        public void end(boolean wasGenuine) {
             if (underWay.remove(this)) {
+                leaveWorkers();
                 finishedSince = Math.min(MAX_WAITING, finishedSince + 1);
                 suspects.onChecked(from, wasGenuine);
                 if (size() > 0) {

@@ -4,7 +4,7 @@ import com.stagecast.relay.protocol.door.Route;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
- * How long those who get no place stay away. It is the length of the queue, unless they are so many that they would each have to
+ * How long those who get no place stay away. It is half of the queue's length, unless they are so many that they would each have to
  * ask more than four times, which would take the time of joins. So it follows the size of the crowd outside, without counting it.
  */
 final class RetryDelay {
@@ -13,29 +13,29 @@ final class RetryDelay {
     /** At ten times the capacity, the delay doubles in under 2 s. */
     private static final long RESPONSE_NS = 400 * Timing.MS;
 
-    private double delayNs = AdmissionQueue.LONGEST_WAIT_NS;
-    private double placed;
-    private double refused;
+    private double delayNs = AdmissionQueue.RETRY_NS;
+    private double asked;
+    private double served;
     private long steppedNs;
 
-    void onPlaced() {
-        placed++;
+    void onAsked() {
+        asked++;
     }
 
-    void onRefused() {
-        refused++;
+    void onServed() {
+        served++;
     }
 
     /** @param sentOn the share of newcomers that the doors let through */
     void step(double sentOn, long nowNs) {
         double elapsed = Math.min(1, (double) (nowNs - steppedNs) / RESPONSE_NS);
-        double share = sentOn * (placed + 1) / (placed + refused + 1);
+        double share = Math.min(1, (served + 1) / (asked / sentOn + 1));
         delayNs = Math.clamp(
                 delayNs * Math.exp((WANTED_SHARE - share) * elapsed),
-                (double) AdmissionQueue.LONGEST_WAIT_NS,
+                (double) AdmissionQueue.RETRY_NS,
                 (double) Route.LONGEST_WAIT_MS * Timing.MS);
-        placed *= Math.exp(-elapsed);
-        refused *= Math.exp(-elapsed);
+        asked *= Math.exp(-elapsed);
+        served *= Math.exp(-elapsed);
         steppedNs = nowNs;
     }
 

@@ -69,14 +69,15 @@ public sealed interface DirectoryMessage {
      * What the leader made of one report.
      *
      * @param hasRoom if not, the directory is full and has ignored it
+     * @param hasEarlierSeat whether it is of a join whose participant is seated in the cell
      * @param seated the generation of a session that has ended one of its claims, or 0
      * @param latest the highest generation that the seat had before, if its join is not above that, or else 0
      */
-    record Verdict(boolean hasRoom, long seated, long latest) {
-        public static final Verdict UNOPPOSED = new Verdict(true, 0, 0);
-        public static final Verdict FULL = new Verdict(false, 0, 0);
+    record Verdict(boolean hasRoom, boolean hasEarlierSeat, long seated, long latest) {
+        public static final Verdict UNOPPOSED = new Verdict(true, false, 0, 0);
+        public static final Verdict FULL = new Verdict(false, false, 0, 0);
 
-        private static final int MAX_BYTES = 1 + 2 * Long.BYTES;
+        private static final int MAX_BYTES = 2 + 2 * Long.BYTES;
     }
 
     /** Seats of this server that higher generations have taken. It is repeated until the server releases them. */
@@ -130,6 +131,7 @@ public sealed interface DirectoryMessage {
                         .list(
                                 verdicts,
                                 (to, each) -> to.bool(each.hasRoom())
+                                        .bool(each.hasEarlierSeat())
                                         .varint(each.seated())
                                         .varint(each.latest()));
             case Replaced(List<Seat.At> winners) -> out.u8(8).list(winners, (to, seat) -> seat.write(to));
@@ -161,7 +163,7 @@ public sealed interface DirectoryMessage {
                 new Recorded(
                         in.varint(),
                         in.varint(),
-                        in.list(each -> new Verdict(each.bool(), each.varint(), each.varint())));
+                        in.list(each -> new Verdict(each.bool(), each.bool(), each.varint(), each.varint())));
             case 8 -> new Replaced(in.list(Seat.At::read));
             case 9 -> new Missing(in.text());
             case 10 -> new Sighting(in.text(), in.bool());

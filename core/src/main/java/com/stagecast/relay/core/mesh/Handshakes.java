@@ -251,14 +251,14 @@ final class Handshakes {
         }
 
         @Override
-        public void start(Consumer<Boolean> done) {
-            open(
-                    knock,
-                    hello -> hello,
-                    opened -> greet(guests, opened, wasGenuine -> {
-                        queued.remove(id);
-                        done.accept(wasGenuine);
-                    }));
+        public void start(AdmissionQueue.Turn turn) {
+            open(knock, hello -> hello, opened -> {
+                greet(guests, opened, wasGenuine -> {
+                    queued.remove(id);
+                    turn.end(wasGenuine);
+                });
+                turn.onWorked();
+            });
         }
 
         @Override

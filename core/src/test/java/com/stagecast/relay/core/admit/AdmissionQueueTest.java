@@ -10,7 +10,6 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
@@ -31,14 +30,17 @@ class AdmissionQueueTest {
     @Test
     void servesAtItsFullRateAndInTimeUnderTenTimesItsCapacity() {
         flood(3, n -> host(n + 1));
-        List<Visitor> visitors = flood(4, n -> host(n + 1));
+        List<Visitor> visitors = flood(4, n -> host(n + 100_000));
         world.runFor(2 * SECOND);
 
         assertThat(visitors)
-                .filteredOn(Visitor::wasServed)
-                .hasSizeGreaterThan(4 * PER_SECOND * 97 / 100)
-                .allMatch(visitor -> visitor.waitedNs < 1100 * MS);
-        assertThat(visitors).allMatch(visitor -> visitor.wasServed() || visitor.awayNs >= 250 * MS);
+                .filteredOn(visitor -> visitor.wasServed() && visitor.waitedNs < 1100 * MS)
+                .hasSizeGreaterThan(4 * PER_SECOND * 97 / 100);
+        assertThat(visitors)
+                .filteredOn(visitor -> visitor.wasRefusedAtOnce)
+                .isNotEmpty()
+                .allMatch(visitor -> visitor.awayNs >= 250 * MS);
+        assertThat(visitors).allMatch(visitor -> visitor.wasServed() || visitor.awayNs > 0);
     }
 
     @Test
@@ -73,6 +75,50 @@ class AdmissionQueueTest {
         world.runFor(3200 * MS);
 
         assertThat(tries).filteredOn(Visitor::wasServed).hasSize(3 * PER_SECOND);
+    }
+
+    @Test
+    void aStallAsACrowdArrivesTurnsNobodyAway() {
+        server.pause();
+        world.after(200 * MS, server::resume);
+        List<Visitor> crowd = new ArrayList<>();
+        for (int n = 0; n < PER_SECOND; n++) {
+            crowd.add(new Visitor(host(n + 1), false));
+            world.runFor(MS / 2);
+        }
+        world.runFor(SECOND);
+
+        assertThat(crowd).allMatch(Visitor::wasServed);
+    }
+
+    @Test
+    void aLongQueueIsSentOnToServersThatHaveNoneAndNobodyIsToldToRest() {
+        queue.setEvenWaitNs(0);
+        List<Visitor> visitors = flood(1, n -> host(n + 1));
+        world.runFor(400 * MS);
+
+        assertThat(visitors).allMatch(visitor -> visitor.wasServed() || visitor.awayNs == AdmissionQueue.ELSEWHERE);
+        assertThat(visitors).filteredOn(Visitor::wasServed).hasSizeGreaterThan(PER_SECOND);
+    }
+
+    @Test
+    void slowHopsBetweenThreadsDoNotIdleTheWorker() {
+        List<Visitor> crowd = new ArrayList<>();
+        for (int n = 0; n < PER_SECOND; n++) {
+            crowd.add(new Visitor(host(n + 1), false) {
+                @Override
+                public void start(AdmissionQueue.Turn turn) {
+                    server.offload(() -> true, genuine -> {
+                        waitedNs = 1;
+                        turn.onWorked();
+                        world.after(60 * MS, () -> turn.end(genuine));
+                    });
+                }
+            });
+        }
+        world.runFor(1100 * MS);
+
+        assertThat(crowd).allMatch(Visitor::wasServed);
     }
 
     @Test
@@ -111,7 +157,7 @@ class AdmissionQueueTest {
         for (int n = 0; n < 8; n++) {
             new Visitor(host(n + 1), false) {
                 @Override
-                public void start(Consumer<Boolean> done) {}
+                public void start(AdmissionQueue.Turn turn) {}
             };
         }
         world.runFor(10 * SECOND);
@@ -151,11 +197,13 @@ class AdmissionQueueTest {
 
     private class Visitor implements AdmissionQueue.Join {
         private final long cameNs = world.nowNs();
+        final boolean wasRefusedAtOnce;
         long waitedNs;
         long awayNs;
 
         Visitor(Address from, boolean isDisplaced) {
             queue.add(from, isDisplaced, this);
+            wasRefusedAtOnce = awayNs > 0;
         }
 
         boolean wasServed() {
@@ -163,10 +211,10 @@ class AdmissionQueueTest {
         }
 
         @Override
-        public void start(Consumer<Boolean> done) {
+        public void start(AdmissionQueue.Turn turn) {
             server.offload(() -> true, genuine -> {
                 waitedNs = world.nowNs() - cameNs;
-                done.accept(genuine);
+                turn.end(genuine);
             });
         }
 

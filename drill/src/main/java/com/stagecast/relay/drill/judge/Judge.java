@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.judge;
 import com.stagecast.relay.drill.record.CellTally;
 import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.HostRecord;
+import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.record.Tally.Sum;
 import com.stagecast.relay.drill.scenario.Key;
@@ -58,10 +59,17 @@ public final class Judge {
                 details(),
                 cells(),
                 evidence.incidents.stream()
-                        .map(incident -> new Report.Aftermath(incident, valuesOf(silences.ofIncident(incident.id()))))
+                        .map(incident -> aftermathOf(incident, silences.ofIncident(incident.id())))
                         .toList(),
                 Timeline.of(evidence, silences),
                 evidence.counters);
+    }
+
+    private Report.Aftermath aftermathOf(Incident incident, Tally near) {
+        return new Report.Aftermath(
+                incident,
+                valuesOf(near),
+                near.worst.getOrDefault(Key.REJOIN_S, Finding.of(0)).what());
     }
 
     private static Map<Key, Double> valuesOf(Tally tally) {

@@ -31,8 +31,12 @@ public record Report(
     /** Ends the name of a detail that gives a key again, without the listeners of hosts that stalled. */
     public static final String ON_STEADY_HOSTS = "_on_steady_hosts";
 
-    /** A fault or an event, and the worst that listeners heard near it. */
-    public record Aftermath(Incident incident, Map<Key, Double> values) {}
+    /**
+     * A fault or an event, and the worst that listeners heard near it.
+     *
+     * @param lastToRejoin who that was and where it waited, or empty
+     */
+    public record Aftermath(Incident incident, Map<Key, Double> values, String lastToRejoin) {}
 
     /**
      * One period of the run, which ends at {@code atS}. The maps are by cell.

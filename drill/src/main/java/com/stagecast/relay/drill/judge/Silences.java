@@ -175,8 +175,12 @@ final class Silences {
     }
 
     private void judgeFirstWait(Wait wait, long waitedNs) {
-        String what = "%s began to join at %.3f s%s"
-                .formatted(wait.who(), wait.fromNs() / 1e9, wait.heard() ? "" : " and never heard");
+        String trace = wait.trace().isEmpty()
+                ? ""
+                : "; in ms from then: %s, without a seat until %d"
+                        .formatted(wait.trace(), wait.unseatedNs() / Timing.MS);
+        String what = "%s began to join at %.3f s%s%s"
+                .formatted(wait.who(), wait.fromNs() / 1e9, wait.heard() ? "" : " and never heard", trace);
         double seconds = waitedNs / 1e9;
         String cell = wait.who().cell();
         switch (wait.kind()) {

@@ -10,6 +10,7 @@ import com.stagecast.relay.drill.scenario.Habits;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
@@ -326,6 +327,11 @@ final class Visit implements ListenerEvents {
         @Override
         public boolean isJoining() {
             return seating == null;
+        }
+
+        @Override
+        public void onJoinDatagram(Reader datagram) {
+            ear.onJoinDatagram(datagram, stage.nowNs());
         }
 
         @Override

@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.record.Tally.Sum;
 import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Ear {
     private final boolean cleanLink;
     private final long startNs;
     private final int event;
+    private @Nullable JoinTrace trace = new JoinTrace(); // until the first frame
     private Wait.Kind waitsAs;
 
     private Who who;
@@ -102,6 +104,12 @@ public final class Ear {
     /** Its wait for a first frame is one for a free seat. */
     public void onOverload() {
         waitsAs = Wait.Kind.OVERLOAD;
+    }
+
+    public void onJoinDatagram(Reader datagram, long nowNs) {
+        if (trace != null) {
+            trace.onDatagram(datagram, nowNs - startNs);
+        }
     }
 
     public void onSeated(String server, String cellName, long nowNs) {
@@ -370,6 +378,7 @@ public final class Ear {
         }
         long fromNs = Math.min(nowNs, startNs + link.outageNs(startNs, nowNs));
         addWait(kind, who, fromNs, nowNs, Math.max(0, Math.min(seatedNs, nowNs) - fromNs), heard);
+        trace = null;
     }
 
     private long calmSpeechNs(long fromNs, long toNs) {
@@ -392,6 +401,7 @@ public final class Ear {
                 heard,
                 cleanPlayed,
                 1,
-                false));
+                false,
+                trace == null ? "" : trace.toString()));
     }
 }

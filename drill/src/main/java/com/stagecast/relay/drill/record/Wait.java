@@ -11,6 +11,7 @@ package com.stagecast.relay.drill.record;
  * @param played how many frames the listener had played on a clean link outside faults, or -1 on a lossy link
  * @param listeners how many listeners it stands for
  * @param inFull whether it stands for waits at other times, so that nothing may be excused
+ * @param trace what a listener that had yet to hear went through, as a {@link JoinTrace} tells it
  */
 public record Wait(
         Kind kind,
@@ -25,7 +26,8 @@ public record Wait(
         boolean heard,
         long played,
         long listeners,
-        boolean inFull) {
+        boolean inFull,
+        String trace) {
     /** What the listener was waiting for. */
     public enum Kind {
         /** For audio to resume, which it never did. */
@@ -57,6 +59,7 @@ public record Wait(
                 heard,
                 played,
                 listeners + moreListeners,
-                inFull || others);
+                inFull || others,
+                trace);
     }
 }

@@ -35,6 +35,9 @@ final class Text {
         for (Report.Aftermath aftermath : report.incidents()) {
             String near = aftermath.values().isEmpty() ? "" : " -> " + Row.near(aftermath);
             line("%6.1f s  %s%s".formatted(aftermath.incident().startNs() / 1e9, aftermath.incident(), near));
+            if (!aftermath.lastToRejoin().isEmpty()) {
+                line("          the last: " + aftermath.lastToRejoin());
+            }
         }
         line("%s frames were played and checked. %s listeners had their own datagrams; %s crossed a network hop."
                 .formatted(

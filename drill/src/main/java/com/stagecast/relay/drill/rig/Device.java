@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.rig;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
 import java.util.function.ToLongFunction;
 
 /** A simulated client's phone: an address, a clock, and a link below the SDK. It belongs to its shard's thread. */
@@ -15,6 +16,9 @@ public interface Device {
         default boolean isJoining() {
             return false;
         }
+
+        /** A client that has no seat yet has sent a datagram, or is being given one. */
+        default void onJoinDatagram(Reader datagram) {}
 
         /** The link lost a datagram, whose first byte was {@code type}. */
         default void onLost(boolean inbound, int type, long atNs) {}

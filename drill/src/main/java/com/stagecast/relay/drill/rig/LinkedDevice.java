@@ -187,6 +187,9 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     @Override
     public void send(Address to, byte[] datagram, int length) {
         long nowNs = clock.nowNs();
+        if (watcher.isJoining()) {
+            watcher.onJoinDatagram(new Reader(datagram).wrap(datagram, length));
+        }
         if (up.losses.loses(nowNs) || up.happens(extraLoss)) {
             watcher.onLost(false, datagram[0], nowNs);
             return;
@@ -213,6 +216,11 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     private void deliver(Address from, Reader datagram) {
         if (model.timedBursts()) {
             up.losses.advance(clock.nowNs());
+        }
+        if (watcher.isJoining()) {
+            Reader copy = new Reader(datagram.array()).wrap(datagram.array(), datagram.limit());
+            copy.skip(datagram.position());
+            watcher.onJoinDatagram(copy);
         }
         if (typeOf(datagram) == Datagram.OFFER && watcher.isJoining()) {
             exchangeKeys(from, new Reader(datagram.raw(datagram.remaining())));

@@ -16,6 +16,7 @@ public final class Claim {
 
     boolean takesSeat = true;
     boolean isOutranked;
+    boolean needsEarlierSeat;
 
     /** A later claim on the same seat, as when a listener joins again. */
     @Nullable
@@ -80,6 +81,11 @@ public final class Claim {
         this.kind = kind;
         this.state = state;
         this.holder = holder;
+    }
+
+    /** Has a join that has just begun refused, unless the directory finds its participant seated in the cell. */
+    public void requireEarlierSeat() {
+        needsEarlierSeat = true;
     }
 
     /** The name of the server that stands by for it, if one does. */

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Machines;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +52,11 @@ public final class Peers {
     private final Writer out = new Writer();
     private QueueState queue = QueueState.EMPTY;
     private Machines machines = new Machines(List.of());
+    private Predicate<String> isSuspect = _ -> false;
     private int seats;
     private int seatsWithReserve;
     private int seatsTaken;
+    private int deserted;
     private int seatsOwed;
     private double evenSeats; // taken here, if every server were equally full
     private int room = Integer.MAX_VALUE;
@@ -64,6 +68,8 @@ public final class Peers {
     private boolean keepsSeats;
     private boolean isNearlyFull;
     private long longestJoinWaitNs;
+
+    private double cellsWelcome;
     private boolean anyFlooded;
     private Placement forJoins = Placement.NONE;
     private Placement forTickets = Placement.NONE;
@@ -97,7 +103,17 @@ public final class Peers {
 
     /** How many listeners this server may have before it turns newcomers away. */
     public int seatsForNewcomers() {
-        return seats - seatsOwed;
+        return seats - seatsOwed + deserted;
+    }
+
+    /** Takes how many of the seated have probably gone. A crowd that rejoins must not wait for its own old seats to expire. */
+    public void setDeserted(int count) {
+        deserted = count;
+    }
+
+    /** Whether this server's processor and network would bear more listeners. */
+    public boolean hasTimeForMore() {
+        return room > 0;
     }
 
     public int seatsWithReserve() {
@@ -154,6 +170,25 @@ public final class Peers {
         return longestJoinWaitNs;
     }
 
+    /** If the cell's servers shared all who wait by their rates. It is the longest wait if the others lack seats for this one's queue. */
+    public long evenJoinWaitNs() {
+        return queue.waiting() == 0 ? AdmissionQueue.LONGEST_WAIT_NS : evenWaitNs(placement(true));
+    }
+
+    private long evenWaitNs(Placement servers) {
+        EvenWait even = new EvenWait(queue);
+        for (Placement.Server server : servers.withSeats()) {
+            Report report = reports.get(server.node().name());
+            if (report != null && !server.node().name().equals(self.name())) {
+                even.add(
+                        report.load().queue(),
+                        env.nowNs() - report.atNs(),
+                        server.node().seats() - report.load().seatsTaken());
+            }
+        }
+        return even.waitNs();
+    }
+
     /** Whether the doors have another server to offer a newcomer. */
     public boolean hasSeatElsewhere() {
         return placement(true).hasSeatBesides(self.name());
@@ -166,7 +201,8 @@ public final class Peers {
         }
         double lot = random.nextDouble();
         List<Node> welcoming = new ArrayList<>(servers);
-        welcoming.removeIf(server -> lot >= queueOf(server).welcome());
+        welcoming.removeIf(
+                server -> lot >= Math.max(cellsWelcome, queueOf(server).welcome()));
         return welcoming;
     }
 
@@ -215,6 +251,11 @@ public final class Peers {
                 || reports.values().stream().anyMatch(report -> report.load().seatsTaken() > 0);
     }
 
+    /** The doors offer no server that passes this test, which tells of a death sooner than its silence does. */
+    void setSuspects(Predicate<String> test) {
+        isSuspect = test;
+    }
+
     byte @Nullable [] voucherKey(String node) {
         Report report = reports.get(node);
         return report == null ? null : report.voucherKey();
@@ -233,8 +274,8 @@ public final class Peers {
      * again: of seats, or of time. For the sake of time it takes no more than makes it as full as they are.
      */
     double reliefFrom(Node other) {
-        int spare = overworked || seatsTaken > seats ? seatsToSpare(other.name()) : 0;
-        if (seatsTaken > seats || spare <= 0) {
+        int spare = overworked || inUse() > seats ? seatsToSpare(other.name()) : 0;
+        if (inUse() > seats || spare <= 0) {
             return spare;
         }
         int taken = other.seats() - spare;
@@ -273,9 +314,11 @@ public final class Peers {
             takeStock();
             int joins = offer(Math.min(seatsForNewcomers() - seatsTaken, room));
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
-            int tickets = Math.max(seatsWithReserve - seatsTaken, room > 0 ? 1 : 0);
+            int tickets = Math.max(
+                    (int) ((seatsWithReserve - inUse()) * queue.room()),
+                    room > 0 || inUse() < seatsWithReserve ? 1 : 0);
             Load load = new Load(
-                    feedAlive, committing, busy, seatsTaken, joins, tickets, unseated.recent(now), queue, crowds());
+                    feedAlive, committing, busy, inUse(), joins, tickets, unseated.recent(now), queue, crowds());
             note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
             int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
@@ -299,6 +342,10 @@ public final class Peers {
         return free <= 0 ? 0 : Math.max(1, (int) (most * queue.room()));
     }
 
+    private int inUse() {
+        return Math.max(0, seatsTaken - deserted);
+    }
+
     private void onNodes() {
         Node current = Objects.requireNonNullElse(mesh.catalog().node(self.name()), self);
         machines = new Machines(mesh.catalog().nodes(Role.VOICE, self.cell()));
@@ -311,7 +358,7 @@ public final class Peers {
     /** Those who sit in a reserve or on a draining server come before newcomers, so free seats are kept for them. */
     private void takeStock() {
         Map<Node, Integer> standingBy = new HashMap<>();
-        long freeHere = Math.max(0, seats - seatsTaken);
+        long freeHere = Math.max(0, seats - inUse());
         long free = freeHere;
         long owed = 0;
         int stray = 0;
@@ -375,7 +422,10 @@ public final class Peers {
             if (!name.equals(self.name())) {
                 report.load().crowds().forEach(crowdsElsewhere::addTo);
             }
-            if (node != null && node.drainByMs() == 0 && isLive(name)) {
+            if (node != null
+                    && node.drainByMs() == 0
+                    && isLive(name)
+                    && (name.equals(self.name()) || !isSuspect.test(name))) {
                 serving.add(new Placement.Server(node, report.load().forTickets()));
                 if (report.load().committing()) {
                     committing.add(new Placement.Server(node, report.load().forJoins()));
@@ -389,8 +439,10 @@ public final class Peers {
                 .mapToLong(report -> report.load().queue().waitNs())
                 .max()
                 .orElse(0);
+
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
+        cellsWelcome = QueueState.welcomeAt(evenWaitNs(forJoins));
         env.counters().get("cell_servers_live").set(serving.size());
     }
 }

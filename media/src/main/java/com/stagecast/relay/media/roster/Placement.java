@@ -43,6 +43,10 @@ public final class Placement {
         return live;
     }
 
+    List<Server> withSeats() {
+        return withSeats;
+    }
+
     boolean hasSeatBesides(String name) {
         return withSeats.size() > 1
                 || (withSeats.size() == 1 && !withSeats.getFirst().node().name().equals(name));

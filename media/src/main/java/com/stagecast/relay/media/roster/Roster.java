@@ -343,6 +343,8 @@ public final class Roster {
     private void judge(Claim join, Seat.Report report, Verdict verdict) {
         if (!verdict.hasRoom()) {
             refuse(join, Reason.OVERLOADED, "directory_full");
+        } else if (join.needsEarlierSeat && !verdict.hasEarlierSeat()) {
+            refuse(join, Reason.OVERLOADED, "seat_lost");
         } else if (join.generation < report.joining()) {
             refuse(join, Reason.UNAVAILABLE, "overtaken");
         } else if (raiseAbove(join, verdict.latest()) || raiseAbove(join, verdict.seated())) {

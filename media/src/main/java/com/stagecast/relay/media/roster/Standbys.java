@@ -69,6 +69,7 @@ public final class Standbys {
     /** Has the servers that pass this test count as lost, sooner than their links would show it. */
     public void setSuspects(Predicate<String> test) {
         isSuspect = test;
+        peers.setSuspects(test);
     }
 
     /** Takes a place for a listener whose standby can never change. Null if this server is alone. */

@@ -217,7 +217,7 @@ public final class VoiceServer implements Machine {
                 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)));
         shards.sendOutlook(outlook, admission.vacancy());
         Shard.Report inShards = shards.total();
-        QueueState queues = admission.gate().queue.state().plus(inShards.queue());
+        QueueState queues = admission.gate().state().plus(inShards.queue());
         roster.peers().setQueue(queues);
         env.counters().get("joins_waiting").set(queues.waiting());
         Strain strain = sender.step(

@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.env;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,8 @@ import java.util.function.Predicate;
 
 /** A queue in which hosts take turns, so that one which asks for much waits only behind itself. It is safe on any thread. */
 public final class FairQueue<T> {
-    private final Map<Address, Queue<T>> byHost = new HashMap<>();
-    private final Queue<Address> inTurn = new ArrayDeque<>();
+    private final Map<Address, Deque<T>> byHost = new HashMap<>();
+    private final Deque<Address> inTurn = new ArrayDeque<>();
     private int size;
 
     public synchronized void add(Address host, T item) {
@@ -33,6 +34,20 @@ public final class FairQueue<T> {
             byHost.remove(host);
         } else {
             inTurn.add(host);
+        }
+        size--;
+        return item;
+    }
+
+    /** Like {@link #next}, but the turns go backwards, so whatever has just come goes first. */
+    public synchronized T newest() {
+        Address host = inTurn.removeLast();
+        Deque<T> own = Objects.requireNonNull(byHost.get(host));
+        T item = own.removeLast();
+        if (own.isEmpty()) {
+            byHost.remove(host);
+        } else {
+            inTurn.addFirst(host);
         }
         size--;
         return item;

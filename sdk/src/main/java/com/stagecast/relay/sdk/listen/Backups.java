@@ -216,7 +216,7 @@ final class Backups {
     }
 
     /** When a line's silence is the spare's concern. */
-    private static long silentAtNs(Line line) {
+    static long silentAtNs(Line line) {
         long atNs = line.heard.lastChanceNs();
         if (line.heard.isUnsteady()) { // the spare is asked only once it has answered
             atNs = Math.min(atNs, Math.max(line.heard.knockAtNs(), atNs - line.rttNs()));

@@ -55,6 +55,7 @@ final class Line implements Failover.Standby {
     private long renewedNs;
     private long busyUntilNs;
     private int busyAnswers;
+    private boolean wasKeptWaiting;
     private int quickReadingsLeft = QUICK_READINGS;
     private long pingedNs;
     private long pingAtNs;
@@ -113,6 +114,16 @@ final class Line implements Failover.Standby {
     /** Whether the hello waits in the server's queue, so that another would only waste a join. */
     boolean isQueued() {
         return dialer != null && dialer.isQueued();
+    }
+
+    /** A ticket's hello is opened before it is queued, so this is the only word of the queue that it gets. */
+    void onPending() {
+        wasKeptWaiting |= showsTicket;
+    }
+
+    /** Whether its hello has waited in the server's queue. */
+    boolean wasKeptWaiting() {
+        return wasKeptWaiting;
     }
 
     /** Says hello at once, to a server of this cell that is about as far away as the last. */
@@ -228,6 +239,7 @@ final class Line implements Failover.Standby {
                 long forNs = dialer.busyForNs();
                 busyUntilNs = env.nowNs() + forNs + Jitter.below(env, forNs / 8);
                 busyAnswers += dialer.isQueued() ? 0 : 1;
+                wasKeptWaiting |= dialer.isQueued();
             }
             Certificate peer = dialer.peer();
             if (peer != null && session != dialer.session()) {
@@ -303,6 +315,8 @@ final class Line implements Failover.Standby {
     /** Before the welcome it cannot be opened, but shows that the welcome is worth waiting for. */
     void onAudio(long nowNs) {
         heardNs = nowNs;
+        busyUntilNs = Math.min(busyUntilNs, nowNs); // The wait is over, and the welcome may have been lost.
+
         askWhyAtNs = Long.MAX_VALUE;
     }
 

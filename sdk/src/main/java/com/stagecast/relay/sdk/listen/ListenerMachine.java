@@ -228,6 +228,8 @@ public final class ListenerMachine implements Machine {
             onPong(line, pong, nowNs);
         } else if (reply instanceof Reply.Welcome welcome && line.keys() == null) {
             onWelcome(line, welcome, nowNs);
+        } else if (reply instanceof Reply.Pending) {
+            line.onPending();
         } else if (reply instanceof Reply.Advice advice && line == lines.server()) {
             navigator.onAdvice(advice, nowNs);
         } else if (reply instanceof Reply.Move move && line == lines.server()) {

@@ -21,6 +21,7 @@ final class Navigator {
     private final Search search;
     private final Status status;
     private final Warnings warnings = new Warnings();
+    private final DeferredAdvice deferred = new DeferredAdvice();
     private final Failover failover;
     private long silentSinceNs;
     private long moveUntilNs;
@@ -64,11 +65,15 @@ final class Navigator {
             gate.jam.settling.onJoined(Math.min(search.answerNs(), line.rttNs()), nowNs);
             gate.jam.settling.onDelay(line.clock.bestRttNs(), nowNs);
             sit(line, joined.generation(), nowNs);
+            deferred.onJoined(line, nowNs);
             onAdvice(welcome.advice(), nowNs);
         }
     }
 
     void onAdvice(Reply.Advice advice, long nowNs) {
+        if (deferred.keeps(advice)) {
+            return;
+        }
         Line newest = lines.backups.newest();
         Reply.Neighbour named = advice.standby();
         lines.backups.onSpareNamed(advice.spare());
@@ -100,6 +105,13 @@ final class Navigator {
 
     /** Looks at every line, acts on what it finds, and returns when to call again. */
     long onTick(long nowNs) {
+        if (nowNs < moveUntilNs || nowNs >= deferred.dueNs(lines.server())) {
+            onAdvice(deferred.release(), nowNs);
+        }
+        return Math.min(look(nowNs), deferred.dueNs(lines.server()));
+    }
+
+    private long look(long nowNs) {
         boolean moving = nowNs < moveUntilNs;
         long quietUntilNs = lines.server() == null || moving ? 0 : gate.jam.settling.quietUntilNs(lines.server());
         if (nowNs < quietUntilNs) {

@@ -147,6 +147,8 @@ final class Race {
             drop(line);
             if (isOver()) {
                 owner.onOverloaded();
+            } else if (line.wasKeptWaiting()) {
+                waiting.clear(); // The door knows which queues are short by now.
             }
         } else if (line.hasWaitedInVain(nowNs) || nowNs >= restEndsNs(line)) {
             drop(line);

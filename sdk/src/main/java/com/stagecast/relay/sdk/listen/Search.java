@@ -188,6 +188,7 @@ final class Search implements Locator.Events, Race.Owner {
 
     private void onHandshake(Line line, int type, Reader in) {
         race.onHandshake(line, type, in, env.nowNs());
+        excuseWait(line);
         if (line.hasSaidHello()) {
             askAtNs = Long.MAX_VALUE;
             locator.stop();
@@ -196,6 +197,7 @@ final class Search implements Locator.Events, Race.Owner {
 
     /** The dialled server has welcomed us, and its line is now the caller's. */
     void onWelcome(Line welcomed, Reply.@Nullable Joined joined) {
+        locator.recall(locator.learnedDoors(), null);
         race.remove(welcomed);
         race.stop();
         goal = Goal.NONE;
@@ -212,6 +214,14 @@ final class Search implements Locator.Events, Race.Owner {
     /** The listener hears, so the next search starts without delay. */
     void onSound() {
         failures = goal == Goal.NONE ? 0 : failures;
+    }
+
+    /** To be queued or sent on is no sign of a hopeless search. So the pauses start afresh, at a door that is known to be alive. */
+    private void excuseWait(Line line) {
+        if (line.wasKeptWaiting() || line.isSentAway()) {
+            begunNs = env.nowNs();
+            locator.recall(locator.learnedDoors(), line.isQueued() ? null : line.address);
+        }
     }
 
     void onRefused(Line line, Reason reason, long retryNs, long nowNs) {
@@ -247,6 +257,7 @@ final class Search implements Locator.Events, Race.Owner {
                 retry(Cause.of(reason), retryNs, false);
             }
             case OVERLOADED, DRAINING -> {
+                excuseWait(line);
                 race.bar(line.address, nowNs + retryNs);
                 onSetback.accept(Cause.of(reason), false);
                 pauseIfOver(0);

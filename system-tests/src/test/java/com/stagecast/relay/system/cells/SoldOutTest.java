@@ -9,7 +9,6 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,7 +53,6 @@ class SoldOutTest {
     }
 
     @Test
-    @KnownIssue("listeners in thirty seats")
     void appsThatLeftAndRestoreTheirResumptionsTakeNoMoreThanItsSeats() {
         List<Fan> leavers = List.copyOf(seated.subList(20, 30));
         free(10);

@@ -30,7 +30,7 @@ class BudgetsTest {
     }
 
     @Test
-    void aNearListenerJoinsInTwoSecondsPastADeadDoorCellAndServerAndThroughAFullQueue() {
+    void aNearListenerJoinsInTwoSecondsPastADeadDoorCellAndServerAndThroughASecondsQueue() {
         long rttNs = 50 * MS;
 
         assertThat(DEAD_DOOR_NS + Locator.shortWaitNs(rttNs) + joinPastADeadCellNs(rttNs))
@@ -62,11 +62,11 @@ class BudgetsTest {
 
     @Test
     void aListenerWaitsOutAFullQueuesRetryDelayAtItsServer() {
-        assertThat(AdmissionQueue.LONGEST_WAIT_NS * 9 / 8).isLessThan(Budgets.LONGEST_REST_NS);
+        assertThat(AdmissionQueue.RETRY_NS * 9 / 8).isLessThan(Budgets.LONGEST_REST_NS);
     }
 
-    /** Two doors, a probe and a hello, two rounds for the silent cell, and a full queue. */
+    /** Two doors, a probe and a hello, two rounds for the silent cell, and a second in a queue. */
     private static long joinPastADeadCellNs(long rttNs) {
-        return 4 * rttNs + 2 * Locator.shortWaitNs(rttNs) + AdmissionQueue.LONGEST_WAIT_NS;
+        return 4 * rttNs + 2 * Locator.shortWaitNs(rttNs) + SECOND;
     }
 }

@@ -8,9 +8,11 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,13 +40,58 @@ class FullCellTest {
         assertThat(rejoinMs(4)).as("the last listener's wait").isLessThanOrEqualTo(5000);
     }
 
+    /** Rented machines differ by half in speed, and each now and then stands nearly still. Together they have 2.4 s of work. */
+    @Test
+    @Slow
+    void serversOfUnevenSpeedFinishTogether() {
+        show.seat(LISTENERS, 20).forEach(phone -> phone.process.kill());
+        List<SimNode> servers = show.nodes(Role.VOICE, 0);
+        for (int n = 0; n < servers.size(); n++) {
+            SimProcess server = servers.get(n).process();
+            long workNs = n < 2 ? 9 * MS : 5 * MS;
+            server.setWorkNs(workNs);
+            show.world.after(n * 200L * MS, () -> server.setWorkNs(5 * workNs));
+            show.world.after((n + 1) * 200L * MS, () -> server.setWorkNs(workNs));
+        }
+
+        assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(3000);
+    }
+
+    /** The survivors have the seats, but only once those of the sessions that were left behind no longer count. */
+    @Test
+    @Slow
+    void seatsThatACrowdHasLeftBehindGoToAnotherThatWaits() {
+        IntStream.range(0, LISTENERS).forEach(n -> show.phone(show.token("early" + n), ListenerOptions.DEFAULT, 20));
+        show.run(4000);
+        show.phones.forEach(phone -> phone.process.kill());
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setWorkNs(5 * MS));
+
+        assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(3000);
+    }
+
+    @Test
+    @Slow
+    void appsThatResumeDoNotWaitForTheServersThatReplaceHalfOfTheCell() {
+        List<Phone> before = show.seat(LISTENERS, 20);
+        before.forEach(phone -> phone.process.kill());
+        show.nodes(Role.VOICE, 0).subList(0, 4).forEach(this::replace);
+
+        assertThat(msUntilAllHear(n ->
+                        ListenerOptions.DEFAULT.restoring(before.get(n).machine.resumption())))
+                .isLessThan(2000);
+    }
+
     private long rejoinMs(int replaced) {
         show.seat(LISTENERS, 20).forEach(phone -> phone.process.kill());
         List<SimNode> servers = show.nodes(Role.VOICE, 0);
         servers.forEach(server -> server.process().setWorkNs(WORK_NS * 6 / 10));
         servers.subList(0, replaced).forEach(this::replace);
+        return msUntilAllHear(_ -> ListenerOptions.DEFAULT);
+    }
+
+    private long msUntilAllHear(IntFunction<ListenerOptions> options) {
         List<Phone> crowd = IntStream.range(0, LISTENERS)
-                .mapToObj(n -> show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20))
+                .mapToObj(n -> show.phone(show.token("fan" + n), options.apply(n), 20))
                 .toList();
         long waitedMs = 0;
         for (; crowd.stream().anyMatch(phone -> phone.played == 0); waitedMs += 100) {

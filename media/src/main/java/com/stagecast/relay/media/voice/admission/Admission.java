@@ -40,6 +40,7 @@ public final class Admission {
     private final Roster roster;
     private final Rules rules;
     private final Seats seats;
+    private final Pace pace;
     private final Gate gate;
     private final Repeats repeats = new Repeats();
     private List<Unfed> unfed = new ArrayList<>();
@@ -62,7 +63,8 @@ public final class Admission {
         }
     }
 
-    private record Unfed(Seat seat, @Nullable Receipt receipt, long begunNs, long untilNs) {}
+    /** @param hasFreeSeat false for a restore that found the server full */
+    private record Unfed(Seat seat, @Nullable Receipt receipt, boolean hasFreeSeat, long begunNs, long untilNs) {}
 
     public Admission(
             NodeContext context, Mesh mesh, Roster roster, Rules rules, Seats seats, Pace pace, Headroom headroom) {
@@ -72,6 +74,7 @@ public final class Admission {
         this.roster = roster;
         this.rules = rules;
         this.seats = seats;
+        this.pace = pace;
         gate = new Gate(env, pace, headroom, this::vacancy);
     }
 
@@ -97,7 +100,8 @@ public final class Admission {
                 roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1,
                 !seats.isFullOfStandbys(),
                 seats.table.count(Seat.State.JOINING),
-                Pace.isLate(roster.peers().longestJoinWaitNs()));
+                Pace.isLate(roster.peers().longestJoinWaitNs()),
+                roster.peers().evenJoinWaitNs());
     }
 
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */
@@ -126,8 +130,8 @@ public final class Admission {
     }
 
     /**
-     * Joins an app that has started afresh with a saved ticket, as a new device. The ticket stands in for its token. It may sit in
-     * the reserve, since the seat that it had is free as soon as it has taken this one.
+     * Joins an app that has started afresh with a saved ticket, as a new device. The ticket stands in for its token. If the cell
+     * still holds its earlier seat it needs no free one, like a listener who fails over, since it adds nobody to the cell.
      */
     public void restore(Credentials.Shown shown, long begunNs, Applicant applicant) {
         Pass saved = shown.pass();
@@ -138,12 +142,13 @@ public final class Admission {
         feed.whenCurrent(isCurrent -> {
             Reason objection = isCurrent ? rules.objection(saved) : Reason.UNAVAILABLE;
             objection = objection != null ? objection : seats.credentials.objection(shown);
-            if (objection != null || seats.isReserveFull()) {
+            if (objection != null || seats.isFullOfRestores()) {
                 refuse(applicant, objection != null ? objection : Reason.OVERLOADED);
             } else if (applicant.isWaiting()) {
+                boolean hasFreeSeat = !seats.isFull();
                 Seat seat = applicant.seatFor(saved);
                 seats.reserve(seat);
-                commit(new Unfed(seat, null, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
+                commit(new Unfed(seat, null, hasFreeSeat, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
             }
         });
     }
@@ -181,6 +186,7 @@ public final class Admission {
 
     /** Moves on the joins that wait for a feed. */
     public void step(long nowNs) {
+        roster.peers().setDeserted(pace.wasRushed() ? seats.table.overdue() : 0);
         repeats.step(nowNs);
 
         gate.step(nowNs);
@@ -205,7 +211,7 @@ public final class Admission {
         Seat seat = applicant.seatFor(pass);
         seats.reserve(seat);
 
-        commit(new Unfed(seat, receipt, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
+        commit(new Unfed(seat, receipt, true, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
         return null;
     }
 
@@ -219,6 +225,9 @@ public final class Admission {
             seats.close(seat, Reason.UNAVAILABLE); // Another room may have the name by now.
         } else if (settled && seats.audiences.isFitToJoin(seat.audience.room)) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());
+            if (!join.hasFreeSeat()) {
+                seat.claim.requireEarlierSeat();
+            }
         } else if (nowNs >= join.untilNs()) {
             seats.close(seat, Reason.UNAVAILABLE);
         } else {

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.admission;
 
 import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.admit.AdmissionQueue.Passage;
+import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.media.voice.load.Headroom;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.env.Counters;
@@ -10,12 +11,16 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Locale;
 import java.util.function.Supplier;
 
-/** One thread's admission queue, and the rule for when it moves: by the server's seats, and by how this thread's audio fares. */
+/** One thread's admission queues, and the rules for when they move: by the server's seats, and by how this thread's audio fares. */
 public final class Gate {
     /** A second of a stampede, which is longer than a healthy commit takes. */
     private static final int MAX_JOINING = 2048;
 
+    /** For joins by token. */
     public final AdmissionQueue queue;
+
+    /** For apps that restore a ticket. They cost a fraction of a token's join, and need no free seat. */
+    public final AdmissionQueue restores;
 
     private final Counters counters;
     private final Pace pace;
@@ -28,9 +33,14 @@ public final class Gate {
         this.headroom = headroom;
         this.vacancy = vacancy;
         queue = new AdmissionQueue(env, this::passage);
+        restores = new AdmissionQueue(env, this::passageWithSeat);
     }
 
-    /** 0, or how long the holder of a ticket is to stay away. It is never queued, since it costs little and may be all that keeps it hearing. */
+    public QueueState state() {
+        return queue.state().plus(restores.state());
+    }
+
+    /** 0, or how long the holder of a ticket is to stay away. A standby is never queued, since it may be all that keeps its listener hearing. */
     public long busyForTicketNs() {
         return vacancy.get().hasPlaceForStandby() ? 0 : Timing.SECOND;
     }
@@ -44,24 +54,35 @@ public final class Gate {
     }
 
     public void step(long nowNs) {
-        if (Pace.isLate(queue.waitNs()) && vacancy.get().hasSeat()) {
+        if ((Pace.isLate(queue.waitNs()) && vacancy.get().hasSeat()) || Pace.isLate(restores.waitNs())) {
             pace.onRush();
         }
         if (vacancy.get().isCellRushed()) {
             pace.onRushInCell();
         }
-        if (queue.size() > 0) {
-            counters.get("admission_ms_total:" + passage().name().toLowerCase(Locale.ROOT))
+        step(queue, passage(), nowNs);
+        step(restores, passageWithSeat(), nowNs);
+    }
+
+    private void step(AdmissionQueue joins, Passage passage, long nowNs) {
+        if (joins.size() > 0) {
+            counters.get("admission_ms_total:" + passage.name().toLowerCase(Locale.ROOT))
                     .add(Pace.STEP_NS / Timing.MS);
         }
-        queue.step(nowNs);
+        joins.setEvenWaitNs(vacancy.get().evenWaitNs());
+        joins.step(nowNs);
     }
 
     private Passage passage() {
         Vacancy now = vacancy.get();
         if (!now.hasSeat() || headroom.isFull()) {
             return now.hasSeatElsewhere() ? Passage.DIVERTED : Passage.SHUT;
-        } else if (now.joining() >= MAX_JOINING) {
+        }
+        return passageWithSeat();
+    }
+
+    private Passage passageWithSeat() {
+        if (vacancy.get().joining() >= MAX_JOINING) {
             return Passage.SHUT;
         }
         return pace.isBehind() ? Passage.SLOW : Passage.OPEN;

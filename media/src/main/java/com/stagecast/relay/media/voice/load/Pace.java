@@ -61,9 +61,9 @@ public final class Pace {
     private int step;
     private int overrunStep;
     private long datagramsSent;
-    private boolean rush;
+
     private long rushNs = Long.MIN_VALUE / 2;
-    private long edgeRushUntilNs = Long.MIN_VALUE;
+    private long rushUntilNs = Long.MIN_VALUE;
     private long waitNs;
     private long lastWaitNs;
     private long lastQueueNs;
@@ -192,9 +192,12 @@ public final class Pace {
         estimate.onFramesSent(bytesEach, listeners);
     }
 
-    /** More want to join than there is time for. Whatever a larger bundle saves is theirs. */
+    /**
+     * More want to join than there is time for, and whatever a larger bundle saves is theirs. Other threads shake their hands, so this
+     * one may look idle on cores that are full.
+     */
     public void onRush() {
-        rush = true;
+        rushUntilNs = nowNs + Timing.SECOND;
         rushNs = nowNs;
     }
 
@@ -206,11 +209,6 @@ public final class Pace {
     /** Whether joins have had to wait so lately that many who are seated may be the sessions which those left behind. */
     public boolean wasRushed() {
         return nowNs - rushNs < Request.LEASE_MS * Timing.MS;
-    }
-
-    /** The same for browsers. Other threads shake their hands, so this one may look idle on a core that is full. */
-    void onEdgeRush() {
-        edgeRushUntilNs = nowNs + Timing.SECOND;
     }
 
     /**
@@ -279,11 +277,10 @@ public final class Pace {
         }
         // On a full core a lag never drains, however slight.
         boolean isStuck = step >= USUAL_FRAMES && estimate.load() > FULL_LOAD && waitNs >= lastWaitNs && lagNs() > 0;
-        boolean isShort = isStuck
-                || (step < usualStep && estimate.cpu() > TIGHT_LOAD)
-                || (usualStep >= USUAL_FRAMES && rush && estimate.cpu() > EASY_LOAD)
-                || (usualStep >= USUAL_FRAMES && nowNs < edgeRushUntilNs && estimate.cpu() > SLIGHT_LOAD);
-        return isShort ? step + 1 : step;
+        if (usualStep >= USUAL_FRAMES && nowNs < rushUntilNs && estimate.cpu() > SLIGHT_LOAD) {
+            return Math.max(step + 1, usualStep);
+        }
+        return isStuck || (step < usualStep && estimate.cpu() > TIGHT_LOAD) ? step + 1 : step;
     }
 
     private static int steps(long excessNs) {
@@ -292,9 +289,8 @@ public final class Pace {
 
     /** The distance between this bound and the one for rising stops the step from flapping. */
     private boolean wouldFitOneLower() {
-        double bound = nowNs < edgeRushUntilNs && !sheds()
-                ? SLIGHT_LOAD
-                : step <= usualStep ? EASY_LOAD : sheds() ? 1 : FULL_LOAD;
+        double bound =
+                nowNs < rushUntilNs && !sheds() ? SLIGHT_LOAD : step <= usualStep ? EASY_LOAD : sheds() ? 1 : FULL_LOAD;
         return step > leastStep && estimate.load() * estimate.cost(step - 1) < bound * estimate.cost(step);
     }
 
@@ -316,7 +312,6 @@ public final class Pace {
         lastWaitNs = waitNs;
         lastQueueNs = queueNs;
         waitNs = 0;
-        rush = false;
         roundWasHeldUp = false;
         roundNs = nowNs;
     }

@@ -51,7 +51,7 @@ public final class ThreadPace implements Tempo {
         joinsPerSecond = joinsPerSecond * Math.exp((double) (joinedNs - nowNs) / Timing.SECOND) + 1;
         joinedNs = nowNs;
         if (joinsPerSecond > RUSH_JOINS_PER_SECOND * threads) {
-            pace.onEdgeRush();
+            pace.onRush();
         }
     }
 

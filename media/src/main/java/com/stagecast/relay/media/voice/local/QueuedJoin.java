@@ -29,8 +29,8 @@ final class QueuedJoin implements AdmissionQueue.Join, Admission.Applicant {
     }
 
     @Override
-    public void start(Consumer<Boolean> done) {
-        endTurn = done;
+    public void start(AdmissionQueue.Turn turn) {
+        endTurn = turn::end;
         admission.gate().onJoin();
         admission.join(request, begunNs, this);
     }

@@ -93,6 +93,7 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     @Override
     protected void tend(long nowNs) {
         if (state() == State.SEATED) {
+            server.seats().table.awaitPing(this);
             drawnForPanel |= server.panel().draws(server.seats().table.reporters());
             Node standby = server.seats().standbys().replace(claim(), nowNs);
             Reply.Advice advice = standby == null ? null : advice(standby, "");
@@ -125,6 +126,7 @@ final class RemoteSeat extends Seat implements SeatAtHub {
         if (state() == State.CLOSED) {
             return;
         }
+        server.seats().table.onPing(this);
         long nowNs = strain.heardNs();
         boolean isCanary =
                 participant.equals(CanaryState.PARTICIPANT); // It is inside the network that the others share.

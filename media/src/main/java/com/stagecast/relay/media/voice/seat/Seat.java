@@ -31,6 +31,9 @@ public abstract class Seat implements Claim.Holder {
 
     long issuedAtMs;
 
+    /** How many rounds ago its listener last pinged, counted only until that is overdue. */
+    byte roundsSincePing;
+
     /** Whether the present drain has asked it to move. */
     boolean wasAskedToMove;
 

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a participant's seat on this server, and counts the seats in each state. */
 public final class SeatTable {
+    /** A listener pings every 3 s, which is six rounds. */
+    private static final int OVERDUE_ROUNDS = 7;
+
     /** Every seat, in the order of the round's visits. Closed ones drop out when their turn comes. */
     final Rota<Seat> round = new Rota<>();
 
@@ -17,6 +20,7 @@ public final class SeatTable {
     private final Counter[] byState = new Counter[Seat.State.CLOSED.ordinal()];
     private int reporters;
     private int strained;
+    private int overdue;
 
     SeatTable(Counters counters) {
         byState[Seat.State.JOINING.ordinal()] = counters.get("joining");
@@ -71,6 +75,23 @@ public final class SeatTable {
         seat.strained = isStrained;
     }
 
+    /** How many of the seated should have pinged by now. */
+    public int overdue() {
+        return overdue;
+    }
+
+    /** Call it in each round for a seated listener who keeps its seat by pings. */
+    public void awaitPing(Seat seat) {
+        if (seat.roundsSincePing < OVERDUE_ROUNDS && ++seat.roundsSincePing == OVERDUE_ROUNDS) {
+            overdue++;
+        }
+    }
+
+    public void onPing(Seat seat) {
+        overdue -= seat.roundsSincePing == OVERDUE_ROUNDS ? 1 : 0;
+        seat.roundsSincePing = 0;
+    }
+
     /** A canary takes no seat from a listener, and is not counted as one. */
     static int weight(Seat seat) {
         return seat.pass().isCanary() ? 0 : 1;
@@ -83,6 +104,7 @@ public final class SeatTable {
         if (state != Seat.State.CLOSED) {
             add(seat, state, weight(seat));
         }
+        onPing(seat); // A seat that has ended owes none.
         seat.setState(state);
     }
 

@@ -68,9 +68,12 @@ public final class Seats implements Seat.Owner {
                 >= roster.peers().seatsForNewcomers();
     }
 
-    /** A join that is under way will mostly end a seat here, so the two are bounded apart. */
-    public boolean isReserveFull() {
-        int most = roster.peers().seatsWithReserve();
+    /**
+     * A cell that has lost more than one machine needs more than the reserve, and gets up to as much again while the server has the time.
+     * A join that is under way will mostly end a seat here, so the two are bounded apart.
+     */
+    public boolean isFullOfRestores() {
+        long most = (roster.peers().hasTimeForMore() ? 2L : 1L) * roster.peers().seatsWithReserve();
         return table.count(Seat.State.SEATED) - notTakenUp.size() > most
                 || table.count(Seat.State.JOINING) + notTakenUp.size() >= most;
     }

@@ -126,7 +126,7 @@ public final class Connection {
     }
 
     void onHelloAgain(long nowNs) {
-        if (greeting != null && playback != null && playback.spend(nowNs)) {
+        if (greeting != null && (playback == null || playback.spend(nowNs))) {
             if (standing() != Standing.JOINING) {
                 leaseEndNs = Math.min(nowNs + firstLeaseNs(), greeting.helloNs() + LEASE_NS);
             }

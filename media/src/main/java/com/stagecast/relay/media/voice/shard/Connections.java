@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -111,8 +112,7 @@ public final class Connections implements Guests {
             boolean isRestored = body.remaining() > 0 && body.bool();
             Hub.Applicant applicant = connect(hello, onChecked);
             if (isRestored) {
-                gate.onJoin();
-                toHub.send(() -> hub.restore(applicant, hello.ticket(), hello.offeredNs()));
+                gate.restores.add(applicant.address(), false, new Restore(applicant.connection(), hello));
             } else {
                 gate.onStandby();
                 toHub.send(() -> hub.standBy(applicant, hello.ticket(), behind));
@@ -180,5 +180,30 @@ public final class Connections implements Guests {
         bySession.put(session.id(), connection);
         round.add(connection);
         return new Hub.Applicant(connection, session.peer(), onChecked);
+    }
+
+    /** An app that waits for its turn to restore a ticket. Only its opened hello tells it from a standby. */
+    private final class Restore implements AdmissionQueue.Join {
+        private final Connection connection;
+        private final Acceptor.Hello hello;
+
+        Restore(Connection connection, Acceptor.Hello hello) {
+            this.connection = connection;
+            this.hello = hello;
+        }
+
+        @Override
+        public void start(AdmissionQueue.Turn turn) {
+            Hub.Applicant applicant =
+                    new Hub.Applicant(connection, hello.session().peer(), _ -> turn.end(true));
+            gate.onJoin();
+            toHub.send(() -> hub.restore(applicant, hello.ticket(), hello.offeredNs()));
+            turn.onWorked();
+        }
+
+        @Override
+        public void turnAway(long forNs) {
+            connection.close(Reason.OVERLOADED);
+        }
     }
 }

@@ -43,7 +43,7 @@ public final class Shard implements Machine {
     private final Connections connections;
     private final Machine reception;
     private Outlook outlook = Outlook.CALM;
-    private Vacancy vacancy = new Vacancy(true, false, true, 0, false);
+    private Vacancy vacancy = Vacancy.AT_START;
     private Report report = Report.EMPTY;
     private long stepAtNs;
     private long hubSilentNs; // counted in steps, so a pause of the whole process adds nothing
@@ -125,8 +125,7 @@ public final class Shard implements Machine {
         setHubSilentNs(hubSilentNs + Pace.STEP_NS);
         int seated = connections.seated();
         int joining = connections.joining();
-        report = new Report(
-                sender.step(env.load(), seated, joining, outlook, nowNs), seated, joining, gate.queue.state());
+        report = new Report(sender.step(env.load(), seated, joining, outlook, nowNs), seated, joining, gate.state());
         gate.step(nowNs);
         connections.step(nowNs);
     }

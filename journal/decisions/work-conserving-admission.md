@@ -1,0 +1,57 @@
+# Nobody rests while a server idles
+
+## The problem
+
+In [a full cell of real machines](../measurements/full-cell-with-shards.md), 99.9% of a crowd had rejoined after 3 s, and the rest took up to 2.4 s more while the servers were idle.
+With half of the servers replaced, the survivors slowed to 25,000 to 35,000 joins a second after 2 s.
+
+The simulation had shown neither, since its servers were all alike and never stalled. `FullCellTest` now has a case with two slow servers in eight, each of the eight slowed fivefold for 200 ms in turn.
+Reading the queue and tracing that case's last listeners gave these causes.
+
+- The queue measured its rate from its first moment, when the thread is busy with the crowd's questions to the door, and refused by that rate.
+- Its window of 30 ms of work covered four hops between threads. Once those alone take over 30 ms, as on a full machine, the rate falls to 4 joins for each such excess, and the workers idle.
+- A slow server told its excess to rest, and doors did the same whenever their three picks were slow, whatever the rest of the cell was doing. One listener was told to rest for 3.2 s.
+- That rest grew whenever few were given a place, even if few were asking.
+- Half of a cell has 160,000 seats, of which the crowd's old sessions held 100,000. A rejoin frees one of those only half of the time, and up to a second later. So the survivors were short of seats, and not only of CPU. This is arithmetic, and was not traced on the machines.
+
+## What was tried
+
+These are the milliseconds until the last of 1,000 simulated listeners hears, on eight servers. Each row includes those above it. The uneven case has 2,400 ms of work.
+
+| Change | Uneven servers | Half replaced | Refusals in the uneven case |
+|---|---|---|---|
+| None | 3,400 | 6,400, on an earlier build | not counted |
+| A queue of 2 s with a window for each stage, overdue seats not counted, and hand-over to the wait that a door's pick would have | 3,400 | 5,300 | 2,555 |
+| Hand-over only beyond the cell's even wait | 3,300 | 5,700 | 367 |
+| Those sent on ask a door again, and doors prefer short queues more | 3,200 | 6,200 | 449 |
+| Reports aged by their rate, and a smaller window at the workers | 2,900 | 6,000 | 564 |
+| Doors refuse by the whole cell's wait, and rests grow only with the crowd | 2,900 | 5,300 | 745 |
+
+**The first hand-over rule made a herd.** One idle server dominated what a door would pick, so the other seven sent on nearly all that they had, and 414 of 1,000 queued there.
+**The second left that server idle,** since those who were sent on tried only the other two servers that a door had named a second earlier.
+
+Two other cases were measured before and after all of it. A second crowd that needs the seats which the first left behind took 6,700 ms, and 2,300 to 2,500 in the course of these changes.
+Apps that resume while half of the cell is replaced took 2,800 ms, and now take 1,200.
+
+## Restored tickets
+
+They now wait in a queue of their own, since a shared one would have no steady rate. So a cold server is no longer buried by them, and hands them on like any others.
+
+They had been let into the reserve on trust, which let apps that had left oversell a cell. The directory's verdict now says whether the participant still has a seat, and only then is no free one needed.
+That made it safe to go beyond the reserve, as a failover does. Otherwise a fifth of the crowd has to wait for new servers to start. This took the case above to 2,100 ms, and the rest came from doors that stop naming a server once the roll call has lost it.
+
+## Standbys after the rush
+
+A standby costs its server a hello, a ping and their mail, and no listener needs it for its first frame. The server could withhold the name, but its listener would then have to search if the server died.
+So the listener keeps the name and the voucher, and dials late. If the server dies first, the gap is 300 ms at a round trip of 20 ms and 390 ms at 200, with six frames a datagram (`DeferredStandbyTest`).
+What this and the earlier bundling gain was not measured apart, since the simulation's workers do not share cores with its audio.
+
+## The longer queue collapsed in a flood
+
+`bench joins --rates 6000,6000,6000,6000` overloads a cold server on two cores. With the queue of 2 s it never recovered: it completed 2,000 to 2,900 joins a second, where 0.3.0 came back to 5,900.
+Its listeners give up after 5 s, so by the profile over half of the turns went to those who had left. A queue that has stood for 3 s therefore serves its newest joins first.
+
+## What it costs
+
+- For the first 3 s of a flood, joins that have been abandoned are still worked on. After that, some wait 3 s in vain while later ones pass them.
+- If listeners' pings stop for over 3 s during a rush and then return, their server can have more listeners than seats.
