@@ -11,15 +11,18 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
  * A voice server's side of the {@link RollCall}: it answers, and learns who does not. A server is absent if every bridge
  * that can be believed says so. One that has fallen silent cannot, nor one that misses this server too. So a bridge's own
- * trouble raises no alarm, and neither does trouble that the whole cell shares.
+ * trouble raises no alarm, and neither does trouble that the whole cell shares. A gray server is covered like
+ * an absent one, but keeps its browsers and its part as a standby.
  */
 public final class Absences {
     /** A server that is back has a bundle or a beacon to send before its listeners can do without their standbys. */
@@ -46,6 +49,7 @@ public final class Absences {
     private boolean attends;
     private long attendsUntilNs;
     private boolean plays;
+    private boolean gray;
     private long lagNs;
     private long holdNs;
     private long enrolAtNs;
@@ -61,6 +65,7 @@ public final class Absences {
     /** A bridge's newest call. */
     private static final class Call {
         final Map<String, Long> owedSinceNs = new LinkedHashMap<>();
+        final Set<String> missed = new HashSet<>(); // the others who owe frames are gray
         long firstNs;
         long heardNs;
         long delayNs;
@@ -69,12 +74,15 @@ public final class Absences {
     /** When the bridges first agreed on it, and last did. */
     private static final class Absence {
         final long firstNs;
+        long missedSinceNs;
         long lastNs;
         boolean told;
+        boolean onlyGray;
         boolean restarted;
 
         Absence(long firstNs) {
             this.firstNs = firstNs;
+            missedSinceNs = firstNs;
         }
 
         /** A server is covered for as long again as it was away, so that a false alarm is short too. */
@@ -101,13 +109,13 @@ public final class Absences {
 
     public boolean isAbsent(String server) {
         Absence absence = absent.get(server);
-        return absence != null && absence.told;
+        return absence != null && absence.told && !absence.onlyGray;
     }
 
     /** Whether it has been absent for so long that it is no use as a standby. */
     public boolean isGone(String server) {
         Absence absence = absent.get(server);
-        return absence != null && absence.lastNs - absence.firstNs >= GONE_AFTER_NS;
+        return absence != null && absence.lastNs - absence.missedSinceNs >= GONE_AFTER_NS;
     }
 
     /** How long datagrams wait in this server's socket, going by the calls. It takes two, since one bridge may be slow. */
@@ -135,6 +143,11 @@ public final class Absences {
         plays = canPlay;
         lagNs = Math.min(newLagNs, GONE_AFTER_NS / 2); // a failover may wait this out twice
         holdNs = newHoldNs;
+    }
+
+    /** Whether it asks, from now on, that its listeners' standbys play although it answers. */
+    public void setGray(boolean isGray) {
+        gray = isGray;
     }
 
     /** Call it after reading the socket, so that a server that wakes from a pause acts on the newest calls alone. */
@@ -167,9 +180,13 @@ public final class Absences {
         call.delayNs =
                 bridge.clock().isKnown() ? call.heardNs - bridge.clock().earliestLocalNs(calledUs, call.heardNs) : 0;
         call.owedSinceNs.clear();
+        call.missed.clear();
         while (in.remaining() > 0) {
             String server = in.text();
             long owedNs = RollCall.readNs(in);
+            if (!in.bool()) {
+                call.missed.add(server);
+            }
             Absence absence = absent.get(server);
             if (owedNs > 0) {
                 call.owedSinceNs.put(server, call.heardNs - owedNs);
@@ -186,17 +203,21 @@ public final class Absences {
             bridge.send(out.clear().choice(Topic.ROLL));
         } else if (attends && plays) {
             out.clear().choice(Topic.ROLL).varint(calledUs);
-            bridge.send(out.varint(lagNs / Timing.MS).varint(holdNs / Timing.MS));
+            bridge.send(out.varint(lagNs / Timing.MS).varint(holdNs / Timing.MS).bool(gray));
         }
     }
 
-    /** Those whom no believable bridge vouches for. One that came after a server had gone has never heard of it. */
-    private Map<String, Long> agreed(long nowNs) {
-        List<Call> believed = calls.values().stream()
-                .filter(call -> nowNs - call.heardNs < 2 * Budgets.ROLL_CALL_NS && !call.owedSinceNs.containsKey(self))
+    private List<Call> believed(long nowNs) {
+        return calls.values().stream()
+                .filter(call -> nowNs - call.heardNs < 2 * Budgets.ROLL_CALL_NS && !call.missed.contains(self))
                 .toList();
+    }
+
+    /** Those whom no believable bridge vouches for. One that came after a server had gone has never heard of it. */
+    private Map<String, Long> agreed(List<Call> believed) {
         Map<String, Long> agreed = new LinkedHashMap<>();
         believed.forEach(call -> call.owedSinceNs.forEach(agreed::putIfAbsent));
+        agreed.remove(self);
         for (Call call : believed) {
             agreed.keySet().removeIf(server -> {
                 Absence absence = absent.get(server);
@@ -207,9 +228,13 @@ public final class Absences {
     }
 
     private void weigh(long nowNs) {
-        agreed(nowNs).forEach((server, owedSinceNs) -> {
+        List<Call> believed = believed(nowNs);
+        agreed(believed).forEach((server, owedSinceNs) -> {
             Absence absence = absent.computeIfAbsent(server, _ -> new Absence(nowNs));
             absence.lastNs = nowNs;
+            absence.onlyGray = believed.stream()
+                    .anyMatch(call -> call.owedSinceNs.containsKey(server) && !call.missed.contains(server));
+            absence.missedSinceNs = absence.onlyGray ? nowNs : absence.missedSinceNs;
             // A server that lags itself is patient with its neighbour: they may share the cause.
             if (!absence.told && nowNs - absence.firstNs >= lagNs) {
                 absence.told = true;

@@ -14,11 +14,11 @@ import java.util.Map;
 /**
  * A bridge's roll call of the voice servers that have listeners. Each call carries the bridge's clock, and names those
  * who have not echoed a recent one. An echo proves both directions and an empty socket, so a server that is dead, paused,
- * deaf or slow is absent alike, and no clocks are compared.
+ * deaf or slow is absent alike, and no clocks are compared. A server that answers that it is gray is named too.
  *
  * <pre>
- * call   = ROLL | calledUs | (name | owedMs, or 0 if it is back and has restarted)...
- * answer = ROLL | calledUs, or 0 to be put on the roll | lagMs | holdMs
+ * call   = ROLL | calledUs | (name | owedMs, or 0 if it is back and has restarted | is only gray)...
+ * answer = ROLL | calledUs, or 0 to be put on the roll | lagMs | holdMs | is gray
  * leave  = ROLL
  * </pre>
  */
@@ -39,6 +39,7 @@ public final class RollCall {
         long calledNs;
         long lagNs;
         long holdNs;
+        boolean gray;
         int session;
         long restartedNs = Long.MIN_VALUE / 2;
     }
@@ -67,6 +68,7 @@ public final class RollCall {
             answer.calledNs = calledNs;
             answer.lagNs = readNs(in);
             answer.holdNs = readNs(in);
+            answer.gray = in.bool();
         }
     }
 
@@ -87,9 +89,11 @@ public final class RollCall {
         roll.forEach((server, answer) -> {
             long silentNs = nowNs - answer.calledNs;
             boolean absent = silentNs > Budgets.ABSENT_AFTER_NS + answer.lagNs;
-            if (absent || nowNs - answer.restartedNs < TELL_RESTART_NS) {
+            boolean owes = absent || answer.gray;
+            if (owes || nowNs - answer.restartedNs < TELL_RESTART_NS) {
                 int length = out.length();
-                out.text(server.node()).varint(absent ? (silentNs + answer.lagNs + answer.holdNs) / Timing.MS : 0);
+                out.text(server.node()).varint(owes ? (silentNs + answer.lagNs + answer.holdNs) / Timing.MS : 0);
+                out.bool(!absent);
                 out.truncate(out.length() > Datagram.MAX_MESSAGE_BYTES ? length : out.length());
             }
         });

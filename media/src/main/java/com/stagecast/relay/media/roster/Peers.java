@@ -283,11 +283,17 @@ public final class Peers {
         return level > Standbys.UNEVEN * (taken + 1) ? level - taken : 0;
     }
 
+    /** Whether a server has lately said that it serves, and is not busy. It says at once when it turns busy. */
+    boolean hasTime(String name) {
+        Report report = reports.get(name);
+        return report != null && !report.load().busy() && isLive(name);
+    }
+
     /** 0 if it is busy, however few sit there. */
     int seatsToSpare(String name) {
         Report report = reports.get(name);
         Node node = mesh.catalog().node(name);
-        return report == null || node == null || !isLive(name) || report.load().busy()
+        return report == null || node == null || !hasTime(name)
                 ? 0
                 : node.seats() - report.load().seatsTaken();
     }
@@ -308,7 +314,7 @@ public final class Peers {
             reportAtNs = now + REPORT_NS; // After a stall there is a full socket to read, before any newcomer.
             stale = true;
         }
-        if (now >= reportAtNs) {
+        if (now >= reportAtNs || (busy && seatsTaken > 0 && hasTime(self.name()))) {
             reportAtNs = now + REPORT_NS;
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
             takeStock();

@@ -57,6 +57,7 @@ public final class Standbys {
     private List<Reservation> candidates = List.of(); // those of them on other machines, if there are any
     private Predicate<String> isSuspect = _ -> false;
     private long evenOutAtNs;
+    private boolean sendsAway;
 
     Standbys(Env env, Mesh mesh, Node self, Peers peers) {
         this.env = env;
@@ -70,6 +71,20 @@ public final class Standbys {
     public void setSuspects(Predicate<String> test) {
         isSuspect = test;
         peers.setSuspects(test);
+    }
+
+    /** Whether most of this server's listeners have a standby with the time to play to them. */
+    public boolean haveTime() {
+        int lead = 0;
+        for (Reservation each : byServer.values()) {
+            lead += !each.lost && peers.hasTime(each.server.name()) ? each.listeners : -each.listeners;
+        }
+        return lead > 0;
+    }
+
+    /** While this is set, every listener whose standby has time {@linkplain #shouldMove should move}. */
+    public void setSendsAway(boolean sends) {
+        sendsAway = sends;
     }
 
     /** Takes a place for a listener whose standby can never change. Null if this server is alone. */
@@ -156,7 +171,10 @@ public final class Standbys {
      */
     public boolean shouldMove(Claim claim) {
         Reservation standby = claim.standby;
-        return standby != null && !standby.lost && isChosen(peers.reliefFrom(standby.server), standby);
+        if (standby == null || standby.lost) {
+            return false;
+        }
+        return sendsAway ? peers.hasTime(standby.server.name()) : isChosen(peers.reliefFrom(standby.server), standby);
     }
 
     private boolean isChosen(double wanted, Reservation standby) {

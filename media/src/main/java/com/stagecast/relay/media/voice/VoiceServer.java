@@ -14,6 +14,7 @@ import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Receipts;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Sender;
+import com.stagecast.relay.media.voice.load.Grayness;
 import com.stagecast.relay.media.voice.load.Outlook;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Panel;
@@ -57,6 +58,7 @@ public final class VoiceServer implements Machine {
     private final Absences absences;
     private final Sender sender;
     private final Panel panel;
+    private final Grayness grayness;
     private final ThreadPace threadPace;
     private final Audiences audiences;
     private final Seats seats;
@@ -85,6 +87,7 @@ public final class VoiceServer implements Machine {
         sender = new Sender(env, options.framesPerDatagram());
         framesPerDatagram = env.counters().get("frames_per_datagram");
         panel = new Panel(env.random());
+        grayness = new Grayness(env.counters());
         threadPace = new ThreadPace(sender.pace);
         audiences = new Audiences(env, mesh, sender);
         Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
@@ -200,21 +203,29 @@ public final class VoiceServer implements Machine {
         // rest.
         roster.peers().setRoom(strain.isFull() ? 0 : Integer.MAX_VALUE, strain.isBusy() || !fed);
         roster.peers().setOverworked(strain.isOverworked());
+        grayness.step(strain, roster.standbys().haveTime(), nowNs);
+        roster.standbys().setSendsAway(grayness.sendsListenersAway());
+        absences.setGray(grayness.isGray());
         boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
         absences.state(
                 hasListeners || roster.peers().anyListeners(),
                 fed && !shards.isAnyStalled(),
                 strain.lagNs(),
-                strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS + shards.longestSilenceNs());
+                strain.cycle() * Pace.USUAL_FRAME_NS
+                        + Schedule.GRACE_NS
+                        + shards.longestSilenceNs()
+                        + panel.sharedNs());
     }
 
     /** Lets every thread set its pace, and returns how the worst of them fares. */
     private Strain adapt(int seated, long nowNs) {
+        panel.step(nowNs);
         Outlook outlook = new Outlook(
                 absences.readDelayNs(),
                 panel.sharedNs(),
                 panel.sharedNs(seats.table.reporters() + seats.table.strained(), seated),
-                1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)));
+                1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)),
+                panel.isAudioQueued() && !grayness.expectsRelief());
         shards.sendOutlook(outlook, admission.vacancy());
         Shard.Report inShards = shards.total();
         QueueState queues = admission.gate().state().plus(inShards.queue());

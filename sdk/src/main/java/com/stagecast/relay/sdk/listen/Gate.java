@@ -342,6 +342,10 @@ final class Gate {
             awaited = Mark.before(frame); // what this server has skipped, the other is about to send
             waitNs = previous.isAfter(mark()) ? waitNs : 0;
         }
+        if (isFirst && canBeFilled && startsCoverAfterStall(from, head, frame, nowNs)) {
+            awaited = Mark.before(frame);
+            waitNs = itsLeftNs;
+        }
         waitNs = Math.max(waitNs, Math.min(itsLeftNs, otherByNs - nowNs));
         // A near link gets no copies, so there a request that was lost has to be made again.
         if (isLossy(nowNs) && from.clock.bestRttNs() > Repeats.NEAR_RTT_NS) {
@@ -351,6 +355,20 @@ final class Gate {
                 sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame, nowNs)));
         repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
         return place;
+    }
+
+    /**
+     * A standby may start with its newest frame. On a link that loses nothing, those before it are only held up, and are
+     * worth waiting for if the silence leaves time to fetch them.
+     */
+    private boolean startsCoverAfterStall(Line from, AudioHead head, Frame frame, long nowNs) {
+        return head.previous().equals(Mark.NONE)
+                && head.nextMs() > 0
+                && !isLossy(nowNs)
+                && frame.grant() == mark().grant()
+                && !frame.startsTake()
+                && Mark.before(frame).isAfter(tooOld)
+                && patienceNs(frame, nowNs) > from.clock.bestRttNs() + REORDER_NS;
     }
 
     /** The copy of an earlier frame of the same hole may be yet to come, so a copy waits too. */

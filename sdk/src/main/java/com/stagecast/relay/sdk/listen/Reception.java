@@ -259,8 +259,10 @@ final class Reception {
             promiseNs = head.nextMs() * Timing.MS;
             long slackNs = Math.max(LEAST_SLACK_NS, 15 * Timing.MS + rttNs / 2);
             boolean unsteady = lossy || longestQueueNs > LEAST_SLACK_NS / 2;
-            long wantedNs =
-                    unsteady || busy ? Budgets.LONGEST_DETOUR_NS : promiseNs + slackNs + (tight ? HICCUP_NS : 0);
+            // Where nothing is lost, the standby is asked while the frames that a stall holds up can still be played.
+            long wantedNs = lossy || busy
+                    ? Budgets.LONGEST_DETOUR_NS
+                    : promiseNs + slackNs + (unsteady ? FLAW_NS : tight ? HICCUP_NS : 0);
             // The server is obeyed within what the round trip leaves, but a bundle or a beacon is always waited for.
             // So is an overloaded server, whose death the cell would notice.
             long leastNs = (head.lull() || isOverloaded() ? promiseNs : Math.min(promiseNs, holdNs + FLAW_NS))

@@ -60,6 +60,9 @@ final class Show {
     /** What lies between all the servers and all the phones, if anything. */
     Bottleneck bottleneck;
 
+    /** How long a datagram between a server and a phone waits on the server's side, or {@link Bottleneck#DROPPED}. */
+    ToLongBiFunction<Address, Address> accessNs = (_, _) -> 0;
+
     /** How long a datagram takes unless it is a phone's. */
     ToLongBiFunction<Address, Address> delayNs = (_, _) -> LAN_NS;
 
@@ -274,7 +277,7 @@ final class Show {
             arrive.accept(delayNs.applyAsLong(from, to));
             return;
         }
-        long queuedNs = bottleneck == null ? 0 : bottleneck.admit(datagram);
+        long queuedNs = bottleneck == null ? accessNs.applyAsLong(from, to) : bottleneck.admit(datagram);
         if (queuedNs != Bottleneck.DROPPED) {
             phone.carry(byAddress.containsKey(from), datagram, linkNs -> arrive.accept(queuedNs + linkNs));
         }

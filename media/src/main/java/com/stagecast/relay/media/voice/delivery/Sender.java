@@ -32,14 +32,16 @@ public final class Sender {
     public Strain step(double cpu, int seated, int joining, Outlook outlook, long nowNs) {
         pace.share.onOwed(seated / pace.framesPerDatagram());
         pace.onWait(outlook.readDelayNs() - Schedule.GRACE_NS);
+        pace.setMayShed(outlook.mayShed());
         pace.adapt(cpu, outlook.queueNs(), nowNs);
         headroom.step(seated, joining, outlook.growth(), nowNs);
         pace.onQueueOfAll(outlook.queueOfAllNs());
         return new Strain(
                 headroom.isFull(),
-                pace.isTight() || pace.isCongested(),
+                pace.isTight() || pace.lacksBandwidth(),
                 headroom.lacksTimeFor(outlook.growth()),
                 pace.lagNs(),
-                pace.cycle());
+                pace.cycle(),
+                pace.delivery());
     }
 }

@@ -7,7 +7,8 @@ package com.stagecast.relay.media.voice.load;
  * @param queueNs how long audio waits in the network, for most of the listeners who can tell
  * @param queueOfAllNs the same, for most of all who are seated
  * @param growth by what factor the loss of the worst machine would multiply the listeners
+ * @param mayShed whether a queue in the network is a reason to start shedding, and not only to bundle
  */
-public record Outlook(long readDelayNs, long queueNs, long queueOfAllNs, double growth) {
-    public static final Outlook CALM = new Outlook(0, 0, 0, 1);
+public record Outlook(long readDelayNs, long queueNs, long queueOfAllNs, double growth, boolean mayShed) {
+    public static final Outlook CALM = new Outlook(0, 0, 0, 1, true);
 }

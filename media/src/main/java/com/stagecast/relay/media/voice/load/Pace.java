@@ -66,6 +66,7 @@ public final class Pace {
     private long rushUntilNs = Long.MIN_VALUE;
     private long waitNs;
     private long lastWaitNs;
+    private long queueNs;
     private long lastQueueNs;
     private long roundNs;
     private boolean roundWasHeldUp;
@@ -73,10 +74,13 @@ public final class Pace {
     private long loweredNs = Long.MIN_VALUE / 2;
     private long calmSinceNs;
     private long overrunNs = Long.MIN_VALUE / 2;
+    private long queuedNs = Long.MIN_VALUE / 2;
+    private long shedNs = Long.MIN_VALUE / 2;
     private long allOverrunNs = Long.MIN_VALUE / 2;
     private long behindNs = Long.MIN_VALUE / 2;
     private long saturatedNs = Long.MIN_VALUE / 2;
     private boolean confined;
+    private boolean mayShed = true;
     private long nowNs;
 
     /** Takes a fixed number of frames for each datagram, or 0 to bundle by load. */
@@ -144,6 +148,27 @@ public final class Pace {
     /** Whether the network is full, which explains a listener's doubts and has no room for a second stream. */
     public boolean isCongested() {
         return nowNs - overrunNs < MEMORY_NS;
+    }
+
+    /**
+     * Whether the network is full, is calm only because less is sent, or has half the queue that makes it full. Servers
+     * that share a queue thus hear of each other's trouble before any turns gray.
+     */
+    public boolean lacksBandwidth() {
+        return isCongested() || (wasCongested() && step > leastStep) || queueNs > USUAL_QUEUE_NS / 2;
+    }
+
+    /** One late round may be the backlog of a stall, which is over. */
+    public Strain.Delivery delivery() {
+        if (queuedNs == nowNs || isLate(Math.min(waitNs, lastWaitNs) - USUAL_WAIT_NS)) {
+            return Strain.Delivery.LATE;
+        }
+        return sheds() || nowNs - queuedNs < MEMORY_NS ? Strain.Delivery.RECOVERING : Strain.Delivery.ON_TIME;
+    }
+
+    /** See {@link Outlook#mayShed}. */
+    public void setMayShed(boolean may) {
+        mayShed = may;
     }
 
     /** Whether nothing is left to try but to shed. */
@@ -226,27 +251,30 @@ public final class Pace {
         }
         nowNs = timeNs;
         estimate.measure(newCpu, elapsedNs);
+        shedNs = sheds() ? nowNs : shedNs;
         saturatedNs = isSaturated() ? nowNs : saturatedNs;
         // Listeners take the time that a slow wave needs for a queue. Saving bytes for that would only lose frames.
-        long queueNs = wasSaturated() && !isCongested() ? 0 : reportedNs;
+        queueNs = wasSaturated() && !isCongested() ? 0 : reportedNs;
+        // Loss alone is no queue: it may be this server's own fault, or that of every phone.
+        queuedNs = queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS ? nowNs : queuedNs;
         if (queueNs > USUAL_QUEUE_NS) {
             overruns.add(isCongested() ? 0 : 1);
             // Late reports of one queue say nothing against the steps that were taken to drain it.
             overrunStep = !isCongested() || loweredNs > overrunNs ? step : overrunStep;
             overrunNs = nowNs;
         }
-        int wanted = nowNs - raisedNs >= Steps.ROUND_NS ? wanted(queueNs) : step;
+        int wanted = nowNs - raisedNs >= Steps.ROUND_NS ? wanted() : step;
         if (wanted > step) {
             raisedNs = nowNs;
             setStep(wanted);
-        } else if ((isLate(waitNs) && !sheds()) || queueNs > USUAL_QUEUE_NS || !wouldFitOneLower()) {
+        } else if ((isLate(waitNs) && !sheds()) || isQueueBack() || !wouldFitOneLower()) {
             calmSinceNs = nowNs;
         } else if (nowNs - calmSinceNs >= calmNeededNs()) {
             loweredNs = nowNs;
             setStep(step - 1);
         }
         if (nowNs == raisedNs || nowNs - roundNs >= Steps.ROUND_NS) {
-            endRound(queueNs);
+            endRound();
         }
     }
 
@@ -257,14 +285,13 @@ public final class Pace {
         confined = !concernsAll && (wasCongested() || (confined && sheds()));
     }
 
-    private int wanted(long queueNs) {
+    private int wanted() {
         // What is draining needs no help. One long wait may be a hiccup, which a server with slack makes up.
         long queueExcessNs = queueNs < lastQueueNs ? 0 : queueNs - USUAL_QUEUE_NS;
         boolean hasNoSlack = step >= USUAL_FRAMES && step < MOST_FRAMES && estimate.load() > NO_SLACK_LOAD;
         long waitExcessNs = waitNs < lastWaitNs ? 0 : (hasNoSlack ? waitNs : lastWaitNs) - USUAL_WAIT_NS;
         if (step >= MOST_FRAMES) {
-            // Loss alone sheds nothing: it may be this server's own fault, or that of every phone.
-            boolean queued = queueExcessNs > 0 && queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS;
+            boolean queued = (mayShed || nowNs - shedNs < NETWORK_MEMORY_NS) && queueExcessNs > 0 && queuedNs == nowNs;
             // A rush of joins passes, and is no reason to shed, until frames wait so long that they are lost anyway.
             boolean lasts = estimate.audioLoad() > EASY_LOAD || Math.min(waitNs, lastWaitNs) > Timing.MAX_AGE_NS / 2;
             boolean behind = waitExcessNs > 0 && estimate.load() > FULL_LOAD && lasts;
@@ -281,6 +308,11 @@ public final class Pace {
             return Math.max(step + 1, usualStep);
         }
         return isStuck || (step < usualStep && estimate.cpu() > TIGHT_LOAD) ? step + 1 : step;
+    }
+
+    /** Reports trail a growing queue, so one that is half way to full is no calm in which to shed less. */
+    private boolean isQueueBack() {
+        return queueNs > (sheds() && queueNs > lastQueueNs ? USUAL_QUEUE_NS / 2 : USUAL_QUEUE_NS);
     }
 
     private static int steps(long excessNs) {
@@ -308,7 +340,7 @@ public final class Pace {
         return nowNs - overrunNs < NETWORK_MEMORY_NS;
     }
 
-    private void endRound(long queueNs) {
+    private void endRound() {
         lastWaitNs = waitNs;
         lastQueueNs = queueNs;
         waitNs = 0;

@@ -104,8 +104,30 @@ public final class Panel {
         return true;
     }
 
+    /**
+     * Forgets how long a report was held up, once as long again has passed. Were the audio held up too, its listener would
+     * have said so by then. Otherwise it has no news, and may not ping for seconds.
+     */
+    public void step(long nowNs) {
+        for (Member member : members.values()) {
+            if (member.queueMs > member.last.queueMs && nowNs - member.last.heardNs > member.queueMs * Timing.MS) {
+                member.queueMs = member.last.queueMs;
+                isCounted = false;
+            }
+        }
+    }
+
     public void remove(Object listener) {
         isCounted &= members.remove(listener) == null;
+    }
+
+    /** Whether the audio itself is reported to wait. Where only the reports are held up, sending less would not help. */
+    public boolean isAudioQueued() {
+        int queued = 0;
+        for (Member member : members.values()) {
+            queued += member.last.queueMs * Timing.MS > Pace.USUAL_QUEUE_NS ? 1 : 0;
+        }
+        return 2 * queued > members.size();
     }
 
     /** How long audio waits in the network that the listeners who can report share. */

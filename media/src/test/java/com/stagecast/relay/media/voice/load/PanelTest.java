@@ -51,6 +51,19 @@ class PanelTest {
     }
 
     @Test
+    void theDelayOfAReportIsForgottenIfNoNewsFollowsIt() {
+        reportAll(0, 5000, 0);
+        reportAll(30, 5200, 1000);
+        long heardNs = askedNs + 5200 * Timing.MS;
+
+        panel.step(heardNs + 190 * Timing.MS);
+        assertThat(panel.sharedNs()).isEqualTo(200 * Timing.MS);
+
+        panel.step(heardNs + 210 * Timing.MS);
+        assertThat(panel.sharedNs()).isEqualTo(30 * Timing.MS);
+    }
+
+    @Test
     void reportsThatOnlyTheServerHasHeldUpShowNoQueue() {
         reportAll(0, 5000, 0);
 

@@ -1,0 +1,53 @@
+# One slow host among many
+
+## The problem
+
+`final-one-cell.toml` on 44 machines failed with its worst listener at 94.9% ([the run](../measurements/full-cell-with-shards.md)). We guessed that one slow host had thinned its audio while its trunks were 1.3 s late. The hosts' records bear out half of that.
+
+- Three of the 20 voice hosts thinned, and not one: 990,000, 459,000 and 55,000 deliveries. They were 64 to 66% busy, where the others were 26 to 57%.
+- The worst listener of 19 of the 20 listeners' hosts sat on one server of the first. Nobody left it: the survivors' takeovers were those of the three servers that were killed.
+- The 1.3 s were on the way **to** that host, from 111 to 116 s, and cost only some 25,000 frames. Listeners answered the late pongs with up to eight times their usual requests.
+- Most frames were lost in three spells of about two seconds, at 56, 85 and 121 s. Each came with a delay of 190 to 520 ms towards the server. The trunks towards the two listeners' hosts that we looked at were under 140 ms late then. The wait before a datagram is packed is not recorded.
+
+So a hiccup that listeners would have ridden out became two seconds of thinning. `GrayServerTest` shows the same in the simulation.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Listeners leave a server that says that it is busy | Not built. A listener cannot tell one slow server from a full cell, and [an earlier try](roll-call.md#wrong-guesses) had everybody ask for cover after any pause. It would not help older clients either |
+| The server stays silent in the roll call | Not built. It would stop covering for others, lose its part as a standby after 200 ms, and lose its browsers for good after 2 s |
+| **The server answers that it is gray** | Chosen. Standbys play unasked, by the path that a failover takes, and nothing changes for clients |
+
+A server is gray while its audio is late, or it still sheds or refuses repairs, and most of its listeners have a standby that is not busy. It then sheds nothing for the network.
+If its audio stays late for 400 ms, it asks each listener who pings to move. That stops by itself when the rest fit. If the standbys are busy too, it sheds as before.
+
+## What it gains
+
+Frames missed by the worst of 156 listeners on one of four servers, simulated, at three frames a datagram:
+
+| The server's link | Before | After | Listeners who move |
+|---|---|---|---|
+| carries 70% for 8 s | 58 | 0 | 79 |
+| carries 40% for 8 s | 38 | 0 | 156 |
+| carries 10% for 8 s | 20 | 0 | 156 |
+| carries 40% for 0.5 s | 49 | 0 | 91 |
+| stalls five times for 150 ms | 8 | 0 | 0 |
+| for 250 ms | 17 | 0 | 0 |
+
+A server with a quarter of its CPU already lost its listeners without a missed frame, because it misses the roll call.
+
+| Each further change | Without it | With it |
+|---|---|---|
+| A listener whose link loses nothing waits for the frames before a standby's first | 8 missed in stalls of 150 ms | 0 |
+| On a link with jitter and no loss, the standby is asked after about 200 ms, and not 370 | 48 missed in five stalls of 330 ms | 0 |
+| Shedding starts only if most of the panel says that the audio itself waits | 39 missed when every server's audio stalls for 80 ms and its requests for 200 | 0 |
+| A report's own delay is forgotten after as long again | It stood until that listener's next ping, up to 3 s | not measured alone |
+
+## What failed
+
+- **A shared queue made servers gray in turn.** One that had shed for 3 s saw calm and said that it had time. `network-overload` failed 7 of 8 seeds, with standbys sending 26%. A server now stays busy while it sends less than usual for the network's sake.
+- **Servers behind one queue notice it up to 100 ms apart.** The first turned gray, and the catch-up filled the queue: 10 of 32 seeds had gaps over 500 ms. A server now tells its peers at once when half the queue is there, and waits one round before it turns gray: 0 of 32.
+- **Loss alone** made one of two servers gray, and 68 listeners moved for nothing. It no longer counts.
+- **Going straight back to six frames** once a first queue has drained brought the queue back harder: the worst gap rose from 736 to 1,076 ms in a cell with 60% of its bandwidth. Dropped.
+- Starting to shed later has a price. With 100 arrivals in the third second of an overload, 6 of 48 seeds had a gap over 500 ms, against 1 of 54 before. The trace showed servers shedding less while the queue already grew. They now wait while it grows past 30 ms: 1 of 48.
