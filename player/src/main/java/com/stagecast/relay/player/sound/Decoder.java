@@ -2,12 +2,10 @@ package com.stagecast.relay.player.sound;
 
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
-import io.github.jaredmdobson.concentus.OpusDecoder;
 import io.github.jaredmdobson.concentus.OpusException;
 import io.github.jaredmdobson.concentus.OpusMode;
 import io.github.jaredmdobson.concentus.OpusPacketInfo;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Adds the sound of Opus packets to a {@link Pcm}, and makes sound up where there is no packet. */
 public final class Decoder {
@@ -17,17 +15,19 @@ public final class Decoder {
     /** Made-up sound fades out over this long. Any longer, it would be a drone. */
     private static final int FADE_OUT = Pcm.samplesIn(120 * Timing.MS);
 
-    private final OpusDecoder opus;
+    private static final byte[] NO_PACKET = {};
+
+    private final Opus.Decoding opus;
     private final Pcm pcm;
     private int fadeLeft;
 
     public Decoder(Pcm pcm) {
+        this(pcm, new Concentus());
+    }
+
+    Decoder(Pcm pcm, Opus library) {
         this.pcm = pcm;
-        try {
-            opus = new OpusDecoder(Pcm.RATE, Pcm.CHANNELS);
-        } catch (OpusException e) {
-            throw new IllegalStateException(e);
-        }
+        opus = library.newDecoding();
     }
 
     /** Says whether the packet was Opus. */
@@ -65,7 +65,7 @@ public final class Decoder {
     public void conceal(int samples, boolean endsTurn) {
         int pace = endsTurn ? FADE_OUT / samples : 1;
         int from = pcm.samples;
-        if (fadeLeft == 0 || !add(null, samples, false)) {
+        if (fadeLeft == 0 || !add(NO_PACKET, samples, false)) {
             Arrays.fill(pcm.values, from * Pcm.CHANNELS, (from + samples) * Pcm.CHANNELS, (short) 0);
             pcm.samples += samples;
         }
@@ -78,18 +78,17 @@ public final class Decoder {
 
     /** The next sound has nothing to do with the last. */
     public void reset() {
-        opus.resetState();
+        opus.reset();
         fadeLeft = 0;
     }
 
-    private boolean add(byte @Nullable [] packet, int samples, boolean copy) {
-        try {
-            int length = packet == null ? 0 : packet.length;
-            pcm.samples += opus.decode(packet, 0, length, pcm.values, pcm.samples * Pcm.CHANNELS, samples, copy);
-            return true;
-        } catch (OpusException | RuntimeException | AssertionError e) { // a speaker may send any bytes
+    private boolean add(byte[] packet, int samples, boolean copy) {
+        int added = opus.decode(packet, copy, pcm.values, pcm.samples * Pcm.CHANNELS, samples);
+        if (added == Opus.Decoding.NOT_OPUS) {
             reset();
             return false;
         }
+        pcm.samples += added;
+        return true;
     }
 }

@@ -1,12 +1,5 @@
 package com.stagecast.relay.player.sound;
 
-import com.stagecast.relay.protocol.wire.Frame;
-import io.github.jaredmdobson.concentus.OpusApplication;
-import io.github.jaredmdobson.concentus.OpusEncoder;
-import io.github.jaredmdobson.concentus.OpusException;
-import io.github.jaredmdobson.concentus.OpusSignal;
-import java.util.Arrays;
-
 /** Turns a microphone's mono blocks into Opus packets that each carry a rough copy of the one before. One thread at a time may use it. */
 public final class Encoder {
     public static final int PACKET_US = 20_000;
@@ -19,21 +12,15 @@ public final class Encoder {
 
     private static final int COMPLEXITY_FOR_PHONES = 5;
 
-    private final OpusEncoder opus;
+    private final Opus.Encoding opus;
     private final DeviceClock clock = new DeviceClock();
-    private final byte[] packet = new byte[Frame.MAX_PAYLOAD_BYTES];
 
     public Encoder() {
-        try {
-            opus = new OpusEncoder(Pcm.RATE, 1, OpusApplication.OPUS_APPLICATION_VOIP);
-        } catch (OpusException e) {
-            throw new IllegalStateException(e);
-        }
-        opus.setBitrate(BIT_RATE);
-        opus.setSignalType(OpusSignal.OPUS_SIGNAL_VOICE);
-        opus.setUseInbandFEC(true);
-        opus.setPacketLossPercent(EXPECTED_LOSS_PERCENT);
-        opus.setComplexity(COMPLEXITY_FOR_PHONES);
+        this(new Concentus());
+    }
+
+    public Encoder(Opus library) {
+        opus = library.newEncoding(BIT_RATE, EXPECTED_LOSS_PERCENT, COMPLEXITY_FOR_PHONES);
     }
 
     public static short[] newBlock() {
@@ -46,10 +33,6 @@ public final class Encoder {
     }
 
     public byte[] encode(short[] block) {
-        try {
-            return Arrays.copyOf(packet, opus.encode(block, 0, BLOCK, packet, 0, packet.length));
-        } catch (OpusException e) {
-            throw new IllegalStateException(e);
-        }
+        return opus.encode(block);
     }
 }

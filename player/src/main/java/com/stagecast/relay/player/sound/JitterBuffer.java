@@ -24,7 +24,7 @@ public final class JitterBuffer {
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final DeviceClock clock = new DeviceClock();
     private final Pcm pcm = new Pcm();
-    private final Decoder decoder = new Decoder(pcm);
+    private final Decoder decoder;
 
     private Playout playout = new Playout(RESERVE_NS);
     private @Nullable Frame last;
@@ -37,6 +37,14 @@ public final class JitterBuffer {
     private long delayNs;
 
     private record Waiting(Frame frame, long dueNs) {}
+
+    public JitterBuffer() {
+        this(new Concentus());
+    }
+
+    public JitterBuffer(Opus library) {
+        decoder = new Decoder(pcm, library);
+    }
 
     /** Room for the 10 ms that {@link #read} gives. */
     public static short[] newBlock() {

@@ -1,0 +1,61 @@
+package com.stagecast.relay.player.sound;
+
+import com.stagecast.relay.protocol.wire.Frame;
+import io.github.jaredmdobson.concentus.OpusApplication;
+import io.github.jaredmdobson.concentus.OpusDecoder;
+import io.github.jaredmdobson.concentus.OpusEncoder;
+import io.github.jaredmdobson.concentus.OpusException;
+import io.github.jaredmdobson.concentus.OpusSignal;
+import java.util.Arrays;
+
+/** Opus in plain Java. */
+public final class Concentus implements Opus {
+    @Override
+    public Decoding newDecoding() {
+        OpusDecoder opus;
+        try {
+            opus = new OpusDecoder(Pcm.RATE, Pcm.CHANNELS);
+        } catch (OpusException e) {
+            throw new IllegalStateException(e);
+        }
+        return new Decoding() {
+            @Override
+            public int decode(byte[] packet, boolean copy, short[] into, int at, int mostSamples) {
+                try {
+                    return opus.decode(
+                            packet.length == 0 ? null : packet, 0, packet.length, into, at, mostSamples, copy);
+                } catch (OpusException | RuntimeException | AssertionError e) { // a speaker may send any bytes
+                    return NOT_OPUS;
+                }
+            }
+
+            @Override
+            public void reset() {
+                opus.resetState();
+            }
+        };
+    }
+
+    @Override
+    public Encoding newEncoding(int bitRate, int expectedLossPercent, int complexity) {
+        OpusEncoder opus;
+        try {
+            opus = new OpusEncoder(Pcm.RATE, 1, OpusApplication.OPUS_APPLICATION_VOIP);
+        } catch (OpusException e) {
+            throw new IllegalStateException(e);
+        }
+        opus.setBitrate(bitRate);
+        opus.setSignalType(OpusSignal.OPUS_SIGNAL_VOICE);
+        opus.setUseInbandFEC(true);
+        opus.setPacketLossPercent(expectedLossPercent);
+        opus.setComplexity(complexity);
+        byte[] packet = new byte[Frame.MAX_PAYLOAD_BYTES];
+        return sound -> {
+            try {
+                return Arrays.copyOf(packet, opus.encode(sound, 0, sound.length, packet, 0, packet.length));
+            } catch (OpusException e) {
+                throw new IllegalStateException(e);
+            }
+        };
+    }
+}
