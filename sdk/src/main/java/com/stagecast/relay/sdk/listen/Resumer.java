@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -74,11 +75,17 @@ final class Resumer {
         if (!credentials.hasJoined()) {
             return restored == null ? "" : restored.toText();
         }
+        Receipt receipt;
+        try {
+            receipt = Receipt.read(new Reader(credentials.receipt()));
+        } catch (MalformedException serversFault) {
+            return "";
+        }
         noteServers();
         return new Resumption(
                         credentials.token(),
                         env.wallMs(),
-                        Receipt.read(new Reader(credentials.receipt())),
+                        receipt,
                         credentials.ticket(),
                         rttNs,
                         servers,
