@@ -343,9 +343,19 @@
         <module>android</module>
       </modules>
     </profile>
+    <!-- Only the C library needs TeaVM, so an ordinary build leaves it out. -->
+    <profile>
+      <id>clib</id>
+      <modules>
+        <module>clib</module>
+      </modules>
+    </profile>
     <!-- The linter and the null checker triple the compile time, so only `./stagecast test lint` turns them on. -->
     <profile>
       <id>lint</id>
+      <modules>
+        <module>clib</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

@@ -58,7 +58,7 @@ public record RelayUrl(List<InetSocketAddress> doors, byte[] clusterKey, List<by
 
     private static List<byte[]> parseRevoked(String text) {
         int each = REVOKED_BYTES * 4 / 3;
-        if (!text.matches("[A-Za-z0-9_-]+") || text.length() % each != 0) {
+        if (!text.matches("[A-Za-z0-9_-]++") || text.length() % each != 0) {
             throw new IllegalArgumentException("the relay URL is damaged before its '@'");
         }
         List<byte[]> revoked = new ArrayList<>();

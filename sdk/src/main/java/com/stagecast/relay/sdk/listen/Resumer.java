@@ -1,11 +1,11 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.List;

@@ -19,7 +19,7 @@ public final class TokenRoom {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|([\"\\\\/])|.)");
 
     /** A JWT should have no padding, but servers take it. */
-    private static final Pattern BASE64_URL = Pattern.compile("([A-Za-z0-9_-]+)={0,2}");
+    private static final Pattern BASE64_URL = Pattern.compile("([A-Za-z0-9_-]++)={0,2}");
 
     private TokenRoom() {}
 

@@ -20,7 +20,7 @@ public abstract class Tunnel {
     protected static final int QUEUED_DATAGRAMS = 16;
 
     private static final int FAMILIES = 2;
-    private static final Pattern ADDRESS = Pattern.compile("@([0-9.]+|\\[[0-9a-f:]+\\]):([0-9]{1,5})");
+    private static final Pattern ADDRESS = Pattern.compile("@([0-9.]++|\\[[0-9a-f:]++\\]):([0-9]{1,5})");
 
     private final Plan plan;
     private volatile List<Address> farEnd = List.of();

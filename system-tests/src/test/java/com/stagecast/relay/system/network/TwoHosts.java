@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.cli.Main;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -11,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Two network namespaces on one link, which reach nothing else. One has a cluster's three hosts, {@code a.test} to {@code c.test},
@@ -22,6 +25,8 @@ final class TwoHosts implements AutoCloseable {
     private final List<Process> processes = new ArrayList<>();
     private final Process cloud;
     private final Process handset;
+    private final Map<String, Process> nodesApart = new HashMap<>();
+    private String clusterHosts;
     private Process cluster;
     private Process app;
     private String token;
@@ -51,6 +56,58 @@ final class TwoHosts implements AutoCloseable {
 
     /** Has {@code init} lay out a cluster on hosts whose names resolve in this way. */
     void startCluster(String hostsFile) throws Exception {
+        layOut(hostsFile);
+        startOtherNodes();
+    }
+
+    /** The same, with a process for each voice node, so that it can be killed. */
+    void startClusterWithVoiceNodesApart(String hostsFile) throws Exception {
+        layOut(hostsFile);
+        for (NodeConfig voice : new ClusterDir(Path.of(dir())).read().nodes(Role.VOICE)) {
+            startNode(voice.node().name());
+        }
+        startOtherNodes();
+    }
+
+    void startNode(String name) throws IOException {
+        nodesApart.put(name, java(cloud, clusterHosts, Main.class, "node", "--dir", dir(), name));
+    }
+
+    void killNode(String name) throws InterruptedException {
+        nodesApart.get(name).destroyForcibly().waitFor();
+    }
+
+    String relayUrl() throws IOException {
+        return new ClusterDir(Path.of(dir())).relayUrl();
+    }
+
+    String authorityFile() {
+        return dir() + "/ca.pem";
+    }
+
+    String token(String participant, Claims.Access access) throws Exception {
+        long nowMs = System.currentTimeMillis();
+        return new ClusterDir(Path.of(dir()))
+                .minter()
+                .mint(new Claims(participant, "final", access, nowMs, nowMs + 600_000));
+    }
+
+    /** For a program on the phone, to which a mount namespace of its own shows this as /etc/hosts. */
+    ProcessBuilder nativeApp(String hostsFile, String program) throws IOException {
+        Path hosts = Files.writeString(Files.createTempFile(folder, "hosts", ""), hostsFile);
+        return new ProcessBuilder(in(
+                handset,
+                "unshare",
+                "-m",
+                "sh",
+                "-ec",
+                "mount --bind \"$0\" /etc/hosts; exec \"$@\"",
+                hosts.toString(),
+                program));
+    }
+
+    private void layOut(String hostsFile) throws Exception {
+        clusterHosts = hostsFile;
         Process init = java(
                 cloud, hostsFile, Main.class, "init", "--cells", "1", "--dir", dir(), "a.test", "b.test", "c.test");
         assertThat(init.waitFor()).isZero();
@@ -60,7 +117,10 @@ final class TwoHosts implements AutoCloseable {
         assertThat(java(cloud, hostsFile, Main.class, "keys", "issue", "--dir", dir())
                         .waitFor())
                 .isZero();
-        cluster = java(cloud, hostsFile, ClusterSide.class, dir());
+    }
+
+    private void startOtherNodes() throws IOException {
+        cluster = java(cloud, clusterHosts, ClusterSide.class, dir(), String.join(",", nodesApart.keySet()));
         token = cluster.inputReader().readLine();
         assertThat(token).startsWith("ey");
     }
@@ -192,16 +252,23 @@ final class TwoHosts implements AutoCloseable {
     }
 
     private Process startIn(Process host, String... command) throws IOException {
+        return start(in(host, command));
+    }
+
+    private static List<String> in(Process host, String... command) {
         List<String> whole =
                 new ArrayList<>(List.of("nsenter", "-t", "" + host.pid(), "-U", "-n", "--preserve-credentials"));
         whole.addAll(List.of(command));
-        return start(whole);
+        return whole;
     }
 
     private Process start(List<String> command) throws IOException {
-        processes.add(new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start());
+        return start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
+    }
+
+    /** It ends with the hosts at the latest. */
+    Process start(ProcessBuilder builder) throws IOException {
+        processes.add(builder.start());
         return processes.getLast();
     }
 }

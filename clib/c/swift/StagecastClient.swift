@@ -1,0 +1,147 @@
+import AVFoundation
+import CStagecast
+import Network
+
+/// Plays a room, or speaks into it, for as long as it lives. Use it on the main queue, where its events come too.
+public final class StagecastClient {
+    public enum Role { case player, microphone }
+
+    /// Asks the app's backend for a token. It is asked again if it throws, and when a token has expired.
+    public typealias Tokens = () async throws -> String
+
+    private let handle: Handle
+    private let captures: Bool
+    private let onEvent: (StagecastEvent) -> Void
+    private let paths = NWPathMonitor()
+    private var tokens: Tokens
+    private var resumption: String
+    private var device: Device?
+    private var fetch: Task<Void, Never>?
+    private var interruptions: NSObjectProtocol?
+    private var isInterrupted = false
+    private var mayRenew = true
+
+    public init(
+        _ role: Role, relayURL: String, authorityFile: URL? = nil, resumption: String = "",
+        tokens: @escaping Tokens, onEvent: @escaping (StagecastEvent) -> Void
+    ) throws {
+        let itsRole = role == .microphone ? STAGECAST_SPEAKER : STAGECAST_PLAYER
+        handle = try Handle(role: itsRole, relayURL: relayURL, authorityFile: authorityFile)
+        captures = role == .microphone
+        self.tokens = tokens
+        self.resumption = resumption
+        self.onEvent = onEvent
+        handle.inbox.handler = { [weak self] in self?.take($0) }
+        watchNetwork()
+        watchInterruptions()
+        resume()
+    }
+
+    deinit {
+        fetch?.cancel()
+        paths.cancel()
+        if let interruptions { NotificationCenter.default.removeObserver(interruptions) }
+    }
+
+    /// Gives up the seat and the device. A phone call does this by itself.
+    public func suspend() {
+        stop()
+        stagecast_leave(handle.client)
+    }
+
+    /// Goes on after `suspend`, or after the client has ended.
+    public func resume() {
+        guard device == nil else { return }
+        isInterrupted = false
+        mayRenew = true
+        do {
+            device = try Device(handle, captures: captures)
+            join()
+        } catch {
+            fail(error)
+        }
+    }
+
+    /// The present room goes on until the first new token has come.
+    public func changeRoom(tokens: @escaping Tokens) {
+        self.tokens = tokens
+        if device != nil { join() }
+    }
+
+    private func join() {
+        fetch?.cancel()
+        fetch = Task { @MainActor [weak self, tokens] in
+            var waitS = 0.5
+            while !Task.isCancelled {
+                let token = try? await tokens()
+                if Task.isCancelled { return }
+                if let token {
+                    self?.join(with: token)
+                    return
+                }
+                self?.onEvent(.warning("the source of tokens failed, and will be asked again"))
+                try? await Task.sleep(nanoseconds: UInt64(Double.random(in: (waitS / 2)...waitS) * 1e9))
+                waitS = min(2 * waitS, 15)
+            }
+        }
+    }
+
+    private func join(with token: String) {
+        if !stagecast_join(handle.client, token, resumption) { fail(StagecastError.last) }
+        resumption = "" // the library keeps a newer one
+    }
+
+    private func take(_ event: StagecastEvent) {
+        switch event {
+        case .state(let state, let cause) where state == STAGECAST_ENDED && cause != STAGECAST_CAUSE_LEFT:
+            if cause == STAGECAST_CAUSE_TOKEN_EXPIRED && mayRenew && device != nil {
+                mayRenew = false
+                return join()
+            }
+            stop()
+        case .state(let state, _) where state == STAGECAST_LISTENING: mayRenew = true
+        case .lanes(let connected) where connected > 0: mayRenew = true
+        default: break
+        }
+        onEvent(event)
+    }
+
+    private func stop() {
+        isInterrupted = false
+        fetch?.cancel()
+        device = nil
+    }
+
+    private func fail(_ error: Error) {
+        suspend()
+        onEvent(.warning("\(error)"))
+        onEvent(.state(STAGECAST_ENDED, STAGECAST_CAUSE_FAILED))
+    }
+
+    private func watchNetwork() {
+        var isFirst = true // it only says how things stand
+        paths.pathUpdateHandler = { [weak self] _ in
+            if let self, !isFirst { stagecast_network_changed(self.handle.client) }
+            isFirst = false
+        }
+        paths.start(queue: .main)
+    }
+
+    private func watchInterruptions() {
+        #if os(iOS)
+            let name = AVAudioSession.interruptionNotification
+            interruptions = NotificationCenter.default.addObserver(forName: name, object: nil, queue: .main) { [weak self] note in
+                guard let self else { return }
+                let kind = note.userInfo?[AVAudioSessionInterruptionTypeKey] as? UInt
+                let options = note.userInfo?[AVAudioSessionInterruptionOptionKey] as? UInt ?? 0
+                if kind == AVAudioSession.InterruptionType.began.rawValue {
+                    let wasOn = self.device != nil || self.isInterrupted
+                    self.suspend()
+                    self.isInterrupted = wasOn
+                } else if self.isInterrupted && AVAudioSession.InterruptionOptions(rawValue: options).contains(.shouldResume) {
+                    self.resume()
+                }
+            }
+        #endif
+    }
+}

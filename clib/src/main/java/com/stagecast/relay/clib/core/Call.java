@@ -1,0 +1,32 @@
+package com.stagecast.relay.clib.core;
+
+/** What the C half asks of the core, with the numbers and the bytes of each. The C half knows these as {@code SC_CALL_...}. */
+public enum Call {
+    /** The {@link Role}; the relay URL. */
+    OPEN,
+    /** The token's length; the token and then the resumption. */
+    JOIN,
+    LEAVE,
+    NETWORK_CHANGED,
+    /** It is answered with 10 ms of sound. */
+    READ,
+    /** No numbers; 20 ms of sound. */
+    WRITE,
+    /** The duration in microseconds and the capture time; an Opus packet. */
+    SEND,
+    /** It is answered with the fields of {@code stagecast_stats}. */
+    STATS,
+    CLOSE,
+    /** Returns when the next is due. One must also follow every batch of other calls. */
+    TICK,
+    /** The two halves of the sender's address, and its port; the datagram. */
+    DATAGRAM,
+    /** The look-up; 16 bytes for each address found. */
+    RESOLVED,
+    /** The stream. */
+    CONNECTED,
+    /** The stream; what has come, decrypted. */
+    RECEIVED,
+    /** The stream, which is gone; why TLS refused it, if it did. */
+    BROKEN
+}

@@ -1,0 +1,15 @@
+package com.stagecast.relay.clib.core;
+
+/** What an application is told. {@code stagecast.h} describes each. */
+public enum Event {
+    STATE,
+    SEATED,
+    FRAME,
+    PRESENCE,
+    SPEAKER_NAMED,
+    TALKING,
+    RESUMPTION,
+    FLOOR,
+    LANES,
+    WARNING
+}

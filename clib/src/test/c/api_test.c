@@ -1,0 +1,207 @@
+/* Checks the header's promises that need no cluster. The argument names a test. The only door is a socket that never
+ * answers. */
+#include "client.h"
+#include <arpa/inet.h>
+#include <dirent.h>
+#include <locale.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stagecast.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define CHECK(condition) ((condition) ? (void) 0 : fail(__LINE__, #condition))
+#define REFUSED(call, words) CHECK(!(call) && strstr(stagecast_error(), words))
+
+static const char token[] = "e30.eyJyb29tIjoiciJ9.x"; /* its claims are {"room":"r"} */
+static char url[100];
+static stagecast_client *shared;
+static sem_t told;
+static int events;
+
+static void fail(int line, const char *condition) {
+    printf("line %d: %s; the last error was '%s'\n", line, condition, stagecast_error());
+    exit(1);
+}
+
+static int count_in(const char *folder) {
+    int count = 0;
+    DIR *entries = opendir(folder);
+    while (readdir(entries)) count++;
+    closedir(entries);
+    return count;
+}
+
+static stagecast_client *open_as(stagecast_role role, void (*on_event)(void *, const stagecast_event *)) {
+    stagecast_client *client =
+        stagecast_open(&(stagecast_options){.role = role, .relay_url = url, .on_event = on_event});
+    CHECK(client);
+    return client;
+}
+
+static void bad_arguments_are_refused_by_name(void) {
+    int16_t sound[STAGECAST_READ_VALUES] = {1};
+    static char huge[100000];
+    memset(huge, 'a', sizeof huge - 1);
+    REFUSED(stagecast_open(NULL), "relay_url");
+    REFUSED(stagecast_open(&(stagecast_options){.role = 7, .relay_url = url}), "role");
+    REFUSED(stagecast_open(&(stagecast_options){.relay_url = "https://relay"}), "stagecast://HOST:PORT/KEY");
+    REFUSED(stagecast_open(&(stagecast_options){.relay_url = url, .authority_file = "no.pem"}), "no.pem");
+    stagecast_client *player = open_as(STAGECAST_PLAYER, NULL), *speaker = open_as(STAGECAST_SPEAKER, NULL);
+    CHECK(stagecast_read(player, sound) && sound[0] == 0);
+    REFUSED(stagecast_join(NULL, token, NULL), "client is NULL");
+    REFUSED(stagecast_join(player, NULL, NULL), "token is NULL");
+    REFUSED(stagecast_join(player, "\xff", NULL), "not a signed JWT");
+    REFUSED(stagecast_join(player, huge, NULL), "65536");
+    REFUSED(stagecast_read(player, NULL), "NULL");
+    REFUSED(stagecast_read(speaker, sound), "STAGECAST_PLAYER");
+    REFUSED(stagecast_write(player, sound), "STAGECAST_SPEAKER");
+    CHECK(stagecast_join(speaker, token, "damaged"));
+    REFUSED(stagecast_send(speaker, (uint8_t *) huge, 1101, 20000, 0), "1100");
+    REFUSED(stagecast_send(speaker, (uint8_t *) huge, 1, 0, 0), "microseconds");
+    CHECK(stagecast_write(speaker, sound));
+    stagecast_close(player);
+    stagecast_close(speaker);
+    stagecast_close(NULL);
+}
+
+static void *give_long_texts(void *unused) {
+    static char text[65000];
+    const char *insides[] = {"YWFh", "YVxu", "4oKs"}; /* of the room's name: aaa, a\n and a euro sign */
+    for (int kind = 0; kind < 3; kind++) {
+        char *end = stpcpy(text, "e30.eyJyb29tIjoi");
+        for (int i = 0; i < 16000; i++) end = stpcpy(end, insides[kind]);
+        strcpy(end, "In0.x");
+        CHECK(!stagecast_join(shared, text, NULL));
+        CHECK(stagecast_join(shared, token, text));
+        memcpy(text, "stagecast://", 12);
+        strcpy(end, kind ? "@a:1/k" : ":1/k");
+        CHECK(!stagecast_open(&(stagecast_options){.relay_url = text}));
+    }
+    return unused;
+}
+
+static void long_texts_fit_a_small_stack(void) {
+    shared = open_as(STAGECAST_PLAYER, NULL);
+    pthread_attr_t small;
+    pthread_t thread;
+    pthread_attr_init(&small);
+    pthread_attr_setstacksize(&small, 128 * 1024);
+    CHECK(pthread_create(&thread, &small, give_long_texts, NULL) == 0);
+    pthread_join(thread, NULL);
+    stagecast_close(shared);
+}
+
+static void leave_and_close(void *context, const stagecast_event *event) {
+    CHECK(events++ == 0 && event->state == STAGECAST_JOINING);
+    stagecast_leave(shared);
+    stagecast_close(shared);
+    sem_post(&told);
+}
+
+static void an_event_may_close_its_client(void) {
+    shared = open_as(STAGECAST_PLAYER, leave_and_close);
+    CHECK(stagecast_join(shared, token, NULL));
+    sem_wait(&told);
+}
+
+static void dawdle(void *context, const stagecast_event *event) {
+    sem_post(&told);
+    usleep(200000);
+    events++;
+}
+
+static void closing_waits_for_a_running_event(void) {
+    shared = open_as(STAGECAST_SPEAKER, dawdle);
+    CHECK(stagecast_join(shared, token, NULL));
+    sem_wait(&told);
+    stagecast_close(shared);
+    CHECK(events == 1);
+}
+
+static void take_a_second(void *context, const stagecast_event *event) {
+    if (event->kind != STAGECAST_EVENT_FRAME) sleep(1);
+    events += event->frame.sequence;
+    if (event->frame.sequence == 2) sem_post(&told);
+}
+
+static void a_frame_that_expires_behind_a_slow_event_is_dropped(void) {
+    shared = open_as(STAGECAST_LISTENER, take_a_second);
+    sc_lock();
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_WARNING, 0}, "", 0);
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_FRAME, 1, 1, [7] = stagecast_now_ns() + 400 * SC_MS}, "", 0);
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_FRAME, 1, 2, [7] = INT64_MAX}, "", 0);
+    sc_wake(shared);
+    sc_unlock();
+    sem_wait(&told);
+    stagecast_close(shared);
+    CHECK(events == 2);
+}
+
+static void ignore(void *context, const stagecast_event *event) {}
+
+static void *churn(void *unused) {
+    int16_t sound[STAGECAST_READ_VALUES];
+    for (int round = 0; round < 500; round++) {
+        stagecast_client *own = open_as(round % 5 ? STAGECAST_PLAYER : STAGECAST_SPEAKER, ignore);
+        CHECK(stagecast_join(own, token, NULL) && stagecast_join(shared, token, NULL) && stagecast_read(shared, sound));
+        stagecast_network_changed(shared);
+        stagecast_leave(shared);
+        stagecast_close(own);
+    }
+    return unused;
+}
+
+/* If the core kept closed clients, these would fill its heap. */
+static void many_threads_open_use_and_close_clients(void) {
+    shared = open_as(STAGECAST_PLAYER, ignore);
+    pthread_t threads[6];
+    for (int i = 0; i < 6; i++) pthread_create(&threads[i], NULL, churn, NULL);
+    for (int i = 0; i < 6; i++) pthread_join(threads[i], NULL);
+    stagecast_close(shared);
+}
+
+static void the_locale_the_signals_and_the_seed_stay_the_applications(void) {
+    setenv("LC_ALL", "C.UTF-8", 1);
+    srand(7);
+    int first = rand();
+    srand(7);
+    stagecast_close(open_as(STAGECAST_PLAYER, NULL));
+    sigset_t blocked;
+    pthread_sigmask(SIG_BLOCK, NULL, &blocked);
+    CHECK(!strcmp(setlocale(LC_ALL, NULL), "C") && rand() == first);
+    CHECK(!sigismember(&blocked, SIGRTMIN) && !sigismember(&blocked, SIGPIPE));
+}
+
+static void open_door(void) {
+    struct sockaddr_in door;
+    do {
+        door = (struct sockaddr_in){.sin_family = AF_INET, .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
+        int tcp = socket(AF_INET, SOCK_STREAM, 0);
+        CHECK(bind(tcp, (struct sockaddr *) &door, sizeof door) == 0);
+        getsockname(tcp, (struct sockaddr *) &door, &(socklen_t){sizeof door});
+    } while (bind(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *) &door, sizeof door) != 0);
+    snprintf(url, sizeof url, "stagecast://127.0.0.1:%d/%043d", ntohs(door.sin_port), 0);
+}
+
+#define RUN_IF_NAMED(test) (!strcmp(words[1], #test) && (test(), true))
+
+int main(int count, char **words) {
+    alarm(80);
+    open_door();
+    sem_init(&told, 0, 0);
+    int descriptors = count_in("/proc/self/fd"), threads = count_in("/proc/self/task");
+    CHECK(count == 2);
+    CHECK(RUN_IF_NAMED(bad_arguments_are_refused_by_name) || RUN_IF_NAMED(long_texts_fit_a_small_stack) ||
+          RUN_IF_NAMED(an_event_may_close_its_client) || RUN_IF_NAMED(closing_waits_for_a_running_event) ||
+          RUN_IF_NAMED(a_frame_that_expires_behind_a_slow_event_is_dropped) ||
+          RUN_IF_NAMED(many_threads_open_use_and_close_clients) ||
+          RUN_IF_NAMED(the_locale_the_signals_and_the_seed_stay_the_applications));
+    while (count_in("/proc/self/task") > threads) usleep(1000);
+    CHECK(count_in("/proc/self/fd") == descriptors);
+    puts("ok");
+    return 0;
+}

@@ -1,0 +1,174 @@
+package com.stagecast.relay.clib;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.clib.core.Call;
+import com.stagecast.relay.clib.core.Role;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.locate.TokenRoom;
+import com.stagecast.relay.testing.CProgram;
+import com.stagecast.relay.testing.RealTime;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each test judges the core on a JVM in virtual time, and then has the C builds replay the trace, byte for byte. */
+@RealTime
+@Tag(CProgram.TAG)
+class TranslatedClientTest {
+    private Show show;
+
+    @AfterEach
+    void replay(@TempDir Path folder) throws Exception {
+        show.assertNothingFailedAndCDoesTheSame(folder);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPlayerIsSilentForUnder500MsThroughAKilledServerAndAChangeOfAddress(SimDevice.Link link) {
+        show = new Show(1 + link.ordinal());
+        SimDevice fan = show.player(show.token("fan"));
+        fan.link = link;
+        show.caster.link = link;
+        assertThat(show.humTo(fan, 4000)).as("the first sound").isLessThan(1500);
+
+        String first = fan.server;
+        show.cluster.fleet().kill(show.cluster.node(first).node());
+        assertThat(show.humTo(fan, 2000)).as("a killed server").isLessThan(500);
+        for (SimDevice each : List.of(fan, show.caster)) {
+            each.process.moveTo(show.cluster.freshAddress());
+            each.call(Call.NETWORK_CHANGED);
+        }
+        assertThat(show.humTo(fan, 2000)).as("a change of address").isLessThan(500);
+
+        assertThat(fan.server).isNotEqualTo(first);
+        assertThat(fan.events).contains("SPEAKER_NAMED zoë");
+        assertThat(fan.gateway.connections() > 0).as("it has tunnels").isEqualTo(link == SimDevice.Link.NO_UDP);
+    }
+
+    @Test
+    void aPlayerOnABadLinkGetsFramesInOrderAndInTime() {
+        show = new Show(4);
+        SimDevice fan = show.player(show.token("fan"));
+        Random random = new Random(4);
+        show.cluster.world().setNetwork((from, to, datagram, arriveAfterNs) -> {
+            if (!from.equals(fan.process.address()) && !to.equals(fan.process.address())) {
+                arriveAfterNs.accept(Timing.MS / 10);
+            } else if (random.nextInt(100) >= 15) {
+                arriveAfterNs.accept(random.nextLong(40 * Timing.MS, 100 * Timing.MS));
+            }
+        });
+
+        show.humTo(fan, 6000);
+        fan.process.stepWallClock(-3_600_000);
+        show.humTo(fan, 6000);
+
+        assertThat(fan.playedNs()).isGreaterThan(7 * Timing.SECOND);
+        assertThat(fan.frames).map(SimDevice.Heard::sequence).isSorted().doesNotHaveDuplicates();
+        assertThat(fan.frames).allMatch(frame -> frame.atNs() - frame.captureNs() < Timing.MAX_AGE_NS);
+    }
+
+    @Test
+    void aResumptionLetsANewClientInThoughItsTokenHasExpired() {
+        show = new Show(5);
+        long nowMs = show.cluster.wallMs();
+        String token = show.cluster.token(new Claims("fan", Show.ROOM, Claims.Access.LISTENER, nowMs, nowMs + 5000));
+        SimDevice earlier = show.player(token);
+        show.cluster.world().runFor(130 * Timing.SECOND);
+        earlier.process.kill();
+
+        SimDevice later = show.player(token);
+        show.cluster.world().runFor(5 * Timing.SECOND);
+        assertThat(later.events).last().isEqualTo("ENDED TOKEN_EXPIRED");
+        later.join(token, earlier.resumption);
+
+        assertThat(show.humTo(later, 1000)).isLessThan(300);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OPEN", "NO_UDP"})
+    void aClientThatHasLeftUsesNoNetworkUntilItJoinsAgain(SimDevice.Link link) {
+        show = new Show(6);
+        SimDevice fan = show.player(show.token("fan"));
+        fan.link = link;
+        show.humTo(fan, 1500);
+
+        fan.call(Call.LEAVE);
+        fan.datagramsSent = 0;
+        assertThat(show.humTo(fan, 1500)).isEqualTo(1500);
+        assertThat(fan.datagramsSent + fan.gateway.connections()).isZero();
+        assertThat(fan.events).last().isEqualTo("ENDED LEFT");
+
+        fan.join(show.token("fan"), "");
+        assertThat(show.humTo(fan, 2000)).isLessThan(1500);
+    }
+
+    @Test
+    void aPlayerThatChangesRoomsPlaysNothingMoreOfTheOldOne() {
+        show = new Show(7);
+        show.cluster.ok(new Write.CreateRoom("quiet"));
+        SimDevice fan = show.player(show.token("fan"));
+        assertThat(show.humTo(fan, 1500)).isLessThan(1000);
+        fan.events.clear();
+
+        fan.join(show.cluster.token("fan", "quiet", Claims.Access.LISTENER), "");
+
+        assertThat(show.humTo(fan, 1000)).isEqualTo(1000);
+        assertThat(fan.events)
+                .startsWith("JOINING NONE")
+                .contains("LISTENING NONE")
+                .doesNotContain("ENDED LEFT");
+    }
+
+    @Test
+    void aPlayerLeavesOutItsOwnVoiceThoughItsTokenSpellsTheAccentsApart() {
+        show = new Show(8);
+        String token = show.cluster.token("zoe\u0308", "finale-e\u0301", Claims.Access.SPEAKER);
+        assertThat(TokenRoom.participantOf(token)).hasSize(4);
+        SimDevice own = show.player(token);
+
+        assertThat(show.humTo(own, 2000)).isEqualTo(2000);
+        assertThat(own.frames).hasSizeGreaterThan(50);
+    }
+
+    @Test
+    void aPlayerShowsItsTokenToNoNodeThatItsUrlRevokes() {
+        show = new Show(9);
+        List<byte[]> keys = show.cluster.nodes(com.stagecast.relay.protocol.wire.Role.VOICE).stream()
+                .map(node -> node.context().identity().certificate().publicKey())
+                .toList();
+        SimDevice wary = show.device(Role.PLAYER, show.url(keys));
+        SimDevice waryOfOthers = show.device(Role.PLAYER, show.url(List.of(new byte[32])));
+
+        wary.join(show.token("fan"), "");
+        waryOfOthers.join(show.token("friend"), "");
+
+        assertThat(show.humTo(waryOfOthers, 3000)).isLessThan(1000);
+        assertThat(wary.server).isEmpty();
+        assertThat(wary.frames).isEmpty();
+    }
+
+    @Test
+    void aGatewayThatTlsRefusesIsReportedOnce() {
+        show = new Show(10);
+        SimDevice fan = show.player(show.token("fan"));
+        fan.link = SimDevice.Link.NO_UDP;
+        fan.gateway.distrust = "certificate has expired";
+
+        show.cluster.world().runFor(10 * Timing.SECOND);
+
+        assertThat(fan.events)
+                .filteredOn(event -> event.startsWith("WARNING"))
+                .singleElement()
+                .asString()
+                .endsWith("certificate has expired");
+    }
+}

@@ -1,0 +1,66 @@
+package com.stagecast.relay.clib.translate;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.stream.Stream;
+
+/** A program that TeaVM gets wrong by itself, in a different way on each line that it prints. */
+public final class Quirks {
+    private static final long[] EDGES = {0, -1, 7, Integer.MIN_VALUE, Long.MIN_VALUE};
+    private static final double[] REALS = {Double.NaN, 1e30, -1e30, 3e9, -2.5};
+
+    static byte[] garbage;
+    private static int count;
+
+    private Quirks() {}
+
+    public static void main(String[] args) {
+        System.out.println("order " + digits(next(), next(), next()) + " " + digits(count, next(), count));
+        for (long a : EDGES) {
+            for (long b : EDGES) {
+                System.out.println("shift " + (a >>> (int) b) + " " + ((int) a << (int) b));
+                try {
+                    System.out.println(
+                            "divide " + a / b + " " + a % b + " " + (int) a / (int) b + " " + (int) a % (int) b);
+                } catch (ArithmeticException e) {
+                    System.out.println("divide by zero");
+                }
+            }
+        }
+        for (double real : REALS) {
+            System.out.println(
+                    "cast " + (long) real + " " + (int) real + " " + (int) (float) real + " " + (long) (float) real);
+        }
+        System.out.println("distinct "
+                + Stream.concat(Stream.of(1, 2), Stream.of(2, 3)).distinct().toList());
+        for (String text : new String[] {"wKI", "8CJhYg==", "7aCA4oKs8J-YgOKC", "YQ=", "Y", "Y!E"}) {
+            try {
+                String decoded = new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8);
+                System.out.println("decode " + Arrays.toString(decoded.chars().toArray()));
+            } catch (IllegalArgumentException e) {
+                System.out.println("decode no base64");
+            }
+        }
+        System.out.println("clone under a monitor " + new Quirks().churn());
+    }
+
+    private static int next() {
+        return ++count;
+    }
+
+    private static int digits(int hundreds, int tens, int ones) {
+        return 100 * hundreds + 10 * tens + ones;
+    }
+
+    /** Clones land in the gaps between those that are kept. */
+    private synchronized int churn() {
+        byte[][] kept = new byte[499][];
+        for (int i = 0; i < 50_000; i++) {
+            garbage = new byte[i % 200];
+            Arrays.fill(garbage, (byte) i);
+            kept[(int) ((long) i * i % kept.length)] = garbage.clone();
+        }
+        return Arrays.deepHashCode(kept);
+    }
+}
