@@ -38,7 +38,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private final Relay relay;
     private final Supplier<String> tokens;
     private final Mix mix = new Mix();
-    private final @Nullable Cast[] casts = new Cast[2];
+    private final Casts casts = new Casts();
     private final Counter mixed;
     private final long startedNs;
     private @Nullable SpeakerMachine speaker;
@@ -81,20 +81,11 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
         return Math.min(dueNs, speaker().onTick());
     }
 
-    /** The newer catalog has the voices, and either broker may be the only one that a voice reaches. */
     @Override
     public void onCast(int lane, Cast cast) {
-        casts[lane] = cast;
-        Cast other = Objects.requireNonNullElse(casts[1 - lane], cast);
-        Set<Long> hearing = Stream.concat(cast.voices().stream(), other.voices().stream())
-                .filter(Cast.Voice::hears)
-                .map(Cast.Voice::id)
-                .collect(Collectors.toSet());
-        mix.setVoices((other.version() > cast.version() ? other : cast)
-                .voices().stream()
-                        .map(voice -> new Cast.Voice(
-                                voice.id(), voice.participant(), voice.gainDb(), hearing.contains(voice.id())))
-                        .toList());
+        casts.add(lane, cast, env.nowNs());
+        mix.setVoices(casts.voices());
+        speaker().giveWay(casts.isFarther(self.lane().ordinal()));
     }
 
     @Override

@@ -21,7 +21,7 @@ public final class TrialStage {
     /** This many of the voices get a mix of the others. */
     public TrialStage(int hearing) {
         mix.setVoices(IntStream.rangeClosed(1, Stage.MAX_VOICES)
-                .mapToObj(id -> new Cast.Voice(id, "voice-" + id, 0, id <= hearing))
+                .mapToObj(id -> new Cast.Voice(id, "voice-" + id, 0, id <= hearing, 0))
                 .toList());
     }
 

@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.protocol.speak.Cast;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.token.Claims;
@@ -64,7 +66,8 @@ final class Connection {
     boolean wasAnswered;
     boolean hasPinged;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
-    private @Nullable Address onTrial;
+    private final long deadAfterNs;
+private @Nullable Address onTrial;
     private long trialAskedNs;
     private @Nullable SpeakerPass pass;
     private boolean sureOfRoom;
@@ -85,6 +88,7 @@ final class Connection {
         supply = idle ? Supply.IDLE : Supply.IN_TIME; // until its first ping
         this.microphone = microphone;
         openedNs = nowNs;
+deadAfterNs = microphone.speaker.equals(Names.STAGE) ? Cast.MIXER_DEAD_AFTER_NS : DEAD_AFTER_NS;
         heardNs = nowNs;
         falteredNs = nowNs;
         flow = new Flow(env, this, allowance, witness);
@@ -101,7 +105,7 @@ final class Connection {
     }
 
     boolean isAlive(long nowNs) {
-        return nowNs - heardNs < DEAD_AFTER_NS + (rests ? SpeakMessage.Ping.REST_NS : 0);
+        return nowNs - heardNs < deadAfterNs + (rests ? SpeakMessage.Ping.REST_NS : 0);
     }
 
     boolean isLate() {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.census.Census;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Stage;
@@ -55,7 +57,7 @@ final class Stages {
                                 voice.id(),
                                 voice.participant(),
                                 voice.gainDb(),
-                                connections(room, voice.participant()).stream().anyMatch(this::hears)))
+                                connections(room, voice.participant()).stream().anyMatch(this::hears), ageMs(room, voice)))
                         .toList();
         connection.session.send(env, new Cast(readingUs, env.nowNs() / 1000, catalog.version(), voices).write(out));
     }
@@ -67,6 +69,11 @@ final class Stages {
                 each.session.send(env, out);
             }
         }
+    }
+
+    private int ageMs(Room room, Stage.Voice voice) {
+        Microphone microphone = microphones.find(room.id(), voice.participant());
+        return microphone != null && microphone.callsMissed < Census.CHANCES && !voice.muted() ? (int) Math.ceilDiv(microphone.usualAgeNs, Timing.MS) : 0;
     }
 
     private boolean hears(Connection connection) {

@@ -17,7 +17,9 @@ final class Uplinks {
     /** More frames than this in a row are not a hole to repair: most would be too old. */
     private static final int LONGEST_HOLE = 64;
 
-    private final Env env;
+    private static final int AGE_OVER_FRAMES = 100;
+
+private final Env env;
     private final Gate gate;
 
     private final FrameBuffer frame = new FrameBuffer();
@@ -76,6 +78,9 @@ final class Uplinks {
                     askAgain(env, connection, microphone.nextDue(), frame.sequence() - 1);
                 }
                 microphone.onAdmitted(frame);
+                if (microphone.isVoice) {
+                    microphone.usualAgeNs += (now - frame.captureNs() - microphone.usualAgeNs) / AGE_OVER_FRAMES;
+                }
                 connection.flow.wasShed = false;
                 endsAdmitted = true;
             } else {

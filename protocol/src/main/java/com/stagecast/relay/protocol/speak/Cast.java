@@ -1,5 +1,6 @@
 package com.stagecast.relay.protocol.speak;
 
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
@@ -11,8 +12,11 @@ import java.util.List;
  * @param version the broker's catalog version
  */
 public record Cast(long askedUs, long brokerUs, long version, List<Voice> voices) {
-    /** It {@code hears} if one of its sources has asked this broker for the others. */
-    public record Voice(long id, String participant, int gainDb, boolean hears) {}
+    /** A mixer pings every 40 ms, and its links are those between servers. So it is given up sooner than other sources are. */
+    public static final long MIXER_DEAD_AFTER_NS = 150 * Timing.MS;
+
+    /** It {@code hears} if one of its sources has asked this broker for the others. Its frames are usually {@code ageMs} old there, or 0 if none comes. */
+    public record Voice(long id, String participant, int gainDb, boolean hears, int ageMs) {}
 
     public Writer write(Writer out) {
         return SpeakMessage.CAST
@@ -25,7 +29,7 @@ public record Cast(long askedUs, long brokerUs, long version, List<Voice> voices
                         (to, voice) -> to.varint(voice.id())
                                 .text(voice.participant())
                                 .u8(voice.gainDb() & 0xff)
-                                .bool(voice.hears()));
+                                .bool(voice.hears()).varint(voice.ageMs()));
     }
 
     public static Cast read(Reader in) {
@@ -33,6 +37,6 @@ public record Cast(long askedUs, long brokerUs, long version, List<Voice> voices
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                in.list(from -> new Voice(from.varint(), from.text(), (byte) from.u8(), from.bool())));
+                in.list(from -> new Voice(from.varint(), from.text(), (byte) from.u8(), from.bool(), from.count())));
     }
 }

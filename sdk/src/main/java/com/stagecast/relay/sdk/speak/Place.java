@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.speak;
 
+import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ final class Place {
 
     private final boolean yields;
     private final Word[] words = {new Word(), new Word()};
-    private long base;
+    private long objectionNs = OBJECTION_NS;
+private long base;
     private boolean live;
     private boolean keptOut;
     private @Nullable Aired aired;
@@ -43,6 +45,10 @@ final class Place {
     /** The highest that any broker has given this source, or 0. */
     long base() {
         return base;
+    }
+
+    void beMixer() {
+        objectionNs = Cast.MIXER_DEAD_AFTER_NS;
     }
 
     boolean isLive() {
@@ -120,7 +126,7 @@ final class Place {
         }
         words[lane].live = status.base() != 0;
         words[lane].replacedSinceNs = Long.MAX_VALUE;
-        words[lane].objectsUntilNs = status.keptOut() ? nowNs + OBJECTION_NS : Long.MIN_VALUE;
+        words[lane].objectsUntilNs = status.keptOut() ? nowNs + objectionNs : Long.MIN_VALUE;
         live = words[lane].live || (isOtherLaneUp && words[1 - lane].live);
         keptOut = !live && (keptOut || status.keptOut());
         if (status.base() > base) {

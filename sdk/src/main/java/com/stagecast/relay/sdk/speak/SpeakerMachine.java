@@ -72,6 +72,8 @@ public final class SpeakerMachine implements Machine {
     private Supply supply = Supply.IN_TIME;
     private long offeredNs;
     private boolean holdsBack;
+private boolean mixes;
+private boolean givesWay;
     private long toldGrant;
     private int toldLanes;
     private long statusNs = Long.MIN_VALUE;
@@ -110,7 +112,14 @@ public final class SpeakerMachine implements Machine {
     /** Before the first tick: makes this a stage's mixer, which knows one of its brokers without asking a door. */
     public void mixBeside(Lane lane, Address broker, StageEvents mixer) {
         hearing = new Hearing(mixer);
+mixes = true;
+place.beMixer();
         pointAt(lane == Lane.A ? broker : null, lane == Lane.B ? broker : null);
+    }
+
+    /** For a mixer: whether the other should take over if it can. */
+    public void giveWay(boolean should) {
+        givesWay = should;
     }
 
     /** For a mixer: sends a voice the mix of the others. */
@@ -122,7 +131,6 @@ public final class SpeakerMachine implements Machine {
     /** In place of {@link #send}, for a silence through which a yielding source keeps its place. */
     public void skipSilence() {
         offeredNs = env.nowNs();
-        lateness.onFrame(true, offeredNs);
     }
 
     /** The grant that frames are sent under, or 0 without the floor. */
@@ -212,7 +220,9 @@ public final class SpeakerMachine implements Machine {
         }
         offeredNs = env.nowNs();
         holdsBack = false;
-        lateness.onCaptured(captureNs, offeredNs);
+        if (!mixes) { // the other mixer would be as late, since it has the same voices
+            lateness.onCaptured(captureNs, offeredNs);
+        }
         watchForSleep();
         if (grant() == 0 || captureNs < vouchedFromNs) {
             return null;
@@ -321,12 +331,12 @@ public final class SpeakerMachine implements Machine {
         if (yields && (nowNs - offeredNs > IDLE_AFTER_NS || isBoundElsewhere())) {
             return Supply.IDLE;
         }
-        return lateness.isLate() ? Supply.LATE : Supply.IN_TIME;
+        return lateness.isLate() || givesWay ? Supply.LATE : Supply.IN_TIME;
     }
 
     private long pingIntervalNs() {
         boolean waits = isPlaced() ? supply != Supply.IDLE && (holdsBack || isYielding()) : yields && room != 0;
-        return waits ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS;
+        return waits || mixes ? WAITING_PING_INTERVAL_NS : PING_INTERVAL_NS;
     }
 
     /** Whether the brokers have said if it is this source or another that is heard. */

@@ -43,6 +43,7 @@ final class Booth implements ListenerEvents {
     SpeakerState speakerState;
     private final Map<Address, LongSupplier> delaysNs = new HashMap<>();
     private final SimProcess phone;
+private final Map<Address, Long> fromClientsNs = new HashMap<>();
 
     final class Caster implements SpeakerEvents {
         final SimProcess device = cluster.client();
@@ -110,10 +111,10 @@ final class Booth implements ListenerEvents {
     Booth(Scale scale, long seed) throws OpusException {
         cluster = SimCluster.start(scale, seed);
         heard = new Tape(cluster.world());
-        cluster.world().setNetwork((from, _, _, arrive) -> {
+        cluster.world().setNetwork((from, to, _, arrive) -> {
             long delayNs = delaysNs.getOrDefault(from, () -> MS / 4).getAsLong();
             if (delayNs >= 0) {
-                arrive.accept(delayNs);
+                arrive.accept(delayNs + Math.max(distanceNs(from, to), distanceNs(to, from)));
             }
         });
         cluster.ok(new Write.CreateRoom(ROOM));
@@ -124,6 +125,14 @@ final class Booth implements ListenerEvents {
                 cluster.token("fan", ROOM, Claims.Access.LISTENER),
                 ListenerOptions.DEFAULT,
                 this));
+    }
+
+    void placeClientsIn(String region) {
+        cluster.layout().nodes().forEach(node -> fromClientsNs.put(node.address().withPort(0), cluster.layout().scale().oneWayNs(region, node.region())));
+    }
+
+    private long distanceNs(Address client, Address server) {
+        return fromClientsNs.containsKey(client.withPort(0)) ? 0 : fromClientsNs.getOrDefault(server.withPort(0), 0L);
     }
 
     RoomInfo stage(String... names) {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.system.stage;
 
+import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.drill.rig.Scale;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,13 +62,13 @@ class StageFaultsTest {
             case NODE_DRAINED ->
                 booth.cluster.ok(new Write.Drain(Write.Target.NODE, live.node().name(), 10_000));
         }
-        booth.run(loss == Loss.MIXER_PAUSED_BRIEFLY ? 350 : 900);
+        booth.run(loss == Loss.MIXER_PAUSED_BRIEFLY ? 210 : 900);
         booth.cluster.fleet().resume(live.node());
         mixer.resume();
         booth.run(6000);
 
-        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(450);
-        assertThat(ann.others.longestGapMs(sinceNs)).isLessThan(450);
+        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(300);
+        assertThat(ann.others.longestGapMs(sinceNs)).isLessThan(300);
         assertThat(booth.heard.hears(ANN, BO)).containsExactly(ANN, BO);
         List<Tape.Piece> pieces = booth.heard.since(sinceNs - 100 * MS);
         for (int i = 1; i < pieces.size(); i++) {
@@ -155,5 +157,26 @@ class StageFaultsTest {
         assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(500);
         assertThat(booth.cluster.ok(new Read.GetRoom(Booth.ROOM))).isEqualTo(room);
         assertThat(booth.mixers()).isEqualTo(2);
+    }
+
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "west"})
+    void theMixerNearTheVoicesMixesAndTheFarOneTakesOverInTime(String region) throws OpusException {
+        Booth booth = new Booth(new Scale(3, 2, 100, List.of("east", "west"), 150 * MS, 150 * MS, 0, Servers.DEFAULT), 1);
+        booth.placeClientsIn(region);
+        booth.new Caster("ann", ANN);
+        booth.new Caster("bo", BO);
+        booth.stage("ann", "bo");
+        booth.run(6000);
+        Node near = booth.liveMixer().node();
+        assertThat(near.region()).isEqualTo(region);
+        long sinceNs = booth.now();
+
+        booth.cluster.fleet().kill(near);
+        booth.run(3000);
+
+        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(500);
+        assertThat(booth.heard.hears(ANN, BO)).containsExactly(ANN, BO);
     }
 }
