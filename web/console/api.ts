@@ -40,12 +40,25 @@ export interface Cluster {
   nodes: Node[];
 }
 
+export interface Voice {
+  participant: string;
+  gain_db: number;
+  muted: boolean;
+}
+
+export interface Speaker {
+  participant: string;
+  air: RoomNow["air"];
+  sources: { node: string; state: "live" | "waiting" }[];
+}
+
 export interface Room {
   name: string;
   id: number;
   recording: number;
   cells: string[];
   floor: { grant: number; speaker: string; pending: boolean };
+  stage: Voice[];
 }
 
 export interface Recording {

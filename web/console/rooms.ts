@@ -6,6 +6,7 @@ import { legible } from "./names.js";
 import { find, refreshNow, say } from "./page.js";
 import { recordButton } from "./recordings.js";
 import { canBeJoined } from "./seats.js";
+import { askForStage, holders } from "./stage.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
 
 const PAGE = 10;
@@ -65,10 +66,12 @@ function controls(now: RoomNow): HTMLElement {
   const { floor } = now.room;
   const name = legible(now.room.name);
   const pass = button("Pass floor", `Pass the floor of ${name}`, () => askToPassFloor(latest(now)));
+  const stage = button("Stage", `Set the stage of ${name}`, () => askForStage(latest(now)));
   const free = button("Free floor", `Free the floor of ${name}`, () => askToFreeFloor(latest(now)));
   const record = recordButton(now.room);
   const end = button("End", `End ${name}`, () => askForEnd(latest(now)));
-  return element("span", pass, " ", Object.assign(free, { disabled: floor.speaker === "" }), " ", record, " ", end);
+  Object.assign(free, { disabled: floor.speaker === "" });
+  return element("span", pass, " ", stage, " ", free, " ", record, " ", end);
 }
 
 function atLeast(listeners: number): string {
@@ -91,7 +94,7 @@ export function showRooms({ rooms, next, silent_cells }: Overview, cluster: Clus
   const columns: Column<RoomNow>[] = [
     ["Room", ({ room }) => legible(room.name)],
     ["Air", (now) => reach(now, cluster)],
-    ["Floor", ({ room }) => legible(room.floor.speaker) || "free"],
+    ["Floor", ({ room }) => holders(room) || "free"],
     ["Connected speakers", ({ speakers }) => speakers.map(legible).join(", ")],
     ["Listeners", ({ listeners }) => (silent_cells.length === 0 ? listeners : atLeast(listeners))],
     ["Bitrate", bitrate],

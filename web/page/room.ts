@@ -1,11 +1,19 @@
-import { type ConnectionState, Listener, type Options, RelayError, type Speaker, type Status } from "../src/index.js";
+import {
+  type ConnectionState,
+  Listener,
+  Monitor,
+  type Options,
+  RelayError,
+  type Speaker,
+  type Status,
+} from "../src/index.js";
 import { Backstage, type Pass } from "./backstage.js";
 import { rememberedName } from "./identity.js";
 import { readInvitation } from "./invitation.js";
 import { LevelMeter } from "./level.js";
 import { describeProblem, describeWait, OUT_OF_TOUCH, PLAYS_ON, PROMPTING } from "./messages.js";
 import { RouteNews } from "./route-news.js";
-import { type Headline, listenersHeadline, speakersHeadline, speakersNotice } from "./stage.js";
+import { describeVoices, type Headline, listenersHeadline, speakersHeadline, speakersNotice } from "./stage.js";
 import { Toggle } from "./toggle.js";
 import { Turn } from "./turn.js";
 
@@ -24,6 +32,9 @@ let invitation = "";
 let backstage: Backstage | undefined;
 let listener: Listener | undefined;
 let turn: Turn | undefined;
+let monitor: Monitor | undefined;
+/** The last that was given to a visitor who may speak. */
+let speakersPass: Pass | undefined;
 /** Ends when the visitor goes to another page, from which the browser may bring this one back as it was. */
 let visit = new AbortController();
 /** Why the last attempt to connect failed. */
@@ -81,7 +92,22 @@ function render(): void {
   element("latency-row").hidden = turn !== undefined && !listener;
   if (hasRoomEnded && !client) element("buttons").hidden = element("name-field").hidden = true;
   nameInput.readOnly = client !== undefined;
-  if (listener) listener.audio.muted = onAir; // or speakers would hear their own echo
+  show(
+    "voices",
+    describeVoices(listener?.status ?? status, (voice) => backstage?.nameOf(voice) ?? voice),
+  );
+  if (status || !client) tendMonitor(status);
+  if (listener) listener.audio.muted = onAir || monitor !== undefined; // or speakers would hear their own echo
+}
+
+/** A voice of the stage hears the others, whether it speaks from this page or from an encoder. */
+function tendMonitor(status: Status | undefined): void {
+  if (speakersPass && status?.stage?.some(({ participant }) => participant === status.participant)) {
+    monitor ??= new Monitor(speakersPass);
+  } else {
+    monitor?.close();
+    monitor = undefined;
+  }
 }
 
 /** A client that its standby carries counts as connected, though no server is in touch to confirm that. */
@@ -137,9 +163,11 @@ async function findBackstage(): Promise<Backstage> {
   return backstage;
 }
 
-function enter(through: Backstage): Promise<Pass> {
+async function enter(through: Backstage): Promise<Pass> {
   nameInput.value = nameInput.value.trim() || `Guest ${Math.floor(1000 + 9000 * Math.random())}`;
-  return through.enter(rememberedName(nameInput.value));
+  const pass = await through.enter(rememberedName(nameInput.value));
+  if (!element("speak").hidden) speakersPass = pass;
+  return pass;
 }
 
 async function listen(): Promise<void> {

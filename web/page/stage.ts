@@ -11,8 +11,9 @@ const CONNECTS_WITHIN_MS = 2000;
 
 let seen = { grant: 0, sinceMs: 0 };
 
-export function listenersHeadline({ speaker, speakerState, handOff, grant }: Status): Headline {
+export function listenersHeadline({ speaker, speakerState, handOff, grant, stage }: Status): Headline {
   if (grant !== seen.grant) seen = { grant, sinceMs: performance.now() };
+  if (stage) return { words: "The stage" };
   if (handOff) return handOff.speaker ? { name: handOff.speaker, words: "is getting the floor" } : { words: "Nobody" };
   if (!speaker) return { words: "Nobody" };
   const isAway = speakerState === "lost" && performance.now() - seen.sinceMs > CONNECTS_WITHIN_MS;
@@ -25,6 +26,12 @@ export function speakersHeadline(status: Status): Headline {
   if (seconds && status.handOff?.speaker === status.participant) return { words: `You go on air in ${seconds} s` };
   if (status.late) return { words: "You may be on air" };
   return { words: status.speaker === status.participant ? "You are not on air" : "Waiting for the floor…" };
+}
+
+export function describeVoices(status: Status | undefined, nameOf: (participant: string) => string): string {
+  return (status?.stage ?? [])
+    .map(({ participant, muted, talking }) => nameOf(participant) + (muted ? " (muted)" : talking ? " (talking)" : ""))
+    .join(", ");
 }
 
 /** Why a speaker is not on air. */

@@ -1,5 +1,6 @@
 import { Line, type Status } from "./line.js";
 import { RelayError } from "./relay-error.js";
+import type { ServerClock } from "./server-clock.js";
 import type { Transport } from "./transports.js";
 
 /** A status is due each second, and may wait 200 ms to leave with audio. */
@@ -73,9 +74,10 @@ export class Link {
   }
 
   /** Opens this link's WebSocket, and resolves with its first status. */
-  openLine(url: URL, credential: string): Promise<Line> {
+  openLine(url: URL, credential: string, onAudio?: (message: ArrayBuffer, clock: ServerClock) => void): Promise<Line> {
     return new Promise((resolve) => {
-      const line = new Line(url, credential, {
+      const line: Line = new Line(url, credential, {
+        onAudio: (message) => onAudio?.(message, line.clock),
         onStatus: (status) => {
           this.report(status);
           resolve(line);

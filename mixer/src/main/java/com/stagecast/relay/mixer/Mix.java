@@ -35,7 +35,7 @@ public final class Mix {
     private final float[] sum = new float[BLOCK];
     private final float[] rest = new float[BLOCK];
     private Map<Long, Strip> strips = Map.of();
-    private Output output = new Output();
+    private Output output = Output.forListeners();
     private List<String> talking = List.of();
     private long blocksSinceChange = REPEATS;
     private long grant;
@@ -126,7 +126,7 @@ public final class Mix {
     /** An encoder carries a little of each block into the next, so none outlives its grant. */
     private void begin(long newGrant) {
         grant = newGrant;
-        output = new Output();
+        output = Output.forListeners();
         talking = List.of();
         for (Strip strip : strips.values()) {
             strip.others = null;
@@ -153,7 +153,7 @@ public final class Mix {
     private Map<Long, byte[]> others() {
         Map<Long, byte[]> packets = new LinkedHashMap<>();
         for (Strip strip : strips.values()) {
-            strip.others = strip.voice.hears() ? Objects.requireNonNullElseGet(strip.others, Output::new) : null;
+            strip.others = strip.voice.hears() ? Objects.requireNonNullElseGet(strip.others, Output::forVoice) : null;
             if (strip.others != null) {
                 for (int i = 0; i < BLOCK; i++) {
                     rest[i] = sum[i] - strip.sound[i];

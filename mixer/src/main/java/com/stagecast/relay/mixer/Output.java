@@ -1,15 +1,52 @@
 package com.stagecast.relay.mixer;
 
+import java.util.Arrays;
+import java.util.function.Function;
+import io.github.jaredmdobson.concentus.OpusApplication;
+import com.stagecast.relay.protocol.wire.Frame;
+import io.github.jaredmdobson.concentus.OpusEncoder;
+import io.github.jaredmdobson.concentus.OpusException;
 import com.stagecast.relay.player.sound.Encoder;
-
 /** Makes Opus packets of one sum of voices. */
 final class Output {
+    private static final int VOICE_BIT_RATE = 64_000;
+
     private final Limiter limiter = new Limiter();
-    private final Encoder encoder = new Encoder();
     private final short[] block = Encoder.newBlock();
+    private final Function<short[], byte[]> encoder;
+
+    private Output(Function<short[], byte[]> encoder) {
+        this.encoder = encoder;
+    }
+
+    /** As a microphone's: at the bit rate that a cluster is sized by, and with a copy of each frame in the next. */
+    static Output forListeners() {
+        return new Output(new Encoder()::encode);
+    }
+
+    /** It has one receiver, so it spends bits and not time. That takes an eighth of the CPU. */
+    static Output forVoice() {
+        try {
+            OpusEncoder opus = new OpusEncoder(48_000, 1, OpusApplication.OPUS_APPLICATION_RESTRICTED_LOWDELAY);
+            opus.setBitrate(VOICE_BIT_RATE);
+            opus.setComplexity(0);
+            return new Output(block -> encode(opus, block));
+        } catch (OpusException e) {
+            throw new IllegalStateException(e);
+        }
+    }
 
     byte[] encode(float[] sum) {
         limiter.limit(sum, block);
-        return encoder.encode(block);
+        return encoder.apply(block);
+    }
+
+    private static byte[] encode(OpusEncoder opus, short[] block) {
+        byte[] packet = new byte[Frame.MAX_PAYLOAD_BYTES];
+        try {
+            return Arrays.copyOf(packet, opus.encode(block, 0, block.length, packet, 0, packet.length));
+        } catch (OpusException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

@@ -1,5 +1,8 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.speak.Talking;
+import java.util.List;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.locate.TokenRoom;
@@ -15,6 +18,9 @@ public final class OwnVoice {
     private final Deque<Arrival> unnamed = new ArrayDeque<>();
     private long namedGrant;
     private boolean mayBeOwn;
+    private boolean isInMix;
+    private long monitoredUntilNs = Long.MIN_VALUE;
+    private @Nullable Frame last;
 
     private record Arrival(Frame frame, long atNs) {}
 
@@ -30,16 +36,27 @@ public final class OwnVoice {
                 : null;
     }
 
-    public void onFrame(Frame frame, long nowNs) {
+    public synchronized void onFrame(Frame frame, long nowNs) {
         if (frame.grant() != namedGrant) {
             unnamed.removeIf(each -> each.frame.hasExpired(nowNs));
             unnamed.add(new Arrival(frame, nowNs));
-        } else if (!mayBeOwn) {
-            others.accept(frame, nowNs);
+        return;
+        }
+        List<String> talking = Talking.read(frame.payload());
+        isInMix = talking == null ? isInMix : talking.contains(participant);
+        if (!mayBeOwn && !isInMix && nowNs >= monitoredUntilNs) {
+            play(frame, nowNs);
         }
     }
 
-    public void onNamed(long grant, String speaker) {
+    /** Takes a stage's mix without this speaker. While that comes, it is played in place of the room's. */
+    public synchronized void onOtherVoices(Frame frame, long nowNs) {
+        monitoredUntilNs = nowNs + Timing.MAX_AGE_NS;
+        play(frame, nowNs);
+    }
+
+    public synchronized void onNamed(long grant, String speaker) {
+        isInMix = false;
         namedGrant = grant;
         mayBeOwn = speaker.isEmpty() || speaker.equals(participant);
         for (Arrival each : unnamed) {
@@ -48,5 +65,13 @@ public final class OwnVoice {
             }
         }
         unnamed.clear();
+    }
+
+/** Both mixes are numbered alike. */
+    private void play(Frame frame, long nowNs) {
+        if (last == null || frame.isAfter(last.grant(), last.sequence())) {
+            last = frame;
+            others.accept(frame, nowNs);
+        }
     }
 }

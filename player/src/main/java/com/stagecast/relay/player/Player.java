@@ -1,5 +1,7 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.protocol.name.Names;
+import java.util.List;
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
@@ -33,6 +35,7 @@ public final class Player implements AutoCloseable {
     private boolean tokenIsUntried;
     private @Nullable DeviceThread device;
     private @Nullable Listener listener;
+private @Nullable Monitor monitor;
 
     /** Events of any other stay are ignored. */
     private volatile @Nullable Stay stay;
@@ -89,7 +92,8 @@ public final class Player implements AutoCloseable {
     /** Call it when the platform says that the device is on another network. */
     public void networkChanged() {
         control.post(() -> {
-            if (listener != null) {
+            if (monitor != null) { monitor.networkChanged(); }
+if (listener != null) {
                 listener.networkChanged();
             } else if (device != null) {
                 join();
@@ -124,6 +128,7 @@ public final class Player implements AutoCloseable {
         Stay next = new Stay(newToken);
         token = newToken;
         stay = next;
+stopMonitor();
         buffer.clear();
         if (listener == null) {
             listener = Listener.join(url, token, options, next);
@@ -170,8 +175,16 @@ public final class Player implements AutoCloseable {
         }
     }
 
+    private void stopMonitor() {
+        if (monitor != null) {
+            monitor.close();
+            monitor = null;
+        }
+    }
+
     private void leave() {
         stay = null;
+    stopMonitor();
         if (listener != null) {
             listener.close();
             save();
@@ -227,7 +240,19 @@ public final class Player implements AutoCloseable {
             if (ownVoice != null) {
                 ownVoice.onNamed(grant, participant);
             }
-            tell(() -> events.onSpeakerNamed(participant));
+            tell(() -> {
+                if (!participant.equals(Names.STAGE)) {
+                    stopMonitor();
+                } else if (ownVoice != null && monitor == null && !token.isEmpty()) {
+                    monitor = new Monitor(url, token, tokens, ownVoice);
+                }
+                events.onSpeakerNamed(participant);
+            });
+        }
+
+        @Override
+        public void onTalking(List<String> participants) {
+            tell(() -> events.onTalking(participants));
         }
 
         @Override

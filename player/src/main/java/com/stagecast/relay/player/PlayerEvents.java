@@ -1,5 +1,6 @@
 package com.stagecast.relay.player;
 
+import java.util.List;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
@@ -14,6 +15,9 @@ public interface PlayerEvents {
 
     /** The voice now is this participant's. The name is empty if the relay could not tell. */
     default void onSpeakerNamed(String participant) {}
+
+    /** Which voices of the room's stage are talking has changed. */
+    default void onTalking(List<String> participants) {}
 
     /** Keep the newest as you would a token, and start with it if the application is killed. */
     default void onResumption(String resumption) {}

@@ -1,5 +1,9 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.speak.Talking;
+import com.stagecast.relay.protocol.name.Names;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.wire.Frame;
@@ -25,5 +29,22 @@ class OwnVoiceTest {
 
     private static Frame frame(long sequence) {
         return new Frame(7, sequence, false, 0, 20_000, 0, Lane.A, 1, new byte[1]);
+    }
+
+@Test
+    void aVoiceOfAStageHearsTheOthersAndNeverAMixThatItIsIn() {
+        List<Long> played = new ArrayList<>();
+        OwnVoice voice = new OwnVoice("ann", (frame, atNs) -> played.add(frame.sequence()));
+        voice.onNamed(7, Names.STAGE);
+
+        voice.onFrame(frame(1).withPayload(Talking.add(new byte[1], List.of("bo"))), 0);
+        voice.onFrame(frame(2).withPayload(Talking.add(new byte[1], List.of("ann", "bo"))), 0);
+        voice.onFrame(frame(3), 0);
+        voice.onOtherVoices(frame(1), 0);
+        voice.onOtherVoices(frame(4), 0);
+        voice.onFrame(frame(5).withPayload(Talking.add(new byte[1], List.of("bo"))), 0);
+        voice.onFrame(frame(30), Timing.SECOND);
+
+        assertThat(played).containsExactly(1L, 4L, 30L);
     }
 }

@@ -25,12 +25,24 @@ public final class Speaker implements AutoCloseable {
      * only that event. If its thread dies of an {@link Error} or a broken socket, it ends with {@link Reason#UNAVAILABLE}.
      */
     public static Speaker connect(String url, String token, SpeakerEvents events) throws IOException {
+        return connect(url, token, SpeakerOptions.DEFAULT, events);
+    }
+
+    /**
+     * Connects only to hear {@linkplain SpeakerEvents#onOtherVoices the other voices} of a stage. It is never heard, and
+     * leaves the participant's applications and encoders on air.
+     */
+    public static Speaker monitor(String url, String token, SpeakerEvents events) throws IOException {
+        return connect(url, token, SpeakerOptions.MONITOR, events);
+    }
+
+    private static Speaker connect(String url, String token, SpeakerOptions options, SpeakerEvents events) throws IOException {
         Relay relay = Relay.named(url, InetAddress::getAllByName);
         SpeakerEvents guarded = new Callbacks.OfSpeaker(events);
         return new Speaker(new ClientLoop<>(
                 "stagecast-speaker",
                 relay,
-                env -> new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, guarded),
+                env -> new SpeakerMachine(env, relay, token, options, guarded),
                 machine -> {
                     machine.close();
                     guarded.onEnded(Reason.UNAVAILABLE);

@@ -1,5 +1,7 @@
 package com.stagecast.relay.cli.audio;
 
+import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -16,7 +18,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries frames from a listener's thread, which a slow disk or pipe must not hold up, to the one that writes them. */
-final class Inbox implements ListenerEvents {
+final class Inbox implements ListenerEvents, SpeakerEvents {
     private static final int CAPACITY = 1024;
 
     record Status(ListenerState state, Cause cause) {}
@@ -77,6 +79,21 @@ final class Inbox implements ListenerEvents {
     @Override
     public void onState(ListenerState state, Cause cause) {
         status = new Status(state, cause);
+    }
+
+    @Override
+    public void onOtherVoices(Frame frame) {
+        onFrame(frame);
+    }
+
+    @Override
+    public void onLanes(int connected) {
+        onState(connected > 0 ? ListenerState.LISTENING : ListenerState.RECONNECTING, Cause.NONE);
+    }
+
+    @Override
+    public void onEnded(Reason reason) {
+        onState(ListenerState.ENDED, Cause.of(reason));
     }
 
     @Override

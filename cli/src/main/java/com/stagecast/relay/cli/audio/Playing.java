@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.audio;
 
+import java.util.List;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.player.JavaSound;
 import com.stagecast.relay.player.Player;
@@ -58,6 +59,13 @@ final class Playing implements PlayerEvents {
     public void onSpeakerNamed(String participant) {
         if (!participant.isEmpty()) {
             progress.println("Now speaking: " + participant);
+        }
+    }
+
+    @Override
+    public void onTalking(List<String> participants) {
+        if (!participants.isEmpty()) {
+            progress.println("Talking: " + String.join(", ", participants).replaceAll("\\p{Cc}", "?"));
         }
     }
 

@@ -101,6 +101,21 @@ class PlayerEndToEndTest {
     }
 
     @Test
+    void theVoicesOfAStageEachHearTheOtherAndAFanIsToldWhoTalks() throws Exception {
+        openRoom("duo", "ann", LOW_HZ);
+        whistle(token("duo", "bo", Access.SPEAKER), HIGH_HZ);
+        Phone ann = new Phone(token("duo", "ann", Access.SPEAKER));
+        Phone bo = new Phone(token("duo", "bo", Access.SPEAKER));
+        Phone fan = new Phone(token("duo", "fan", Access.LISTENER));
+
+        operator.run("stage", "duo", "ann", "bo");
+
+        ann.awaitNote(HIGH_HZ);
+        bo.awaitNote(LOW_HZ);
+        await(() -> fan.talking.equals(List.of("ann", "bo")));
+    }
+
+    @Test
     void aSuspendedPlayerGivesUpItsSeatAndDeviceAndResumesWithoutItsBackend() throws Exception {
         openRoom("call", "ann", LOW_HZ);
         AtomicInteger fetched = new AtomicInteger();
@@ -390,7 +405,8 @@ class PlayerEndToEndTest {
         final List<String> names = new CopyOnWriteArrayList<>();
         final List<Cause> causes = new CopyOnWriteArrayList<>();
         final AtomicInteger devicesOpen = new AtomicInteger();
-        volatile ListenerState state = ListenerState.JOINING;
+        volatile List<String> talking = List.of();
+volatile ListenerState state = ListenerState.JOINING;
         volatile Cause cause = Cause.NONE;
         volatile String resumption = "";
         volatile String failure = "";
@@ -412,6 +428,11 @@ class PlayerEndToEndTest {
             cause = why;
             causes.add(why);
             state = newState;
+        }
+
+        @Override
+        public void onTalking(List<String> participants) {
+            talking = participants;
         }
 
         @Override

@@ -63,7 +63,7 @@ public final class StageBench {
     private final Relay relay;
 
     /** In each stage, {@code hearing} voices are sent the others. */
-    public record Plan(int stages, int hearing, Duration length, Cpus brokerCpus) {}
+    public record Plan(int stages, int hearing, Duration length, Cpus brokerCpus, Cpus otherCpus) {}
 
     private StageBench(ClusterDir dir, ApiClient api, MachineLoop clients) throws IOException {
         this.dir = dir;
@@ -88,7 +88,7 @@ public final class StageBench {
                     MachineLoop clients = MachineLoop.bind("clients", Address.of(new InetSocketAddress(host, 0)))) {
                 Map<String, Process> processes = new HashMap<>();
                 for (Node node : layout.nodes()) {
-                    Jvm jvm = node.has(Role.BROKER) ? Jvm.LOADED.under(plan.brokerCpus().pin()) : Jvm.LOADED;
+                    Jvm jvm = Jvm.LOADED.under((node.has(Role.BROKER) ? plan.brokerCpus() : plan.otherCpus()).pin());
                     processes.put(node.name(), nodes.start(node.name(), jvm.owned()));
                 }
                 nodes.found();

@@ -19,6 +19,12 @@ public record Declaration(long app, boolean backup, long grant) {
         String app = request.query("app");
         String way = request.query("way");
         String grant = request.query("grant");
+        String monitor = request.query("monitor");
+        if (monitor != null) {
+            if (!monitor.equals("true") || app != null || way != null || grant != null || !request.path().endsWith("/speak")) { throw new IllegalArgumentException("monitor=true is only for /v1/speak, and takes no other parameter");
+            }
+            return new Declaration(0, false, SpeakerOptions.NO_GRANT);
+        }
         if (app != null && !app.matches("(?!0{16})\\p{XDigit}{16}")) {
             throw new IllegalArgumentException("app must be 16 random hexadecimal digits");
         }

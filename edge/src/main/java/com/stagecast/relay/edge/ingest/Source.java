@@ -32,6 +32,8 @@ public final class Source implements Session, SpeakerEvents {
     private final SpeakerMachine speaker;
     private final List<Runnable> cleanups = new ArrayList<>();
     private final long twins;
+
+private Consumer<Frame> otherVoices = _ -> {};
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private long unheardAtNs = Long.MAX_VALUE; // for RTP, which has a way of its own
@@ -59,6 +61,7 @@ public final class Source implements Session, SpeakerEvents {
         this.owner = owner;
         this.ready = ready;
         twins = options.source();
+
         speaker = new SpeakerMachine(env, relay, credential.token(), options, this);
         speaker.resume(credential.pass());
         port.start().accept(speaker);
@@ -201,6 +204,18 @@ public final class Source implements Session, SpeakerEvents {
     @Override
     public void close() {
         end(null, 0);
+    }
+
+    /** Where a monitor's audio goes. */
+    public void playTo(Consumer<Frame> client) {
+        otherVoices = client;
+    }
+
+    
+
+    @Override
+    public void onOtherVoices(Frame frame) {
+        otherVoices.accept(frame);
     }
 
     @Override

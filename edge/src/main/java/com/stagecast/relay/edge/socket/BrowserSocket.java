@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge.socket;
 
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.buffer.Unpooled;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.edge.ingest.Source;
@@ -183,6 +185,9 @@ final class BrowserSocket extends SocketHandler implements Client {
         credential = "";
         session = opened;
         Places.keep(channel());
+        if (opened instanceof Source source) {
+            source.playTo(frame -> Backlog.offer(channel(), new BinaryWebSocketFrame(Unpooled.wrappedBuffer(Bundle.message(frame)))));
+        }
         if (gone) {
             opened.close();
         } else {

@@ -56,6 +56,17 @@ final class Bundle {
 
     private static void write(Frame frame, boolean hasPlace, ByteBuffer out) {
         Framing.startBinary(HEADER_BYTES + (hasPlace ? Long.BYTES : 0) + frame.payload().length, out);
+        writeMessage(frame, hasPlace, out);
+    }
+
+    /** One frame's message, without the WebSocket's own framing. */
+    static byte[] message(Frame frame) {
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + frame.payload().length);
+        writeMessage(frame, false, out);
+        return out.array();
+    }
+
+    private static void writeMessage(Frame frame, boolean hasPlace, ByteBuffer out) {
         // A browser knows only the rule of 400 ms, so a shorter life and the servers' skew go into the date.
         long datedNs = frame.expiresNs() - Timing.MAX_AGE_NS - Timing.WALL_SKEW_NS;
         out.putLong(frame.grant()).putLong(frame.sequence()).putLong(datedNs / 1000);

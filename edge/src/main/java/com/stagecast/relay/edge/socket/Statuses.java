@@ -1,5 +1,8 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.core.catalog.Stage;
+import java.util.List;
+import com.stagecast.relay.core.catalog.Floor;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.stagecast.relay.core.catalog.Room;
@@ -22,7 +25,8 @@ final class Statuses {
 
     static String write(Sockets sockets, Session.Status status, Question question) {
         Room room = sockets.voice.mesh().catalog().room(status.room());
-        StringWriter text = new StringWriter(USUAL_CHARS);
+        Floor floor = room == null ? Floor.FREE : floorFor(status, room);
+StringWriter text = new StringWriter(USUAL_CHARS);
         try (JsonGenerator json = JSON.createGenerator(text)) {
             json.writeStartObject();
             json.writeStringField("type", "status");
@@ -34,7 +38,7 @@ final class Statuses {
             json.writeStringField("participant", status.participant());
             json.writeStringField(
                     "speaker",
-                    room == null || room.floor().pending() ? "" : room.floor().speaker());
+                    floor.pending() ? "" : floor.speaker());
             json.writeStringField(
                     "speakerState",
                     sockets.voice.local().speaker(status.room()).name().toLowerCase(Locale.ROOT));
@@ -43,12 +47,15 @@ final class Statuses {
             json.writeBooleanField("move", status.mustMove());
             json.writeNumberField(
                     "grant",
-                    room == null || room.floor().pending() ? 0 : room.floor().grant());
+                    floor.pending() ? 0 : floor.grant());
             json.writeBooleanField("yielding", status.yielding());
             json.writeBooleanField("onAir", status.onAir());
             json.writeBooleanField("late", status.late());
             json.writeNumberField("slackMs", sockets.statusQueue.longestWaitNs() / Timing.MS);
-            if (room != null && room.floor().pending()) {
+            if (room != null && !room.stageWithFloor().isEmpty()) {
+                writeStage(room.stage(), sockets.voice.local().talking(room.id()), json);
+            }
+            if (floor.pending()) {
                 json.writeObjectFieldStart("handOff");
                 json.writeNumberField("grant", room.floor().grant());
                 json.writeStringField("speaker", room.floor().speaker());
@@ -80,5 +87,25 @@ final class Statuses {
             throw new UncheckedIOException(impossible);
         }
         return text.toString();
+    }
+
+
+    /** The source of a voice is told of the floor as if it held it alone, under its own grant. */
+    private static Floor floorFor(Session.Status status, Room room) {
+        Stage.Voice voice = status.speaks() ? room.stageWithFloor().voice(status.participant()) : null;
+        Floor floor = room.floor();
+        return voice == null ? floor : new Floor(voice.grant(), voice.participant(), floor.pending() && floor.grant() == voice.grant());
+    }
+
+    private static void writeStage(Stage stage, List<String> talking, JsonGenerator json) throws IOException {
+        json.writeArrayFieldStart("stage");
+        for (Stage.Voice voice : stage.voices()) {
+            json.writeStartObject();
+            json.writeStringField("participant", voice.participant());
+            json.writeBooleanField("muted", voice.muted());
+            json.writeBooleanField("talking", talking.contains(voice.participant()));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
     }
 }

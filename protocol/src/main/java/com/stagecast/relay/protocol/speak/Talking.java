@@ -34,9 +34,14 @@ public final class Talking {
         return out.u8(left).raw(packet, 1, packet.length - 1).raw(padding).toBytes();
     }
 
+    /** A quick test, which almost every other packet fails. */
+    public static boolean mayBeIn(byte[] packet, int length) {
+        return length >= 2 && (packet[0] & COUNTED) == COUNTED && packet[1] == ONE_PADDED_FRAME;
+    }
+
     /** Null if the packet does not say, and the last list still holds. It takes any bytes. */
     public static @Nullable List<String> read(byte[] packet) {
-        if (packet.length < 2 || (packet[0] & COUNTED) != COUNTED || packet[1] != ONE_PADDED_FRAME) {
+        if (!mayBeIn(packet, packet.length)) {
             return null;
         }
         try {

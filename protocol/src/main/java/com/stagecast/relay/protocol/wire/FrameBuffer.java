@@ -1,5 +1,8 @@
 package com.stagecast.relay.protocol.wire;
 
+import com.stagecast.relay.protocol.speak.Talking;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.protocol.time.PeerClock;
 import java.util.Arrays;
 import java.util.zip.Checksum;
@@ -95,6 +98,11 @@ public final class FrameBuffer implements FrameHead {
     /** Takes the payload for Opus. */
     public boolean isSilent() {
         return OpusSilence.isSilent(payload, payloadBytes);
+    }
+
+    /** See {@link Talking#read}. */
+    public @Nullable List<String> talking() {
+        return Talking.mayBeIn(payload, payloadBytes) ? Talking.read(Arrays.copyOf(payload, payloadBytes)) : null;
     }
 
     public int payloadBytes() {

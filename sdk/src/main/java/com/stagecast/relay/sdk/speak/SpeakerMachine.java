@@ -106,7 +106,7 @@ private boolean givesWay;
         place = new Place(yields);
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
-        hearing = events.wantsOtherVoices() ? new Hearing(new OtherVoices(env, events)) : null;
+        hearing = isMonitor() || events.wantsOtherVoices() ? new Hearing(new OtherVoices(env, events)) : null;
     }
 
     /** Before the first tick: makes this a stage's mixer, which knows one of its brokers without asking a door. */

@@ -27,7 +27,7 @@ final class MixerThreads implements Mixers.Host, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MixerThreads.class);
 
     /** The codec is too slow until it is compiled, and a mixer that waits does not run it. */
-    private static final int WARM_UP_BLOCKS = 500;
+    private static final int WARM_UP_BLOCKS = 1000;
 
     private final Address anyPort;
     private final Health health;
@@ -88,7 +88,7 @@ final class MixerThreads implements Mixers.Host, AutoCloseable {
 
     private MachineLoop leastBusy() throws IOException {
         if (!loops.containsValue(0)
-                && loops.size() < Math.max(1, Runtime.getRuntime().availableProcessors() / 2)) {
+                && loops.size() < Runtime.getRuntime().availableProcessors()) {
             String name = "mixer-" + loops.size();
             MachineLoop loop = MachineLoop.bind(name, anyPort);
             var _ = loop.failure().thenAccept(onFailure);

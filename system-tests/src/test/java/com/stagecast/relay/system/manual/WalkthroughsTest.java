@@ -76,6 +76,14 @@ class WalkthroughsTest {
         assertThat(run(calls)).contains("\"final\"", "\"caster\"").doesNotContain("\"error\"");
     }
 
+    @Test
+    void theStagePagesVoicesAreMixedForListenersAndForEachOther() throws Exception {
+        String output = run(blockThatStartsACluster("docs/stage.md"));
+
+        assertThat(Files.size(folder.resolve("everybody.opus"))).as(output).isGreaterThan(1000);
+        assertThat(Files.size(folder.resolve("all-but-ann.opus"))).as(output).isGreaterThan(1000);
+    }
+
     private static String blockThatStartsACluster(String page) {
         return Page.named(page).blocks("sh").stream()
                 .filter(block -> block.startsWith("./stagecast up"))

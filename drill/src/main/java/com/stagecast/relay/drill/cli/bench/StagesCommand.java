@@ -28,7 +28,7 @@ final class StagesCommand implements Callable<Integer> {
         if (stages < 1 || stages > Decisions.MOST_STAGES_PER_SLOT || hearing < 0 || hearing > Stage.MAX_VOICES || seconds < 1) {
             throw new IllegalArgumentException("--stages must be 1 to " + Decisions.MOST_STAGES_PER_SLOT + ", --hearing 0 to " + Stage.MAX_VOICES + ", and --seconds at least 1");
         }
-        System.out.println(StageBench.run(new StageBench.Plan(stages, hearing, Duration.ofSeconds(seconds), cpus.server())));
+        System.out.println(StageBench.run(new StageBench.Plan(stages, hearing, Duration.ofSeconds(seconds), cpus.server(), cpus.load())));
         return 0;
     }
 }

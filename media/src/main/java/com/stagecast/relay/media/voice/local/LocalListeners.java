@@ -145,6 +145,12 @@ public final class LocalListeners {
         return audiences.isFeedAlive(room);
     }
 
+    /** Which voices of the room's stage are talking, if this server carries it. */
+    public List<String> talking(long room) {
+        Audience audience = audiences.find(room);
+        return audience != null && speaker(room) == SpeakerState.CONNECTED ? audience.talking : List.of();
+    }
+
     public SpeakerState speaker(long room) {
         Audience audience = audiences.find(room);
         return audience == null ? SpeakerState.UNKNOWN : audience.broadcast.speaker;

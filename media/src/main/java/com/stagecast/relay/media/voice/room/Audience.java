@@ -46,7 +46,10 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     long weighedNs;
 
-    public interface Watcher {
+    /** The voices of its stage that its frames named last. */
+public List<String> talking = List.of();
+
+public interface Watcher {
         void onFrame(Frame frame);
     }
 
@@ -130,6 +133,10 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     private void passOn(FrameBuffer frame, long nowNs) {
         audioBytes += frame.payloadBytes();
+        List<String> named = frame.talking();
+        if (named != null) {
+            talking = named;
+        }
         mirrors.onFrame(frame, nowNs);
         broadcast.onFrame(frame, nowNs);
         if (!watchers.isEmpty()) {

@@ -1,0 +1,94 @@
+package com.stagecast.relay.system.stage;
+
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.registry.calls.Decisions;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.control.ops.StageVoice;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import com.stagecast.relay.protocol.wire.Timing;
+import org.junit.jupiter.api.Test;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.control.ops.Event;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class StageRulesTest {
+    private static final String ROOM = "final";
+    private static final List<StageVoice> ANN = voices("ann");
+
+    private final SimCluster cluster = SimCluster.start(Scale.of(1, 2, 10), 1);
+    private final RoomInfo staged;
+
+    StageRulesTest() {
+        cluster.ok(new Write.CreateRoom(ROOM));
+        staged = cluster.ok(new Write.SetStage(ROOM, ANN));
+    }
+
+    @Test
+    void badInputIsRefusedWithItsCauseAndChangesNothing() {
+        Map.of(
+                        new Write.SetStage(ROOM, voices()), "revoke the floor",
+                        new Write.SetStage(ROOM, voices("a", "b", "c", "d", "e")), "1 to 4",
+                        new Write.SetStage(ROOM, voices("Zoë", "Zoe\u0308")), "twice",
+                        new Write.SetStage(ROOM, voices("")), "name",
+                        new Write.SetStage(ROOM, voices(Names.STAGE)), "reserved",
+                        new Write.SetStage(ROOM, List.of(new StageVoice("bo", 256, false))), "-60 to 20",
+                        new Write.SetStage(ROOM, voices("bo"), 1), "GRANT_CHANGED",
+                        new Write.SetStage("other", ANN), "NOT_FOUND",
+                        new Write.GrantFloor(ROOM, Names.STAGE), "reserved",
+                        new Write.RemoveParticipant(ROOM, Names.STAGE), "reserved")
+                .forEach((write, cause) -> assertThat(cluster.call(write)).isInstanceOf(Answer.Failed.class).asString().contains(cause));
+
+        assertThat(cluster.ok(new Read.GetRoom(ROOM))).isEqualTo(staged);
+    }
+
+    @Test
+    void settingTheSameStageAgainIsNoEvent() {
+        assertThat(cluster.ok(new Write.SetStage(ROOM, ANN))).isEqualTo(staged);
+
+        assertThat(cluster.ok(new Read.ListEvents(ROOM, 0, 100)).events()).filteredOn(event -> event.type() == Event.Type.STAGE_CHANGED).hasSize(1);
+    }
+
+    @Test
+    void aSlotTakesSoManyStagesAndEachWayOfEndingOneMakesRoom() {
+        for (int i = 1; i < Decisions.MOST_STAGES_PER_SLOT; i++) {
+            cluster.ok(new Write.CreateRoom("room-" + i));
+            cluster.ok(new Write.SetStage("room-" + i, ANN));
+        }
+        for (Write.OfRoom ending : List.of(new Write.EndRoom("room-1"), new Write.RevokeFloor("room-2"), new Write.GrantFloor("room-3", "bo"), new Write.RemoveParticipant("room-4", "ann"))) {
+            String next = "after " + ending.room();
+            cluster.ok(new Write.CreateRoom(next));
+            assertThat(cluster.call(new Write.SetStage(next, ANN))).asString().contains("LIMIT_REACHED");
+
+            cluster.ok(ending);
+            cluster.ok(new Write.SetStage(next, ANN));
+        }
+
+        assertThat(cluster.ok(new Write.SetStage(ROOM, voices("bo"))).stage()).isEqualTo(voices("bo"));
+    }
+
+    @Test
+    void theLongestNamesFitUnlessTheRoomAlsoListsManyCells() {
+        String room = "r".repeat(Names.MAX_BYTES);
+        List<StageVoice> longest = Stream.of("a", "b", "c", "d").map(letter -> new StageVoice(letter.repeat(Names.MAX_BYTES))).toList();
+        List<String> cells = Stream.of("a", "b", "c", "d").map(letter -> letter.repeat(Names.MAX_LABEL_LENGTH)).toList();
+        cells.forEach(cell -> cluster.ok(new Write.PutCell(cell, 1)));
+        cluster.ok(new Write.CreateRoom(room));
+        cluster.ok(new Write.AssignCells(room, cells.subList(0, 3)));
+
+        assertThat(cluster.ok(new Write.SetStage(room, longest)).stage()).isEqualTo(longest);
+        cluster.world().runFor(2 * Timing.SECOND);
+        assertThat(cluster.ok(new Read.ListSpeakers(room, "", 1)).speakers().getFirst().sources()).hasSize(2);
+        assertThat(cluster.call(new Write.AssignCells(room, cells))).asString().contains("too long together");
+        cluster.ok(new Write.GrantFloor(room, room));
+    }
+
+    private static List<StageVoice> voices(String... names) {
+        return Stream.of(names).map(StageVoice::new).toList();
+    }
+}

@@ -1,0 +1,104 @@
+import { ApiError, call, path, type Room, type RoomNow, type Speaker, type Voice } from "./api.js";
+import { ask } from "./dialogs.js";
+import { legible } from "./names.js";
+import { type Fields, find } from "./page.js";
+import { type Column, element, fill, toned } from "./table.js";
+
+const STAGE = "@stage";
+const PLACES = [1, 2, 3, 4];
+
+const COLUMNS: Column<Speaker>[] = [
+  ["Connected", ({ participant }) => (participant === STAGE ? "the mixers" : legible(participant))],
+  [
+    "Air",
+    ({ air }) =>
+      air === "none" ? toned("faint", "off") : toned(air === "on_air" ? "good" : "warn", air.replace("_", " ")),
+  ],
+  ["Sources", ({ sources }) => sources.map(({ node, state }) => `${node || "app"} ${state}`).join(", ")],
+];
+
+/** Who has a room's floor. It is empty if nobody has. */
+export function holders({ floor, stage }: Room): string {
+  const voices = stage.map(({ participant, muted }) => legible(participant) + (muted ? " (muted)" : ""));
+  return voices.join(" + ") || legible(floor.speaker);
+}
+
+function input(label: string, properties: Partial<HTMLInputElement>): HTMLElement {
+  return Object.assign(element("input"), { ariaLabel: label, autocomplete: "off", ...properties });
+}
+
+function row(place: number, voice: Voice | undefined): HTMLElement {
+  const name = input(`Voice ${place}`, { name: `voice${place}`, defaultValue: voice?.participant ?? "" });
+  name.setAttribute("list", "connected");
+  const gain = { name: `gain${place}`, type: "number", min: "-60", max: "20", defaultValue: `${voice?.gain_db ?? 0}` };
+  const mute = { name: `mute${place}`, type: "checkbox", defaultChecked: voice?.muted ?? false };
+  return element(
+    "p",
+    name,
+    " ",
+    element("label", input(`Gain of voice ${place}`, gain), " dB"),
+    element("label", input(`Mute voice ${place}`, mute), " muted"),
+  );
+}
+
+function voicesIn(field: Fields): Voice[] {
+  return PLACES.filter((place) => field(`voice${place}`)).map((place) => ({
+    participant: field(`voice${place}`).normalize(),
+    gain_db: Number(field(`gain${place}`)),
+    muted: field(`mute${place}`) !== "",
+  }));
+}
+
+function isSame(one: unknown, other: unknown): boolean {
+  return JSON.stringify(one) === JSON.stringify(other);
+}
+
+/** Until the dialog closes. */
+function watchSpeakers(target: string): void {
+  let isOpen = true;
+  const look = async () => {
+    const { speakers } = await call<{ speakers: Speaker[] }>("GET", `${target}/speakers`).catch(() => ({
+      speakers: [],
+    }));
+    if (!isOpen) return;
+    fill(find("#stage table"), COLUMNS, speakers);
+    setTimeout(look, 1000);
+  };
+  fill(find("#stage table"), COLUMNS, []);
+  find<HTMLDialogElement>("#stage").onclose = () => {
+    isOpen = false;
+  };
+  void look();
+}
+
+export function askForStage({ room, speakers }: RoomNow): void {
+  const target = path`/v1/rooms/${room.name}`;
+  let voices: Voice[] = [];
+  find("#connected").replaceChildren(
+    ...speakers.filter((name) => name !== STAGE).map((name) => new Option(name, name)),
+  );
+  find("#stage .voices").replaceChildren(...PLACES.map((place) => row(place, room.stage[place - 1])));
+  ask({
+    dialog: "stage",
+    title: `The stage of ${legible(room.name)}`,
+    explanation: `These voices get the floor together, and are mixed. ${holders(room) ? `Now it is with ${holders(room)}.` : "It is free now."}`,
+    async change(field) {
+      voices = voicesIn(field);
+      const now = await call<Room>("GET", target);
+      if (
+        !isSame([now.id, now.floor.grant, now.stage], [room.id, room.floor.grant, room.stage]) &&
+        !isSame(now.stage, voices)
+      )
+        throw new ApiError(
+          409,
+          "Somebody has changed the floor or the stage meanwhile. Close this, and open it again.",
+        );
+      await call("PUT", `${target}/stage`, { voices, expected_grant: now.floor.grant });
+    },
+    async isDone() {
+      const { floor, stage } = await call<Room>("GET", target);
+      return isSame(stage, voices) && !floor.pending;
+    },
+  });
+  watchSpeakers(target);
+}
