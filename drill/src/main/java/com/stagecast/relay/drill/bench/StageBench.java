@@ -121,7 +121,7 @@ public final class StageBench {
         Heard direct = plain.take();
         Heard mixed = takeAll(fans);
         ClusterFile file = dir.read();
-        String busier = Collections.max(BROKERS, Comparator.comparing(name -> Scrape.of(file.node(name)).sum("frames_mixed_total")));
+        String busier = Collections.max(BROKERS, Comparator.comparingDouble(name -> Scrape.of(file.node(name)).sum("frames_mixed_total")));
         Objects.requireNonNull(processes.get(busier)).destroyForcibly();
         Thread.sleep(SETTLE);
         return String.format(Locale.ROOT,
