@@ -21,6 +21,8 @@ export function listenersHeadline({ speaker, speakerState, handOff, grant, stage
 }
 
 export function speakersHeadline(status: Status): Headline {
+  const isMuted = status.stage?.some(({ participant, muted }) => muted && participant === status.participant);
+  if (status.onAir && isMuted) return { words: "You are on the stage, and muted" };
   const seconds = Math.ceil((status.handOff?.inMs ?? 0) / 1000);
   if (status.onAir) return { words: seconds ? `You are on air for ${seconds} s more` : "You are on air" };
   if (seconds && status.handOff?.speaker === status.participant) return { words: `You go on air in ${seconds} s` };

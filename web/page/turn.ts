@@ -80,7 +80,7 @@ export class Turn {
     const isOursNext = floor !== status && floor.speaker === status.participant;
     if (this.#grant > 0 && floor.grant > this.#grant && !isOursNext) {
       const what =
-        floor.speaker && !isOurs && !status.stage
+        floor.speaker && !isOurs && floor.speaker !== "@stage"
           ? `“${this.backstage.nameOf(floor.speaker)}” has the floor now`
           : "The floor was taken from you";
       this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`);

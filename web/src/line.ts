@@ -28,6 +28,8 @@ export interface Status {
    * If the hand-off was cued, `inMs` is the time left until the floor changes.
    */
   handOff?: { grant: number; speaker: string; inMs?: number };
+  /** The voices, while the floor is a stage's. A listener is then told that the `speaker` is "@stage". */
+  stage?: { participant: string; muted: boolean; talking: boolean }[];
   /** For a listener: whether the holder is connected, so that a silence is their own, or is lost. */
   speakerState: "connected" | "lost" | "none" | "unknown";
   /** How old the room's last frame was when it left the server. */

@@ -1,9 +1,10 @@
 package com.stagecast.relay.mixer;
 
-import java.util.stream.Stream;
+import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
-import com.stagecast.relay.protocol.speak.Cast;
+import java.util.stream.Stream;
+
 /** What a mixer's two brokers last said of the stage. */
 final class Casts {
     private static final Cast NONE = new Cast(0, 0, 0, List.of());
@@ -27,8 +28,12 @@ final class Casts {
     List<Cast.Voice> voices() {
         int newer = byLane[1].version() > byLane[0].version() ? 1 : 0;
         return byLane[newer].voices().stream()
-                .map(voice -> new Cast.Voice(voice.id(), voice.participant(), voice.gainDb(),
-                        voice.hears() || at(1 - newer, voice).anyMatch(Cast.Voice::hears), voice.ageMs()))
+                .map(voice -> new Cast.Voice(
+                        voice.id(),
+                        voice.participant(),
+                        voice.gainDb(),
+                        voice.hears() || at(1 - newer, voice).anyMatch(Cast.Voice::hears),
+                        voice.ageMs()))
                 .toList();
     }
 
@@ -41,7 +46,9 @@ final class Casts {
     private int oldestMs(int lane) {
         return byLane[lane].voices().stream()
                 .filter(voice -> at(1 - lane, voice).anyMatch(there -> there.ageMs() > 0))
-                .mapToInt(Cast.Voice::ageMs).max().orElse(0);
+                .mapToInt(Cast.Voice::ageMs)
+                .max()
+                .orElse(0);
     }
 
     private Stream<Cast.Voice> at(int lane, Cast.Voice voice) {

@@ -1,12 +1,13 @@
 package com.stagecast.relay.mixer;
 
-import java.util.Arrays;
-import java.util.function.Function;
-import io.github.jaredmdobson.concentus.OpusApplication;
+import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.protocol.wire.Frame;
+import io.github.jaredmdobson.concentus.OpusApplication;
 import io.github.jaredmdobson.concentus.OpusEncoder;
 import io.github.jaredmdobson.concentus.OpusException;
-import com.stagecast.relay.player.sound.Encoder;
+import java.util.Arrays;
+import java.util.function.Function;
+
 /** Makes Opus packets of one sum of voices. */
 final class Output {
     private static final int VOICE_BIT_RATE = 64_000;

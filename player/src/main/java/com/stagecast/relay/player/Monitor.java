@@ -1,11 +1,12 @@
 package com.stagecast.relay.player;
 
-import com.stagecast.relay.protocol.wire.Reason;
-import java.io.IOException;
-import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.protocol.wire.Frame;
-import org.jspecify.annotations.Nullable;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
 /** Brings a speaker's player the other voices of a stage. If it fails, the player still plays the room whenever its speaker is quiet. */
 final class Monitor implements SpeakerEvents {
     private final Control control = new Control("stagecast-monitor", cause -> close());

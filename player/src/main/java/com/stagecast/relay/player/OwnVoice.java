@@ -1,13 +1,13 @@
 package com.stagecast.relay.player;
 
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.speak.Talking;
-import java.util.List;
 import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ public final class OwnVoice {
         if (frame.grant() != namedGrant) {
             unnamed.removeIf(each -> each.frame.hasExpired(nowNs));
             unnamed.add(new Arrival(frame, nowNs));
-        return;
+            return;
         }
         List<String> talking = Talking.read(frame.payload());
         isInMix = talking == null ? isInMix : talking.contains(participant);
@@ -67,7 +67,7 @@ public final class OwnVoice {
         unnamed.clear();
     }
 
-/** Both mixes are numbered alike. */
+    /** Both mixes are numbered alike. */
     private void play(Frame frame, long nowNs) {
         if (last == null || frame.isAfter(last.grant(), last.sequence())) {
             last = frame;

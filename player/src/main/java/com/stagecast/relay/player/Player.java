@@ -1,11 +1,10 @@
 package com.stagecast.relay.player;
 
-import com.stagecast.relay.protocol.name.Names;
-import java.util.List;
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
@@ -15,6 +14,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ public final class Player implements AutoCloseable {
     private boolean tokenIsUntried;
     private @Nullable DeviceThread device;
     private @Nullable Listener listener;
-private @Nullable Monitor monitor;
+    private @Nullable Monitor monitor;
 
     /** Events of any other stay are ignored. */
     private volatile @Nullable Stay stay;
@@ -92,8 +92,10 @@ private @Nullable Monitor monitor;
     /** Call it when the platform says that the device is on another network. */
     public void networkChanged() {
         control.post(() -> {
-            if (monitor != null) { monitor.networkChanged(); }
-if (listener != null) {
+            if (monitor != null) {
+                monitor.networkChanged();
+            }
+            if (listener != null) {
                 listener.networkChanged();
             } else if (device != null) {
                 join();
@@ -128,7 +130,7 @@ if (listener != null) {
         Stay next = new Stay(newToken);
         token = newToken;
         stay = next;
-stopMonitor();
+        stopMonitor();
         buffer.clear();
         if (listener == null) {
             listener = Listener.join(url, token, options, next);
@@ -184,7 +186,7 @@ stopMonitor();
 
     private void leave() {
         stay = null;
-    stopMonitor();
+        stopMonitor();
         if (listener != null) {
             listener.close();
             save();

@@ -1,9 +1,9 @@
 package com.stagecast.relay.player;
 
-import java.util.List;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import java.util.List;
 
 /** What a player tells its application, on one thread that is not the sound's. An exception from here is logged, and costs only that event. */
 public interface PlayerEvents {

@@ -1,15 +1,15 @@
 package com.stagecast.relay.player;
 
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.speak.Talking;
-import com.stagecast.relay.protocol.name.Names;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,7 +31,7 @@ class OwnVoiceTest {
         return new Frame(7, sequence, false, 0, 20_000, 0, Lane.A, 1, new byte[1]);
     }
 
-@Test
+    @Test
     void aVoiceOfAStageHearsTheOthersAndNeverAMixThatItIsIn() {
         List<Long> played = new ArrayList<>();
         OwnVoice voice = new OwnVoice("ann", (frame, atNs) -> played.add(frame.sequence()));

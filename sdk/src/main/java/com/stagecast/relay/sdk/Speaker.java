@@ -36,14 +36,12 @@ public final class Speaker implements AutoCloseable {
         return connect(url, token, SpeakerOptions.MONITOR, events);
     }
 
-    private static Speaker connect(String url, String token, SpeakerOptions options, SpeakerEvents events) throws IOException {
+    private static Speaker connect(String url, String token, SpeakerOptions options, SpeakerEvents events)
+            throws IOException {
         Relay relay = Relay.named(url, InetAddress::getAllByName);
         SpeakerEvents guarded = new Callbacks.OfSpeaker(events);
         return new Speaker(new ClientLoop<>(
-                "stagecast-speaker",
-                relay,
-                env -> new SpeakerMachine(env, relay, token, options, guarded),
-                machine -> {
+                "stagecast-speaker", relay, env -> new SpeakerMachine(env, relay, token, options, guarded), machine -> {
                     machine.close();
                     guarded.onEnded(Reason.UNAVAILABLE);
                 }));

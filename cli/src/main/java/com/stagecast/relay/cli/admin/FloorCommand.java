@@ -1,9 +1,9 @@
 package com.stagecast.relay.cli.admin;
 
-import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.protocol.name.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +56,11 @@ public final class FloorCommand {
                             case NONE -> "The floor is free, or is changing hands.";
                         }
                         : "The room's brokers do not answer, so this is the last that was known.");
-        if (page.unprotected() && speakers.stream().anyMatch(each -> each.hasFloor() && each.participant().equals(Names.STAGE))) {
-            api.note("The stage is unprotected: it has one mixer, or a voice comes in through one machine. Start the room's other broker, or give that voice a second encoder.");
+        if (page.unprotected()
+                && speakers.stream()
+                        .anyMatch(each -> each.hasFloor() && each.participant().equals(Names.STAGE))) {
+            api.note(
+                    "The stage is unprotected: it has one mixer, or a voice comes in through one machine. Start the room's other broker, or give that voice a second encoder.");
         } else if (page.unprotected()) {
             api.note(
                     "They are unprotected: all their audio comes in through one machine, whose loss would silence the room."

@@ -1,13 +1,13 @@
 package com.stagecast.relay.cli.audio;
 
-import com.stagecast.relay.protocol.wire.Reason;
-import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;

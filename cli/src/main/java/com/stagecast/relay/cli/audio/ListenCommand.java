@@ -1,16 +1,16 @@
 package com.stagecast.relay.cli.audio;
 
-import com.stagecast.relay.sdk.Speaker;
-import java.io.Closeable;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.recorder.ogg.OpusWriter;
 import com.stagecast.relay.recorder.ogg.Soundtrack;
 import com.stagecast.relay.sdk.Listener;
+import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -59,7 +59,9 @@ public final class ListenCommand implements Callable<Integer> {
     @Option(names = "--seconds", description = "Stop this long after joining.")
     private double seconds = Double.POSITIVE_INFINITY;
 
-    @Option(names = "--monitor", description = "Hear the other voices of the room's stage, as the voice that --sub or the token names.")
+    @Option(
+            names = "--monitor",
+            description = "Hear the other voices of the room's stage, as the voice that --sub or the token names.")
     private boolean monitor;
 
     private volatile boolean interrupted;
@@ -76,7 +78,9 @@ public final class ListenCommand implements Callable<Integer> {
             OutputFiles.requireFree(Path.of(file), overwrite);
         }
         Duration patience = join.patience();
-        String token = monitor ? join.token(Claims.Access.SPEAKER, "caster") : join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
+        String token = monitor
+                ? join.token(Claims.Access.SPEAKER, "caster")
+                : join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
         ListenerOptions options = ListenerOptions.DEFAULT.preferring(cell);
         if (play) {
             new Playing(spec.commandLine().getErr()).run(join.url(), token, options, patience, seconds);
@@ -96,7 +100,9 @@ public final class ListenCommand implements Callable<Integer> {
                                 inbox.framesWaiting());
             }
         }));
-        try (Closeable _ = monitor ? Speaker.monitor(join.url(), token, inbox)::close : Listener.join(join.url(), token, options, inbox)::close) {
+        try (Closeable _ = monitor
+                ? Speaker.monitor(join.url(), token, inbox)::close
+                : Listener.join(join.url(), token, options, inbox)::close) {
             // Only then is the file opened, so that a failed join does not wipe an earlier recording.
             if (awaitSeat(inbox, patience)) {
                 record(inbox);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.cli.audio;
 
-import java.util.List;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.player.JavaSound;
 import com.stagecast.relay.player.Player;
@@ -11,6 +10,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 

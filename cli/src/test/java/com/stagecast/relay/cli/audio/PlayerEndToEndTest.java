@@ -406,7 +406,7 @@ class PlayerEndToEndTest {
         final List<Cause> causes = new CopyOnWriteArrayList<>();
         final AtomicInteger devicesOpen = new AtomicInteger();
         volatile List<String> talking = List.of();
-volatile ListenerState state = ListenerState.JOINING;
+        volatile ListenerState state = ListenerState.JOINING;
         volatile Cause cause = Cause.NONE;
         volatile String resumption = "";
         volatile String failure = "";

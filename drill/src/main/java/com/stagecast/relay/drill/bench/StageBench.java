@@ -1,54 +1,55 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.server.local.ScratchFolder;
-import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.host.MachineLoop;
-import java.util.Comparator;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.control.ops.Answer;
-import com.stagecast.relay.core.token.Claims;
-import java.util.function.Function;
-import com.stagecast.relay.mixer.Mix;
-import com.stagecast.relay.sdk.speak.SpeakerMachine;
-import java.net.InetAddress;
-import com.stagecast.relay.server.config.ClusterFile;
-import com.stagecast.relay.control.ops.StageVoice;
-import java.io.UncheckedIOException;
-import com.stagecast.relay.drill.isolation.Cpus;
-import java.util.Objects;
-import com.stagecast.relay.control.ops.Write;
-import java.io.IOException;
-import java.util.List;
-import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.server.local.FreePorts;
-import java.net.InetSocketAddress;
-import java.util.Locale;
-import com.stagecast.relay.mixer.TrialStage;
-import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.api.ApiClient;
-import com.stagecast.relay.server.keys.FreshClaims;
-import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.isolation.Cpus;
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.Port;
+import com.stagecast.relay.mixer.Mix;
+import com.stagecast.relay.mixer.TrialStage;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import java.util.Map;
-import java.time.Duration;
-import com.stagecast.relay.sdk.listen.ListenerEvents;
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.control.ops.RoomInfo;
-import com.stagecast.relay.core.catalog.Node;
-import java.util.HashMap;
-import com.stagecast.relay.server.local.LocalCluster;
-import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.keys.FreshClaims;
+import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
-import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.server.local.ScratchFolder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import com.stagecast.relay.server.config.Layout;
-import com.stagecast.relay.host.Port;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
 /** Runs stages of four voices on real processes, beside a room with one speaker, and compares what their listeners get. */
 public final class StageBench {
     private static final String PLAIN = "plain";
@@ -78,7 +79,13 @@ public final class StageBench {
         Layout layout = new Layout(FreePorts.forNodes(4), 1000)
                 .add(BROKERS.getFirst(), host, "", Lane.A, false, List.of(Role.BROKER))
                 .add(BROKERS.getLast(), host, "", Lane.B, false, List.of(Role.BROKER))
-                .add("cell-a", host, "cell", Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.REGISTRY, Role.DIRECTORY))
+                .add(
+                        "cell-a",
+                        host,
+                        "cell",
+                        Lane.A,
+                        false,
+                        List.of(Role.VOICE, Role.BRIDGE, Role.REGISTRY, Role.DIRECTORY))
                 .add("cell-b", host, "cell", Lane.B, false, List.of(Role.VOICE, Role.BRIDGE));
         try (ScratchFolder folder = ScratchFolder.create("stagecast-bench")) {
             ClusterDir dir = ClusterDir.create(folder.path(), ClusterFile.of(layout.nodes()));
@@ -98,7 +105,8 @@ public final class StageBench {
         }
     }
 
-    private String measure(Plan plan, LocalCluster nodes, Map<String, Process> processes) throws IOException, InterruptedException {
+    private String measure(Plan plan, LocalCluster nodes, Map<String, Process> processes)
+            throws IOException, InterruptedException {
         call(new Write.CreateRoom(PLAIN));
         call(new Write.GrantFloor(PLAIN, "ann"));
         String caster = token(dir, "ann", PLAIN, Claims.Access.SPEAKER);
@@ -121,16 +129,24 @@ public final class StageBench {
         Heard direct = plain.take();
         Heard mixed = takeAll(fans);
         ClusterFile file = dir.read();
-        String busier = Collections.max(BROKERS, Comparator.comparingDouble(name -> Scrape.of(file.node(name)).sum("frames_mixed_total")));
+        String busier = Collections.max(
+                BROKERS,
+                Comparator.comparingDouble(name -> Scrape.of(file.node(name)).sum("frames_mixed_total")));
         Objects.requireNonNull(processes.get(busier)).destroyForcibly();
         Thread.sleep(SETTLE);
-        return String.format(Locale.ROOT,
+        return String.format(
+                Locale.ROOT,
                 "stages=%d hearing=%d delivered=%.4f added_p50_ms=%d added_p99_ms=%d plain_p99_ms=%d stages_per_core=%.1f gain_call_ms=%d gap_ms=%d failover_gap_ms=%d",
-                plan.stages(), plan.hearing(),
+                plan.stages(),
+                plan.hearing(),
                 mixed.agesMs.size() * (double) Mix.BLOCK_NS / plan.length().toNanos() / plan.stages(),
-                mixed.ageMs(50) - direct.ageMs(50), mixed.ageMs(99) - direct.ageMs(50), direct.ageMs(99),
+                mixed.ageMs(50) - direct.ageMs(50),
+                mixed.ageMs(99) - direct.ageMs(50),
+                direct.ageMs(99),
                 plan.stages() * (double) plan.length().toNanos() / cpuNs,
-                callsMs.stream().sorted().toList().get(callsMs.size() / 2), mixed.gapMs, takeAll(fans).gapMs);
+                callsMs.stream().sorted().toList().get(callsMs.size() / 2),
+                mixed.gapMs,
+                takeAll(fans).gapMs);
     }
 
     private Fan open(String room, int hearing) throws IOException {
@@ -171,7 +187,9 @@ public final class StageBench {
     }
 
     private static Write.SetStage stage(String room, int gainDb) {
-        return new Write.SetStage(room, VOICES.stream().map(name -> new StageVoice(name, gainDb, false)).toList());
+        return new Write.SetStage(
+                room,
+                VOICES.stream().map(name -> new StageVoice(name, gainDb, false)).toList());
     }
 
     private static String token(ClusterDir dir, String name, String room, Claims.Access access) throws IOException {
@@ -184,12 +202,18 @@ public final class StageBench {
 
     private static Heard takeAll(List<Fan> fans) {
         List<Heard> each = fans.stream().map(Fan::take).toList();
-        return new Heard(each.stream().flatMap(heard -> heard.agesMs.stream()).toList(), each.stream().mapToLong(Heard::gapMs).max().orElseThrow());
+        return new Heard(
+                each.stream().flatMap(heard -> heard.agesMs.stream()).toList(),
+                each.stream().mapToLong(Heard::gapMs).max().orElseThrow());
     }
 
     private record Heard(List<Long> agesMs, long gapMs) {
         long ageMs(int percentile) {
-            return agesMs.stream().sorted().skip(agesMs.size() * (long) percentile / 100).findFirst().orElse(Timing.MAX_AGE_NS / Timing.MS);
+            return agesMs.stream()
+                    .sorted()
+                    .skip(agesMs.size() * (long) percentile / 100)
+                    .findFirst()
+                    .orElse(Timing.MAX_AGE_NS / Timing.MS);
         }
     }
 

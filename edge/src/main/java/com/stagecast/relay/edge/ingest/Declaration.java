@@ -21,7 +21,12 @@ public record Declaration(long app, boolean backup, long grant) {
         String grant = request.query("grant");
         String monitor = request.query("monitor");
         if (monitor != null) {
-            if (!monitor.equals("true") || app != null || way != null || grant != null || !request.path().endsWith("/speak")) { throw new IllegalArgumentException("monitor=true is only for /v1/speak, and takes no other parameter");
+            if (!monitor.equals("true")
+                    || app != null
+                    || way != null
+                    || grant != null
+                    || !request.path().endsWith("/speak")) {
+                throw new IllegalArgumentException("monitor=true is only for /v1/speak, and takes no other parameter");
             }
             return new Declaration(0, false, SpeakerOptions.NO_GRANT);
         }

@@ -33,7 +33,7 @@ public final class Source implements Session, SpeakerEvents {
     private final List<Runnable> cleanups = new ArrayList<>();
     private final long twins;
 
-private Consumer<Frame> otherVoices = _ -> {};
+    private Consumer<Frame> otherVoices = _ -> {};
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private long unheardAtNs = Long.MAX_VALUE; // for RTP, which has a way of its own
@@ -210,8 +210,6 @@ private Consumer<Frame> otherVoices = _ -> {};
     public void playTo(Consumer<Frame> client) {
         otherVoices = client;
     }
-
-    
 
     @Override
     public void onOtherVoices(Frame frame) {

@@ -1,7 +1,5 @@
 package com.stagecast.relay.edge.socket;
 
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
-import io.netty.buffer.Unpooled;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.edge.ingest.Source;
@@ -14,8 +12,10 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.Locale;
@@ -186,7 +186,8 @@ final class BrowserSocket extends SocketHandler implements Client {
         session = opened;
         Places.keep(channel());
         if (opened instanceof Source source) {
-            source.playTo(frame -> Backlog.offer(channel(), new BinaryWebSocketFrame(Unpooled.wrappedBuffer(Bundle.message(frame)))));
+            source.playTo(frame ->
+                    Backlog.offer(channel(), new BinaryWebSocketFrame(Unpooled.wrappedBuffer(Bundle.message(frame)))));
         }
         if (gone) {
             opened.close();

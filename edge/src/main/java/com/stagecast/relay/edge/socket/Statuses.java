@@ -1,16 +1,16 @@
 package com.stagecast.relay.edge.socket;
 
-import com.stagecast.relay.core.catalog.Stage;
-import java.util.List;
-import com.stagecast.relay.core.catalog.Floor;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Locale;
 
 /** Writes the status that each socket gets every second, on the voice server's thread. It is streamed, since a tree costs more. */
@@ -26,7 +26,7 @@ final class Statuses {
     static String write(Sockets sockets, Session.Status status, Question question) {
         Room room = sockets.voice.mesh().catalog().room(status.room());
         Floor floor = room == null ? Floor.FREE : floorFor(status, room);
-StringWriter text = new StringWriter(USUAL_CHARS);
+        StringWriter text = new StringWriter(USUAL_CHARS);
         try (JsonGenerator json = JSON.createGenerator(text)) {
             json.writeStartObject();
             json.writeStringField("type", "status");
@@ -36,30 +36,26 @@ StringWriter text = new StringWriter(USUAL_CHARS);
             json.writeStringField("server", sockets.self.name());
             json.writeStringField("room", room == null ? "" : room.name());
             json.writeStringField("participant", status.participant());
-            json.writeStringField(
-                    "speaker",
-                    floor.pending() ? "" : floor.speaker());
+            json.writeStringField("speaker", floor.pending() ? "" : floor.speaker());
             json.writeStringField(
                     "speakerState",
                     sockets.voice.local().speaker(status.room()).name().toLowerCase(Locale.ROOT));
             json.writeNumberField("ageMs", status.ageNs() / 1e6);
             json.writeBooleanField("standby", status.hasStandby());
             json.writeBooleanField("move", status.mustMove());
-            json.writeNumberField(
-                    "grant",
-                    floor.pending() ? 0 : floor.grant());
+            json.writeNumberField("grant", floor.pending() ? 0 : floor.grant());
             json.writeBooleanField("yielding", status.yielding());
             json.writeBooleanField("onAir", status.onAir());
             json.writeBooleanField("late", status.late());
             json.writeNumberField("slackMs", sockets.statusQueue.longestWaitNs() / Timing.MS);
-            if (room != null && !room.stageWithFloor().isEmpty()) {
+            if (room != null && !room.stage().isEmpty()) {
                 writeStage(room.stage(), sockets.voice.local().talking(room.id()), json);
             }
             if (floor.pending()) {
                 json.writeObjectFieldStart("handOff");
-                json.writeNumberField("grant", room.floor().grant());
-                json.writeStringField("speaker", room.floor().speaker());
-                if (room.notice().isCued()) {
+                json.writeNumberField("grant", floor.grant());
+                json.writeStringField("speaker", floor.speaker());
+                if (room != null && room.notice().isCued()) {
                     json.writeNumberField(
                             "inMs",
                             room.notice()
@@ -89,12 +85,13 @@ StringWriter text = new StringWriter(USUAL_CHARS);
         return text.toString();
     }
 
-
     /** The source of a voice is told of the floor as if it held it alone, under its own grant. */
     private static Floor floorFor(Session.Status status, Room room) {
         Stage.Voice voice = status.speaks() ? room.stageWithFloor().voice(status.participant()) : null;
         Floor floor = room.floor();
-        return voice == null ? floor : new Floor(voice.grant(), voice.participant(), floor.pending() && floor.grant() == voice.grant());
+        return voice == null
+                ? floor
+                : new Floor(voice.grant(), voice.participant(), floor.pending() && floor.grant() == voice.grant());
     }
 
     private static void writeStage(Stage stage, List<String> talking, JsonGenerator json) throws IOException {

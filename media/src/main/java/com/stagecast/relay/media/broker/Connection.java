@@ -1,14 +1,14 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.protocol.speak.Cast;
-import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
@@ -67,7 +67,7 @@ final class Connection {
     boolean hasPinged;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private final long deadAfterNs;
-private @Nullable Address onTrial;
+    private @Nullable Address onTrial;
     private long trialAskedNs;
     private @Nullable SpeakerPass pass;
     private boolean sureOfRoom;
@@ -88,7 +88,7 @@ private @Nullable Address onTrial;
         supply = idle ? Supply.IDLE : Supply.IN_TIME; // until its first ping
         this.microphone = microphone;
         openedNs = nowNs;
-deadAfterNs = microphone.speaker.equals(Names.STAGE) ? Cast.MIXER_DEAD_AFTER_NS : DEAD_AFTER_NS;
+        deadAfterNs = microphone.speaker.equals(Names.STAGE) ? Cast.MIXER_DEAD_AFTER_NS : DEAD_AFTER_NS;
         heardNs = nowNs;
         falteredNs = nowNs;
         flow = new Flow(env, this, allowance, witness);

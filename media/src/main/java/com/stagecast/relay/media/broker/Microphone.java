@@ -37,8 +37,8 @@ final class Microphone {
     /** Whether it is on its room's stage, as of its last status. */
     boolean isVoice;
 
-/** For a voice: how old its frames have lately been when they came. */
-long usualAgeNs;
+    /** For a voice: how old its frames have lately been when they came. */
+    long usualAgeNs;
 
     // The CensusTaker's notes.
     int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;

@@ -1,15 +1,15 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.core.census.Census;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Stage;
+import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
@@ -57,7 +57,8 @@ final class Stages {
                                 voice.id(),
                                 voice.participant(),
                                 voice.gainDb(),
-                                connections(room, voice.participant()).stream().anyMatch(this::hears), ageMs(room, voice)))
+                                connections(room, voice.participant()).stream().anyMatch(this::hears),
+                                ageMs(room, voice)))
                         .toList();
         connection.session.send(env, new Cast(readingUs, env.nowNs() / 1000, catalog.version(), voices).write(out));
     }
@@ -73,7 +74,9 @@ final class Stages {
 
     private int ageMs(Room room, Stage.Voice voice) {
         Microphone microphone = microphones.find(room.id(), voice.participant());
-        return microphone != null && microphone.callsMissed < Census.CHANCES && !voice.muted() ? (int) Math.ceilDiv(microphone.usualAgeNs, Timing.MS) : 0;
+        return microphone != null && microphone.callsMissed < Census.CHANCES && !voice.muted()
+                ? (int) Math.ceilDiv(microphone.usualAgeNs, Timing.MS)
+                : 0;
     }
 
     private boolean hears(Connection connection) {

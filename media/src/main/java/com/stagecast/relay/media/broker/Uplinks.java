@@ -19,7 +19,7 @@ final class Uplinks {
 
     private static final int AGE_OVER_FRAMES = 100;
 
-private final Env env;
+    private final Env env;
     private final Gate gate;
 
     private final FrameBuffer frame = new FrameBuffer();

@@ -1,7 +1,7 @@
 package com.stagecast.relay.protocol.speak;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
@@ -29,7 +29,8 @@ public record Cast(long askedUs, long brokerUs, long version, List<Voice> voices
                         (to, voice) -> to.varint(voice.id())
                                 .text(voice.participant())
                                 .u8(voice.gainDb() & 0xff)
-                                .bool(voice.hears()).varint(voice.ageMs()));
+                                .bool(voice.hears())
+                                .varint(voice.ageMs()));
     }
 
     public static Cast read(Reader in) {

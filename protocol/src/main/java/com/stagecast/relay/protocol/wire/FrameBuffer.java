@@ -1,11 +1,11 @@
 package com.stagecast.relay.protocol.wire;
 
 import com.stagecast.relay.protocol.speak.Talking;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.protocol.time.PeerClock;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Room for one frame after another, so that a server relays them without allocating. Whoever is lent one must not keep

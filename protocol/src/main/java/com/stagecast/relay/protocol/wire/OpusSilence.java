@@ -7,13 +7,16 @@ final class OpusSilence {
     private static final int TWO_BYTE_LENGTH = 252;
 
     // The shares, of 256, of each symbol that SILK codes before an inactive frame's gain.
-    private static final int[] PREDICTION = {7, 2, 1, 1, 1, 10, 24, 8, 1, 1, 3, 23, 92, 23, 3, 1, 1, 8, 24, 10, 1, 1, 1, 2, 7};
+    private static final int[] PREDICTION = {
+        7, 2, 1, 1, 1, 10, 24, 8, 1, 1, 3, 23, 92, 23, 3, 1, 1, 8, 24, 10, 1, 1, 1, 2, 7
+    };
     private static final int[] THIRDS = {85, 86, 85};
     private static final int[] FIFTHS = {51, 51, 52, 51, 51};
     private static final int[] MID_ONLY = {192, 64};
     private static final int[] FRAME_TYPE = {26, 230};
     private static final int[][] BEFORE_MONO_GAIN = {FRAME_TYPE};
-    private static final int[][] BEFORE_STEREO_GAIN = {PREDICTION, THIRDS, FIFTHS, THIRDS, FIFTHS, MID_ONLY, FRAME_TYPE};
+    private static final int[][] BEFORE_STEREO_GAIN = {PREDICTION, THIRDS, FIFTHS, THIRDS, FIFTHS, MID_ONLY, FRAME_TYPE
+    };
 
     /** The lowest two of its eight coarse steps. */
     private static final double LOWEST_GAINS = (32 + 112) / 256.0;

@@ -22,7 +22,7 @@ final class Place {
     private final boolean yields;
     private final Word[] words = {new Word(), new Word()};
     private long objectionNs = OBJECTION_NS;
-private long base;
+    private long base;
     private boolean live;
     private boolean keptOut;
     private @Nullable Aired aired;

@@ -72,8 +72,8 @@ public final class SpeakerMachine implements Machine {
     private Supply supply = Supply.IN_TIME;
     private long offeredNs;
     private boolean holdsBack;
-private boolean mixes;
-private boolean givesWay;
+    private boolean mixes;
+    private boolean givesWay;
     private long toldGrant;
     private int toldLanes;
     private long statusNs = Long.MIN_VALUE;
@@ -112,8 +112,8 @@ private boolean givesWay;
     /** Before the first tick: makes this a stage's mixer, which knows one of its brokers without asking a door. */
     public void mixBeside(Lane lane, Address broker, StageEvents mixer) {
         hearing = new Hearing(mixer);
-mixes = true;
-place.beMixer();
+        mixes = true;
+        place.beMixer();
         pointAt(lane == Lane.A ? broker : null, lane == Lane.B ? broker : null);
     }
 

@@ -166,12 +166,14 @@ final class DemoBackend implements AutoCloseable {
         }
         return whyBarred(visitor)
                 .map(reason -> Refusals.of(reason, 0))
-                .or(() -> grantOnStage(visitor)).orElseGet(() -> respond(grant(visitor, request.query("turn"))));
+                .or(() -> grantOnStage(visitor))
+                .orElseGet(() -> respond(grant(visitor, request.query("turn"))));
     }
 
     /** A voice of the stage has the floor already, and must not take it from the others. */
     private Optional<Response> grantOnStage(Claims visitor) {
-        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(catalog.room(visitor.room())), loop::post).join()
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(catalog.room(visitor.room())), loop::post)
+                .join()
                 .map(room -> room.stageWithFloor().voice(visitor.participant()))
                 .map(voice -> Response.text(200, Long.toString(voice.grant())));
     }

@@ -87,8 +87,7 @@ final class MixerThreads implements Mixers.Host, AutoCloseable {
     }
 
     private MachineLoop leastBusy() throws IOException {
-        if (!loops.containsValue(0)
-                && loops.size() < Runtime.getRuntime().availableProcessors()) {
+        if (!loops.containsValue(0) && loops.size() < Runtime.getRuntime().availableProcessors()) {
             String name = "mixer-" + loops.size();
             MachineLoop loop = MachineLoop.bind(name, anyPort);
             var _ = loop.failure().thenAccept(onFailure);

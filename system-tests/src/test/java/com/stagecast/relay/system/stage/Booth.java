@@ -43,7 +43,7 @@ final class Booth implements ListenerEvents {
     SpeakerState speakerState;
     private final Map<Address, LongSupplier> delaysNs = new HashMap<>();
     private final SimProcess phone;
-private final Map<Address, Long> fromClientsNs = new HashMap<>();
+    private final Map<Address, Long> fromClientsNs = new HashMap<>();
 
     final class Caster implements SpeakerEvents {
         final SimProcess device = cluster.client();
@@ -128,7 +128,10 @@ private final Map<Address, Long> fromClientsNs = new HashMap<>();
     }
 
     void placeClientsIn(String region) {
-        cluster.layout().nodes().forEach(node -> fromClientsNs.put(node.address().withPort(0), cluster.layout().scale().oneWayNs(region, node.region())));
+        cluster.layout()
+                .nodes()
+                .forEach(node -> fromClientsNs.put(
+                        node.address().withPort(0), cluster.layout().scale().oneWayNs(region, node.region())));
     }
 
     private long distanceNs(Address client, Address server) {

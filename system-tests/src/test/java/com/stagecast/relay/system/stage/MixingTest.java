@@ -178,6 +178,20 @@ class MixingTest {
     }
 
     @Test
+    void settingTheStageAgainCallsOffACuedHandOff() {
+        long sinceNs = booth.now();
+        booth.cluster.ok(new Write.GrantFloor(Booth.ROOM, "guest", Write.ANY_GRANT, 4000));
+        booth.run(1000);
+
+        booth.stage("ann", "bo");
+        booth.run(4000);
+
+        assertThat(booth.heard.hears(ANN, BO)).containsExactly(ANN, BO);
+        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(150);
+        assertThat(ann.grants).hasSize(1);
+    }
+
+    @Test
     void aTokenInTheStagesNameIsRefused() throws OpusException {
         Booth.Caster impostor = booth.new Caster(Names.STAGE, GAME, SpeakerOptions.DEFAULT, true);
         booth.run(2000);

@@ -1,7 +1,5 @@
 package com.stagecast.relay.system.stage;
 
-import com.stagecast.relay.drill.rig.Servers;
-import com.stagecast.relay.drill.rig.Scale;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
@@ -70,12 +70,7 @@ class StageFaultsTest {
         assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(300);
         assertThat(ann.others.longestGapMs(sinceNs)).isLessThan(300);
         assertThat(booth.heard.hears(ANN, BO)).containsExactly(ANN, BO);
-        List<Tape.Piece> pieces = booth.heard.since(sinceNs - 100 * MS);
-        for (int i = 1; i < pieces.size(); i++) {
-            assertThat(pieces.get(i).frame().captureNs()
-                            - pieces.get(i - 1).frame().captureNs())
-                    .isGreaterThan(15 * MS);
-        }
+        assertThat(booth.heard.repeats()).isEmpty();
         assertThat(booth.liveMixer()).isNotSameAs(live);
         assertThat(booth.takeovers()).containsExactly(Names.STAGE);
         assertThat(booth.speakers().unprotected()).isEqualTo(loss == Loss.MIXER_KILLED);
@@ -159,11 +154,11 @@ class StageFaultsTest {
         assertThat(booth.mixers()).isEqualTo(2);
     }
 
-
     @ParameterizedTest
     @ValueSource(strings = {"east", "west"})
     void theMixerNearTheVoicesMixesAndTheFarOneTakesOverInTime(String region) throws OpusException {
-        Booth booth = new Booth(new Scale(3, 2, 100, List.of("east", "west"), 150 * MS, 150 * MS, 0, Servers.DEFAULT), 1);
+        Booth booth =
+                new Booth(new Scale(3, 2, 100, List.of("east", "west"), 150 * MS, 150 * MS, 0, Servers.DEFAULT), 1);
         booth.placeClientsIn(region);
         booth.new Caster("ann", ANN);
         booth.new Caster("bo", BO);

@@ -1,21 +1,22 @@
 package com.stagecast.relay.system.stage;
 
-import com.stagecast.relay.control.ops.RoomInfo;
-import com.stagecast.relay.drill.rig.sim.SimCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.stagecast.relay.control.ops.Answer;
-import com.stagecast.relay.control.registry.calls.Decisions;
+import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.calls.Decisions;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import com.stagecast.relay.protocol.wire.Timing;
 import org.junit.jupiter.api.Test;
-import com.stagecast.relay.protocol.name.Names;
-import com.stagecast.relay.control.ops.Event;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class StageRulesTest {
     private static final String ROOM = "final";
@@ -42,7 +43,10 @@ class StageRulesTest {
                         new Write.SetStage("other", ANN), "NOT_FOUND",
                         new Write.GrantFloor(ROOM, Names.STAGE), "reserved",
                         new Write.RemoveParticipant(ROOM, Names.STAGE), "reserved")
-                .forEach((write, cause) -> assertThat(cluster.call(write)).isInstanceOf(Answer.Failed.class).asString().contains(cause));
+                .forEach((write, cause) -> assertThat(cluster.call(write))
+                        .isInstanceOf(Answer.Failed.class)
+                        .asString()
+                        .contains(cause));
 
         assertThat(cluster.ok(new Read.GetRoom(ROOM))).isEqualTo(staged);
     }
@@ -51,7 +55,9 @@ class StageRulesTest {
     void settingTheSameStageAgainIsNoEvent() {
         assertThat(cluster.ok(new Write.SetStage(ROOM, ANN))).isEqualTo(staged);
 
-        assertThat(cluster.ok(new Read.ListEvents(ROOM, 0, 100)).events()).filteredOn(event -> event.type() == Event.Type.STAGE_CHANGED).hasSize(1);
+        assertThat(cluster.ok(new Read.ListEvents(ROOM, 0, 100)).events())
+                .filteredOn(event -> event.type() == Event.Type.STAGE_CHANGED)
+                .hasSize(1);
     }
 
     @Test
@@ -60,7 +66,11 @@ class StageRulesTest {
             cluster.ok(new Write.CreateRoom("room-" + i));
             cluster.ok(new Write.SetStage("room-" + i, ANN));
         }
-        for (Write.OfRoom ending : List.of(new Write.EndRoom("room-1"), new Write.RevokeFloor("room-2"), new Write.GrantFloor("room-3", "bo"), new Write.RemoveParticipant("room-4", "ann"))) {
+        for (Write.OfRoom ending : List.of(
+                new Write.EndRoom("room-1"),
+                new Write.RevokeFloor("room-2"),
+                new Write.GrantFloor("room-3", "bo"),
+                new Write.RemoveParticipant("room-4", "ann"))) {
             String next = "after " + ending.room();
             cluster.ok(new Write.CreateRoom(next));
             assertThat(cluster.call(new Write.SetStage(next, ANN))).asString().contains("LIMIT_REACHED");
@@ -75,15 +85,23 @@ class StageRulesTest {
     @Test
     void theLongestNamesFitUnlessTheRoomAlsoListsManyCells() {
         String room = "r".repeat(Names.MAX_BYTES);
-        List<StageVoice> longest = Stream.of("a", "b", "c", "d").map(letter -> new StageVoice(letter.repeat(Names.MAX_BYTES))).toList();
-        List<String> cells = Stream.of("a", "b", "c", "d").map(letter -> letter.repeat(Names.MAX_LABEL_LENGTH)).toList();
+        List<StageVoice> longest = Stream.of("a", "b", "c", "d")
+                .map(letter -> new StageVoice(letter.repeat(Names.MAX_BYTES)))
+                .toList();
+        List<String> cells = Stream.of("a", "b", "c", "d")
+                .map(letter -> letter.repeat(Names.MAX_LABEL_LENGTH))
+                .toList();
         cells.forEach(cell -> cluster.ok(new Write.PutCell(cell, 1)));
         cluster.ok(new Write.CreateRoom(room));
         cluster.ok(new Write.AssignCells(room, cells.subList(0, 3)));
 
         assertThat(cluster.ok(new Write.SetStage(room, longest)).stage()).isEqualTo(longest);
         cluster.world().runFor(2 * Timing.SECOND);
-        assertThat(cluster.ok(new Read.ListSpeakers(room, "", 1)).speakers().getFirst().sources()).hasSize(2);
+        assertThat(cluster.ok(new Read.ListSpeakers(room, "", 1))
+                        .speakers()
+                        .getFirst()
+                        .sources())
+                .hasSize(2);
         assertThat(cluster.call(new Write.AssignCells(room, cells))).asString().contains("too long together");
         cluster.ok(new Write.GrantFloor(room, room));
     }

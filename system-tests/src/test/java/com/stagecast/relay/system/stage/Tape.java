@@ -78,6 +78,20 @@ final class Tape {
         return IntStream.of(tones).filter(hz -> level(hz) > HEARD_LEVEL).boxed().toList();
     }
 
+    /** The frames that follow a jump in the sequence, and were not captured after the one before. */
+    List<Piece> repeats() {
+        List<Piece> sounding =
+                pieces.stream().filter(piece -> piece.peak() > HEARD_LEVEL).toList();
+        return IntStream.range(1, sounding.size())
+                .filter(i -> sounding.get(i).frame.sequence()
+                        != sounding.get(i - 1).frame.sequence() + 1)
+                .filter(i -> sounding.get(i).frame.captureNs()
+                                - sounding.get(i - 1).frame.captureNs()
+                        < 15 * Timing.MS)
+                .mapToObj(sounding::get)
+                .toList();
+    }
+
     long longestGapMs(long sinceNs) {
         long lastNs = sinceNs;
         long longestNs = 0;

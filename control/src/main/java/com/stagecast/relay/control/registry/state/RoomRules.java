@@ -184,9 +184,11 @@ public final class RoomRules {
     Room setStage(Write.SetStage write, int mostPerSlot, long atMs) {
         Room old = require(write.room(), write.expectedGrant());
         boolean keepsGrant = StageRules.keepsGrant(old.stageWithFloor(), write.voices());
-        Stage stage = StageRules.next(
-                old.stageWithFloor(), write.voices(), keepsGrant ? old.floor().grant() : nextVersion(), nextVersion());
-        if (stage.equals(old.stage())) {
+        // Until a hand-off has its deadline, as during a cue, the stage that it would end is still on air.
+        Stage onAir = old.notice().isGiven() && !old.notice().isScheduled() ? old.stage() : old.stageWithFloor();
+        Stage stage =
+                StageRules.next(onAir, write.voices(), keepsGrant ? old.floor().grant() : nextVersion(), nextVersion());
+        if (keepsGrant && stage.equals(old.stage())) {
             return old;
         }
         StageRules.requireFit(stage, old.cells());

@@ -16,7 +16,8 @@ import picocli.CommandLine.Command;
             StartCommand.class,
             SdkCommand.class,
             DirectoryBench.class,
-            ApiBench.class, StagesCommand.class,
+            ApiBench.class,
+            StagesCommand.class,
             HandoffsCommand.class
         })
 public final class BenchCommand {}

@@ -1,20 +1,27 @@
 package com.stagecast.relay.drill.cli.bench;
 
-import com.stagecast.relay.core.catalog.Stage;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Option;
 import com.stagecast.relay.control.registry.calls.Decisions;
-import java.time.Duration;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.drill.bench.StageBench;
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-@Command(name = "stages", description = "Mix stages of four voices on two brokers: the delay that adds, their CPU, and the gap when one is killed.")
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "stages",
+        description =
+                "Mix stages of four voices on two brokers: the delay that adds, their CPU, and the gap when one is killed.")
 final class StagesCommand implements Callable<Integer> {
     @Option(names = "--stages", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int stages = Decisions.MOST_STAGES_PER_SLOT;
 
-    @Option(names = "--hearing", paramLabel = "N", description = "How many voices of each are sent the others (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--hearing",
+            paramLabel = "N",
+            description = "How many voices of each are sent the others (default: ${DEFAULT-VALUE}).")
     private int hearing = 3;
 
     @Option(names = "--seconds", description = "How long to warm up, and then to measure (default: ${DEFAULT-VALUE}).")
@@ -25,10 +32,16 @@ final class StagesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (stages < 1 || stages > Decisions.MOST_STAGES_PER_SLOT || hearing < 0 || hearing > Stage.MAX_VOICES || seconds < 1) {
-            throw new IllegalArgumentException("--stages must be 1 to " + Decisions.MOST_STAGES_PER_SLOT + ", --hearing 0 to " + Stage.MAX_VOICES + ", and --seconds at least 1");
+        if (stages < 1
+                || stages > Decisions.MOST_STAGES_PER_SLOT
+                || hearing < 0
+                || hearing > Stage.MAX_VOICES
+                || seconds < 1) {
+            throw new IllegalArgumentException("--stages must be 1 to " + Decisions.MOST_STAGES_PER_SLOT
+                    + ", --hearing 0 to " + Stage.MAX_VOICES + ", and --seconds at least 1");
         }
-        System.out.println(StageBench.run(new StageBench.Plan(stages, hearing, Duration.ofSeconds(seconds), cpus.server(), cpus.load())));
+        System.out.println(StageBench.run(
+                new StageBench.Plan(stages, hearing, Duration.ofSeconds(seconds), cpus.server(), cpus.load())));
         return 0;
     }
 }

@@ -47,9 +47,9 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
     long weighedNs;
 
     /** The voices of its stage that its frames named last. */
-public List<String> talking = List.of();
+    public List<String> talking = List.of();
 
-public interface Watcher {
+    public interface Watcher {
         void onFrame(Frame frame);
     }
 
