@@ -94,3 +94,21 @@ The aims were half of 0.3.0's CPU for a join by token, and a fifth for a resumpt
 
 In a profile of joins by token, the curves took 40% and system calls 22%, and nothing else stood out. Halving therefore needs a cheaper check of the token's signature.
 Tables precomputed for the issuer's key should save about 30 µs, but would mean writing Ed25519 ourselves, so we did not. In a resumption, the receipt's signature is 10% and system calls are 21%.
+
+## Wake-ups, and a table for the issuer's key
+
+A profile of joins by token at 2,500 a second, on two cores of a busy machine, put the curves at 28% (the token's signature 16, X25519 8, the receipt 4), and sleeping and waking at 20%.
+Datagrams took 10% and the compilers 10%. A join went to a worker three times, and each result woke its loop. Two changes followed.
+
+- A loop hands all the jobs of a turn to one worker, which wakes it once for a millisecond's results. It also wakes other loops once for a batch of datagrams or mail, and not for the first of them.
+- `Ed25519Verifier` keeps tables of the multiples of the issuer's key and of the generator. By itself a check takes 28 to 34 µs, against BoringSSL's 53 to 60 in the same loop. The tables take about 100 ms of a cold process, so they are made after 500 checks.
+  It adds points itself, on Bouncy Castle's field arithmetic. That was declined before. It handles no secret, and its test compares it with the library's signatures.
+
+`bench joins --server-cpus 0,1 --seconds 2 --rates 3000,6000,6000,6000` ran once on each build, on 32 idle cores. The two changes were not timed apart there.
+
+| | µs a join at each rate | Joins a second at the last |
+|---|---|---|
+| Before | 1,227, 874, 549, 447 | 4,250 |
+| After | 481, 303, 245, 273 | 5,966 |
+| Resumptions at 6,000, before | 273, 139, 137 | |
+| After | 234, 170, 135 | |

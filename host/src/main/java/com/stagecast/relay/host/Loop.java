@@ -35,6 +35,8 @@ public abstract class Loop implements AutoCloseable {
     private static final long STALL_WINDOW_NS = 60 * Timing.SECOND;
     private static final long HUNG_NS = 10 * Timing.SECOND;
 
+    private static final ThreadLocal<Loop> OF_THREAD = new ThreadLocal<>();
+
     private final Counters counters;
     private final Counter worstStallUs;
     private final Counter loadPercent;
@@ -42,6 +44,7 @@ public abstract class Loop implements AutoCloseable {
     private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>(MAX_POSTED);
     private final Queue<Runnable> postedByItself = new ArrayDeque<>();
     private final Map<Machine, Long> failingSinceNs = new HashMap<>();
+    private final Queue<Loop> toWake = new ArrayDeque<>();
     private final AtomicBoolean sleeping = new AtomicBoolean();
     private final LoadMeter meter = new LoadMeter();
     private final Precedence precedence = new Precedence(meter::load);
@@ -51,6 +54,7 @@ public abstract class Loop implements AutoCloseable {
     private volatile boolean closed;
     private volatile long lastTurnNs = BootClock.nowNs();
     private long stallWindowStartNs = lastTurnNs;
+    private boolean holdsWakeUps;
     private long stallNs;
     private long previousStallNs;
     private long nextLogNs;
@@ -110,8 +114,29 @@ public abstract class Loop implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        Loop sender = OF_THREAD.get();
+        if (sender == null || !sender.holdsWakeUps) {
+            wakeForTasks();
+        } else if (!sender.toWake.contains(this)) {
+            sender.toWake.add(this);
+        }
+    }
+
+    private void wakeForTasks() {
         if (wakesForTasks() && sleeping.compareAndSet(true, false)) {
             waiter.wake();
+        }
+    }
+
+    /** Until {@link #sendWakeUps}, this thread wakes no loop that it gives tasks, so that each wakes once for all of them. */
+    protected final void holdWakeUps() {
+        holdsWakeUps = true;
+    }
+
+    protected final void sendWakeUps() {
+        holdsWakeUps = false;
+        while (!toWake.isEmpty()) {
+            toWake.remove().wakeForTasks();
         }
     }
 
@@ -239,6 +264,7 @@ public abstract class Loop implements AutoCloseable {
     }
 
     private void run() {
+        OF_THREAD.set(this);
         try (waiter;
                 precedence) {
             while (!closed) {

@@ -45,6 +45,7 @@ public final class MachineLoop extends Loop implements Env {
     private static final int MAX_READS_PER_TURN = 4 * Messages.CAPACITY;
 
     private final Random random = new SecureRandom();
+    private final Workers workers = new Workers(this);
     private final Messages inbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
     private final Reader reader = new Reader(datagram);
@@ -269,16 +270,7 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
-        Workers.POOL.execute(() -> {
-            try {
-                T result = work.get();
-                post(() -> done.accept(result));
-            } catch (RuntimeException | Error e) {
-                post(() -> {
-                    throw e; // as if the loop had done the work itself
-                });
-            }
-        });
+        workers.add(work, done);
     }
 
     @Override
@@ -306,6 +298,7 @@ public final class MachineLoop extends Loop implements Env {
 
     @Override
     protected long turn() {
+        holdWakeUps();
         boolean emptied = receive(main);
         if (clients != null) {
             int count = receive(clients, main);
@@ -325,7 +318,12 @@ public final class MachineLoop extends Loop implements Env {
                 receive(port);
             }
         }
+        sendWakeUps();
+        holdWakeUps();
         runPosted();
+        workers.runResults();
+        sendWakeUps();
+        workers.dispatch();
         long dueNs = tick(main);
         for (Port port : extras) {
             dueNs = Math.min(dueNs, tick(port));
@@ -334,7 +332,8 @@ public final class MachineLoop extends Loop implements Env {
         for (Port port : extras) {
             port.outlet().flush();
         }
-        return dueNs;
+        workers.dispatch();
+        return Math.min(dueNs, workers.dueNs(nowNs()));
     }
 
     /** The others serve one client each, who must not be able to end the rest. */
