@@ -51,3 +51,5 @@ A server with a quarter of its CPU already lost its listeners without a missed f
 - **Loss alone** made one of two servers gray, and 68 listeners moved for nothing. It no longer counts.
 - **Going straight back to six frames** once a first queue has drained brought the queue back harder: the worst gap rose from 736 to 1,076 ms in a cell with 60% of its bandwidth. Dropped.
 - Starting to shed later has a price. With 100 arrivals in the third second of an overload, 6 of 48 seeds had a gap over 500 ms, against 1 of 54 before. The trace showed servers shedding less while the queue already grew. They now wait while it grows past 30 ms: 1 of 48.
+- **Waiting for the frames before an unchained one** also caught the first datagram of a server that had stopped shedding. Every listener asked for the frame that was left out, just as the server tried a lower step, and `network-overload` failed 5 of 50 seeds.
+  We suspected four other changes first. A server that was busy is now excepted: 0 of 50, with a worst gap of 393 ms, against 418 before.

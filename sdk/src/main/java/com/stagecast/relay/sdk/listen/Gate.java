@@ -364,6 +364,7 @@ final class Gate {
     private boolean startsCoverAfterStall(Line from, AudioHead head, Frame frame, long nowNs) {
         return head.previous().equals(Mark.NONE)
                 && head.nextMs() > 0
+                && !from.heard.wasBusy() // or it has shed them
                 && !isLossy(nowNs)
                 && frame.grant() == mark().grant()
                 && !frame.startsTake()
