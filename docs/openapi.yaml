@@ -202,6 +202,55 @@ paths:
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/rooms/{room}/quality:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: GetQuality
+      summary: Sum up what a room's listeners have got
+      description: A sample of the listeners' own reports from the last minute. Each member answers 20 of these a second.
+      responses:
+        "200":
+          description: A listener hears poorly with a gap of over 500 ms, or with over 5% of its sound concealed.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  reports: { type: integer }
+                  answered_percent: { type: number, description: The share of those asked who answered. All else is of them alone. }
+                  poor_percent: { type: number }
+                  measures:
+                    type: array
+                    description: Percentiles, rounded up to a bucket's bound. A measure that no report had is left out.
+                    items:
+                      type: object
+                      properties:
+                        measure: { type: string, examples: [gap_ms, concealed_permille, delay_ms, join_ms] }
+                        p50: { type: integer }
+                        p90: { type: integer }
+                        p99: { type: integer }
+                  clients:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        platform: { type: string, enum: [other, jvm, android, ios, native, browser] }
+                        transport: { type: string, enum: [other, udp, tunnel, webrtc, websocket] }
+                        reports: { type: integer }
+                        share_percent: { type: number }
+                        poor_percent: { type: number }
+                  cells:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        cell: { type: string }
+                        reports: { type: integer }
+                        share_percent: { type: number }
+                        poor_percent: { type: number }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/rooms/{room}/listeners:
     parameters: [{ $ref: "#/components/parameters/Room" }]
     get:
@@ -268,7 +317,7 @@ paths:
                     items:
                       type: object
                       properties:
-                        step: { type: string, examples: [floor, lane A, lane B, seat, server] }
+                        step: { type: string, examples: [floor, lane A, lane B, seat, server, link] }
                         ok: { type: boolean }
                         detail: { type: string, description: For people. }
         default: { $ref: "#/components/responses/Error" }

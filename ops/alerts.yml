@@ -17,10 +17,15 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} keeps restarting"}
       - alert: DeadAir
-        expr: sum(stagecast_dead_air_listeners{kind="speaker_lost"}) > 0
+        expr: sum(stagecast_speaker_lost_main_room_listeners) > 1
         for: 5s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} listeners hear nothing, since their floor holder is not connected; the console names the room"}
+        annotations: {summary: "{{ $value }} listeners of a main room hear nothing, since their floor holder is not connected; the console names the room"}
+      - alert: SpeakerLost
+        expr: sum(stagecast_dead_air_listeners{kind="speaker_lost"}) > 0
+        for: 20s
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} listeners are in rooms whose floor holder is not connected; the console names them"}
       - alert: SpeakerSilent
         expr: sum(stagecast_dead_air_listeners{kind="speaker_silent"}) > 0
         for: 20s
@@ -52,6 +57,13 @@ groups:
         expr: sum by (cell) (rate(stagecast_holes_in_both_lanes_total[30s])) / count by (cell) (stagecast_holes_in_both_lanes_total) > 0.5
         labels: {severity: page}
         annotations: {summary: "{{ $labels.cell }} misses frames on both lanes"}
+      - alert: ListenersHearPoorly
+        expr: |
+          sum by (cell) (rate(stagecast_listening_seconds_total{kind="poor"}[1m]))
+          > sum by (cell) (rate(stagecast_listening_seconds_total[1m])) / 10 > 20
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "Over a tenth of the listeners in {{ $labels.cell }} report long gaps or much concealed sound"}
       - alert: RoomOverBitrate
         expr: |
           sum by (room) (stagecast_room_egress_kbit_s) > scalar(sum(stagecast_room_egress_kbit_s)) / 10

@@ -5,6 +5,7 @@ import { diagnose } from "./diagnosis.js";
 import { dropQuestions, reviewFailure } from "./dialogs.js";
 import { clearMark, markFresh, markStale } from "./freshness.js";
 import { find, onSubmit, refreshNow, say } from "./page.js";
+import { refreshQuality } from "./quality.js";
 import { fetchRecordings, showRecordings } from "./recordings.js";
 import { fetchRooms, showRooms } from "./rooms.js";
 import { showTroubles } from "./troubles.js";
@@ -34,6 +35,7 @@ async function refresh(): Promise<void> {
       fetchRooms(),
       fetchRecordings(),
       diagnose(),
+      refreshQuality(),
       reviewFailure(),
     ]);
     if (!session.isOpen()) return;

@@ -64,7 +64,7 @@ type Message =
   | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number; slackMs?: number })
   | { type: "receipt"; receipt: string }
   | { type: "standby"; url: string; ticket: string }
-  | { type: "yield" | "beacon" }
+  | { type: "yield" | "beacon" | "survey" }
   | { type: "end"; reason: string; retryMs: number; elsewhere: string | null };
 
 export interface LineEvents {
@@ -75,6 +75,8 @@ export interface LineEvents {
   onStandby?(url: string, ticket: string): void;
   /** The server is too full, and asks the listener to move to its standby. */
   onYield?(): void;
+  /** The server asks what the listener has got lately. */
+  onSurvey?(): void;
   onEnded(error: RelayError): void;
 }
 
@@ -129,8 +131,8 @@ export class Line {
     return this.#messages > before;
   }
 
-  /** Has a standby play for a while, or prolongs its session with a newer ticket. */
-  order(what: "cover" | `show ${string}`): void {
+  /** Has a standby play for a while, prolongs its session with a newer ticket, or answers a survey. */
+  order(what: "cover" | `show ${string}` | `quality ${string}`): void {
     this.#socket.send(`!${what}`);
   }
 
@@ -168,6 +170,8 @@ export class Line {
       this.#events.onStandby?.(message.url, message.ticket);
     } else if (message.type === "beacon") {
       this.heardMs = performance.now();
+    } else if (message.type === "survey") {
+      this.#events.onSurvey?.();
     } else if (message.type === "yield") {
       this.#events.onYield?.();
     } else if (message.type === "status") {

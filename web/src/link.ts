@@ -1,4 +1,5 @@
 import { Line, type Status } from "./line.js";
+import { emptyReading, type Reading } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import type { ServerClock } from "./server-clock.js";
 import type { Transport } from "./transports.js";
@@ -27,6 +28,9 @@ export class Link {
   /** What a listener hears. */
   stream: MediaStream | undefined;
   latencyMs: () => Promise<number | undefined> = async () => undefined;
+
+  takeReading: () => Promise<Reading> = async () => emptyReading();
+  onSurvey: (line: Line) => void = () => {};
 
   /** Is shown each status. */
   watcher: (status: Status) => void = () => {};
@@ -83,6 +87,7 @@ export class Link {
           resolve(line);
         },
         onReceipt: (receipt) => this.keep(receipt),
+        onSurvey: () => this.onSurvey(line),
         onEnded: (error) => {
           // Behind a load balancer, the socket that follows a session may reach another node than the offer did.
           const owner = error.elsewhere && url.pathname.endsWith("/follow") && `${error.elsewhere}/v1/follow`;

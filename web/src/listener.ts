@@ -5,6 +5,7 @@ import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
 import { watchPulse } from "./pulse.js";
+import { QualityMeter } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import { readResumption, writeResumption } from "./resumption.js";
 import type { ServerClock } from "./server-clock.js";
@@ -13,7 +14,7 @@ import { SocketPlayer } from "./socket-player.js";
 import { type Transport, Transports } from "./transports.js";
 import { watchUdp } from "./udp-watch.js";
 import { baseUrls } from "./urls.js";
-import { delayMeter, negotiate, packetsReceived, peerConnection } from "./webrtc.js";
+import { delayMeter, negotiate, packetsReceived, peerConnection, readings } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
 const SPREAD_MS = 3000;
@@ -39,6 +40,7 @@ export class Listener extends Keeper {
   /** The element that plays, for its `volume`, `muted` and `setSinkId`. */
   readonly audio = Object.assign(new Audio(), { autoplay: true });
   #gate: Gate;
+  #meter = new QualityMeter(performance.now());
   #onStream: ListenerEvents["onStream"];
   readonly #urls: string[];
   readonly #transports: Transports;
@@ -88,6 +90,7 @@ export class Listener extends Keeper {
     this.#seat = undefined;
     this.#restoring = "";
     this.#gate = new Gate(performance.now());
+    this.#meter = new QualityMeter(performance.now());
   }
 
   get transport(): Transport {
@@ -121,10 +124,12 @@ export class Listener extends Keeper {
   }
 
   protected override onLost(_link: Link, cause: RelayError): void {
+    this.#meter.onLost(performance.now());
     if (cause.reason !== "connection_lost") this.#transports.onTrouble(cause);
   }
 
   protected override async dial(link: Link, base: URL, token: string): Promise<void> {
+    link.onSurvey = (line) => line.order(this.#meter.report(link.transport, line.clock.rttMs));
     if (link.transport === "webrtc") {
       const peer = peerConnection(link);
       const delayMs = delayMeter(peer);
@@ -136,6 +141,11 @@ export class Listener extends Keeper {
         () => [link.line],
       );
       watchUdp(link, () => packetsReceived(peer));
+      const takeReading = readings(peer);
+      link.takeReading = async () => {
+        const reading = await takeReading();
+        return { ...reading, delayMs: reading.delayMs && reading.delayMs + (link.status?.ageMs ?? 0) };
+      };
       link.latencyMs = async () => {
         const here = await delayMs();
         return here === undefined ? undefined : here + (link.status?.ageMs ?? 0);
@@ -146,6 +156,7 @@ export class Listener extends Keeper {
     link.onClose(() => player.close());
     link.stream = player.stream;
     link.latencyMs = async () => player.takeLatencyMs();
+    link.takeReading = async () => player.reader.take();
     const onAudio = (message: ArrayBuffer, clock: ServerClock) => {
       const frame = this.#gate.admit(message, clock);
       if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));
@@ -155,6 +166,12 @@ export class Listener extends Keeper {
 
   protected override onStatus(link: Link, status: Status): void {
     this.#seat = { url: this.#entered, room: status.room, participant: status.participant };
+    const meter = this.#meter;
+    // A peer that has been closed meanwhile may refuse to give its counters.
+    link.takeReading().then(
+      (reading) => meter.add(reading, performance.now()),
+      () => {},
+    );
     this.#watchStandby(link, status, performance.now());
     this.#watchFeed(link, status, performance.now());
   }
@@ -182,6 +199,7 @@ export class Listener extends Keeper {
   protected override onLink(link: Link | undefined): void {
     this.#unfedSinceMs = undefined;
     this.#standbyDueMs = link?.standbyOffered ? performance.now() + this.#standbyWaitMs : Infinity;
+    if (link) this.#meter.onConnected(performance.now());
     if (link) this.#entered = this.#dialled;
     if (link) this.#transports.onConnected(link.transport);
     if (link && link.transport !== this.#transports.next) link.move();

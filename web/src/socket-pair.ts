@@ -69,6 +69,7 @@ export class SocketPair {
         onStatus: (status) => this.#onStatus(line, status),
         onReceipt: (receipt) => this.link.keep(receipt),
         onStandby: (named, ticket) => this.#onNamed(named, ticket),
+        onSurvey: () => this.link.onSurvey(line),
         onYield: () => this.#onYield(),
         onEnded: (error) => this.#onEnded(line, error),
       },

@@ -1,5 +1,6 @@
 import type { Frame } from "./gate.js";
 import { Playhead } from "./playhead.js";
+import { SocketReader } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 
 const SAMPLE_RATE = 48_000;
@@ -7,11 +8,12 @@ const CHANNELS = 2;
 
 /** Decodes and plays the frames of a WebSocket, which has no jitter buffer of its own. */
 export class SocketPlayer {
+  readonly reader = new SocketReader();
   readonly #context: AudioContext;
   readonly #output: MediaStreamAudioDestinationNode;
   readonly #playhead = new Playhead();
   #decoder: AudioDecoder;
-  #decoding: (() => number)[] = [];
+  #decoding: { frame: Frame; ageMs: () => number }[] = [];
   #latencyMs: number | undefined;
 
   constructor() {
@@ -29,7 +31,7 @@ export class SocketPlayer {
   play(frame: Frame, ageMs: () => number): void {
     // A packet that is not Opus closes the decoder.
     if (this.#decoder.state === "closed") this.#decoder = this.#newDecoder();
-    this.#decoding.push(ageMs);
+    this.#decoding.push({ frame, ageMs });
     this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: frame.payload }));
   }
 
@@ -49,7 +51,8 @@ export class SocketPlayer {
     this.#decoding = [];
     const decoder = new AudioDecoder({
       output: (audio) => {
-        this.#schedule(audio, this.#decoding.shift()?.() ?? Infinity);
+        const decoded = this.#decoding.shift();
+        if (decoded) this.#schedule(audio, decoded.frame, decoded.ageMs());
         audio.close();
       },
       error: () => {},
@@ -58,7 +61,7 @@ export class SocketPlayer {
     return decoder;
   }
 
-  #schedule(audio: AudioData, ageMs: number): void {
+  #schedule(audio: AudioData, frame: Frame, ageMs: number): void {
     const nowS = this.#context.currentTime;
     const running = this.#context.state === "running";
     const startS = running ? this.#playhead.place(nowS, ageMs, audio.numberOfFrames / audio.sampleRate) : undefined;
@@ -72,5 +75,6 @@ export class SocketPlayer {
     source.connect(this.#output);
     source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);
     this.#latencyMs = ageMs + 1000 * (startS - nowS);
+    this.reader.onPlayed(frame, 1000 * startS, this.#latencyMs);
   }
 }

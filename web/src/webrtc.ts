@@ -1,4 +1,5 @@
 import type { Link } from "./link.js";
+import { type Reading, RtpReader } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 
 /** ICE and DTLS take four round trips, and the server may wait 400 ms for its standby. */
@@ -54,7 +55,17 @@ export function delayMeter(peer: RTCPeerConnection): () => Promise<number | unde
 }
 
 export async function packetsReceived(peer: RTCPeerConnection): Promise<number> {
-  return [...(await peer.getStats()).values()].find((report) => report.type === "inbound-rtp")?.packetsReceived ?? 0;
+  return (await inbound(peer)).packetsReceived ?? 0;
+}
+
+export function readings(peer: RTCPeerConnection): () => Promise<Reading> {
+  const reader = new RtpReader();
+  const delayMs = delayMeter(peer);
+  return async () => reader.take(await inbound(peer), (await delayMs()) ?? 0);
+}
+
+async function inbound(peer: RTCPeerConnection): Promise<Partial<RTCInboundRtpStreamStats>> {
+  return [...(await peer.getStats()).values()].find((report) => report.type === "inbound-rtp") ?? {};
 }
 
 /** Chromium mixes what it receives down to mono, unless its own offer says otherwise. */

@@ -72,6 +72,32 @@ test("the console says why a listener cannot hear, shows names as text, and drai
   assert.ok(await page.getByLabel("Token").isVisible());
 });
 
+test("the console shows what browsers report on both transports, and one listener's own link", async (t) => {
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const url = await cluster.url("cell-1-1");
+  for (const transport of ["webrtc", "websocket"] as const) {
+    const options = { url, transport, token: await cluster.token(room, transport) };
+    await (await studio.page(t)).evaluate((given) => probe.listen(given), options);
+  }
+  const page = await logIn(t);
+  await page.getByLabel("Audience of").fill("no such room");
+  await press(page, "Show");
+  await page.locator("#no-quality").getByText("no such room").waitFor();
+
+  await page.getByLabel("Audience of").fill(room);
+  await press(page, "Show");
+
+  await page.locator("#quality-parts").getByText("browser by webrtc").waitFor();
+  await page.locator("#quality-parts").getByText("browser by websocket").waitFor();
+  await page.locator("#quality-spreads tr", { hasText: /Delay[\d,]+ ms/ }).waitFor();
+  for (const transport of ["webrtc", "websocket"]) {
+    await diagnosis(page, room, transport, new RegExp(`link.*browser, by ${transport}.*its delay is [1-9]`));
+  }
+  assert.match(await cluster.run("room", "quality", room), /join_ms[\s\S]*browser +websocket/);
+  await cluster.run("room", "end", room);
+});
+
 test("the console shows what a room's audio costs, and warns of an encoder that sends far too much", async (t) => {
   const room = await studio.room();
   const token = await cluster.token(room, "ana", "speaker");

@@ -140,6 +140,9 @@ class OpenApiTest {
         if (type.isCollectionLikeType()) {
             return "array";
         }
+        if (type.hasRawClass(double.class)) {
+            return "number";
+        }
         return type.isRecordType() ? "object" : type.hasRawClass(boolean.class) ? "boolean" : "integer";
     }
 

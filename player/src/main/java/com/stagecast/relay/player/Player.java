@@ -233,6 +233,11 @@ public final class Player implements AutoCloseable {
         }
 
         @Override
+        public SoundStats sound() {
+            return buffer.stats();
+        }
+
+        @Override
         public boolean wantsSpeakerNames() {
             return true;
         }

@@ -1,4 +1,6 @@
 package com.stagecast.relay.sdk;
+import com.stagecast.relay.sdk.listen.SoundFigures;
+import org.jspecify.annotations.Nullable;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.speak.Cue;
@@ -70,6 +72,16 @@ abstract class Callbacks {
         @Override
         public void onTalking(List<String> participants) {
             call("onTalking", () -> application.onTalking(participants));
+        }
+
+        @Override
+        public @Nullable SoundFigures sound() {
+            try {
+                return application.sound();
+            } catch (Exception e) {
+                log("sound", e);
+                return null;
+            }
         }
 
         @Override

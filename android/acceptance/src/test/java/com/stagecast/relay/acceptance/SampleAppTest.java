@@ -44,6 +44,7 @@ public class SampleAppTest {
     @Before
     public void switchOn() throws Exception {
         Phone.useLink(1);
+        System.setProperty("java.vm.name", "Dalvik"); // as on a phone
         fanToken = fanToken == null ? stagecast("token --room final --sub fan") : fanToken;
         phone = new Phone();
     }
@@ -64,6 +65,8 @@ public class SampleAppTest {
         phone.awaitSpeech();
         phone.await("a seat", () -> Cluster.serverOf(name).isPresent());
         phone.awaitSpeech();
+
+        phone.await("its own report", () -> stagecast("room why final " + name).contains("android, by udp"));
 
         hearThrough("a change of address", () -> {
             Phone.useLink(2);

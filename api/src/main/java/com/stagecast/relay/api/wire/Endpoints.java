@@ -1,4 +1,5 @@
 package com.stagecast.relay.api.wire;
+import com.stagecast.relay.control.ops.RoomQuality;
 
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
@@ -45,6 +46,7 @@ public final class Endpoints {
             Endpoint.of("GET /v1/rooms/{room}/speakers", Read.ListSpeakers.class, Read.SpeakerPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}/counts", Read.GetCounts.class, Read.Counts.class),
+            Endpoint.of("GET /v1/rooms/{room}/quality", Read.GetQuality.class, RoomQuality.class),
             Endpoint.of("GET /v1/rooms/{room}/listeners", Read.ListListeners.class, Read.ListenerPage.class)
                     .withDefaults(PAGE),
             Endpoint.of(

@@ -91,6 +91,11 @@ public final class RoomCommand {
         api.run(new Read.GetCounts(room));
     }
 
+    @Command(description = "Show what a room's listeners have got in the last minute, by their own reports.")
+    void quality(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        api.run(new Read.GetQuality(room));
+    }
+
     @Command(description = "List a room's listeners, with a line for each cell in which one has a seat.")
     void listeners(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
         List<Read.Listener> listeners = new ArrayList<>();

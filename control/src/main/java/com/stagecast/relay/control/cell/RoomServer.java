@@ -48,6 +48,7 @@ public final class RoomServer implements Machine, CellRecords {
     private final Env env;
     private final String cell;
     private final Mesh mesh;
+    private final Uplink uplink;
     private final Directory directory;
     private final ReplicatedLog log;
     private final Committer committer;
@@ -62,7 +63,7 @@ public final class RoomServer implements Machine, CellRecords {
         env = context.env();
         cell = context.self().cell();
         mesh = new Mesh(context, Role.DIRECTORY);
-        Uplink.serve(context, mesh, this);
+        uplink = Uplink.serve(context, mesh, this);
         directory = new Directory();
         log = opener.open(directory);
         committer = new Committer(env, log);
@@ -110,6 +111,7 @@ public final class RoomServer implements Machine, CellRecords {
         }
         long next =
                 Math.min(era == null ? Long.MAX_VALUE : era.onTick(now), Math.min(roundAtNs, stewardship.onTick(now)));
+        next = Math.min(next, uplink.onTick(now));
         return Math.min(Math.min(next, committer.flush(now)), mesh.onTick());
     }
 

@@ -20,6 +20,9 @@ public sealed interface Read<A> extends Request<A> {
 
     record GetCounts(String room) implements Read<Counts> {}
 
+    /** What the room's listeners have got in the last minute, by their own reports. */
+    record GetQuality(String room) implements Read<RoomQuality> {}
+
     record GetAssignment(String room, String participant) implements Read<Assignment> {}
 
     /** Why a listener cannot hear. */

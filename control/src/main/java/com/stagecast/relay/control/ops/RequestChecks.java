@@ -61,6 +61,7 @@ public final class RequestChecks {
                         r.after().isEmpty() ? "" : Names.participant(r.after()),
                         limit(r.limit(), MAX_PAGE));
             case Read.GetCounts r -> new Read.GetCounts(Names.room(r.room()));
+            case Read.GetQuality r -> new Read.GetQuality(Names.room(r.room()));
             case Read.GetAssignment r ->
                 new Read.GetAssignment(Names.room(r.room()), Names.participant(r.participant()));
             case Read.Diagnose r -> new Read.Diagnose(Names.room(r.room()), Names.participant(r.participant()));

@@ -1,4 +1,7 @@
 package com.stagecast.relay.control.uplink;
+import java.util.Optional;
+import com.stagecast.relay.core.quality.QualitySum;
+import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
@@ -97,6 +100,36 @@ public sealed interface Question<R> {
         }
     }
 
+    /** What a room's listeners have reported, summed over the cell's voice servers. */
+    record Quality(long room) implements Question<Quality.CellSum> {
+        /** It is whole if every server has answered. */
+        public record CellSum(QualitySum sum, boolean isWhole) {}
+
+        @Override
+        public void writeReply(Writer out, CellSum reply) {
+            reply.sum().write(out).bool(reply.isWhole());
+        }
+
+        @Override
+        public CellSum readReply(Reader in) {
+            return new CellSum(QualitySum.read(in), in.bool());
+        }
+    }
+
+    /** What one listener reports now, if its client answers. */
+    record OwnReport(long room, String participant, String server) implements Question<Optional<QualityReport>> {
+        @Override
+        public void writeReply(Writer out, Optional<QualityReport> reply) {
+            out.bool(reply.isPresent());
+            reply.ifPresent(report -> report.write(out));
+        }
+
+        @Override
+        public Optional<QualityReport> readReply(Reader in) {
+            return in.bool() ? Optional.of(QualityReport.read(in)) : Optional.empty();
+        }
+    }
+
     /** Which build each voice server and bridge runs, by its name. */
     record Builds() implements Question<Map<String, String>> {
         @Override
@@ -181,6 +214,8 @@ public sealed interface Question<R> {
                 out.u8(3).varint(room).text(after).varint(limit);
             case Servers() -> out.u8(4);
             case Crowds(long after) -> out.u8(6).varint(after);
+            case Quality(long room) -> out.u8(30).varint(room);
+            case OwnReport(long room, String participant, String server) -> out.u8(31).varint(room).text(participant).text(server);
             case Builds() -> out.u8(20);
             case Members() -> out.u8(21);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
@@ -201,6 +236,8 @@ public sealed interface Question<R> {
             case 7 -> new Listed(in.varint(), in.varint(), in.list(Reader::text));
             case 20 -> new Builds();
             case 21 -> new Members();
+            case 30 -> new Quality(in.varint());
+            case 31 -> new OwnReport(in.varint(), in.text(), in.text());
             default -> throw new MalformedException("unknown question");
         };
     }

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /**
  * A room server's side of its links to the registry. It passes fence messages between the cell's voters and the
- * registry, which needs no majority of the directory, and answers the registry's {@link Question}s. It has no timers.
+ * registry, which needs no majority of the directory, and answers the registry's {@link Question}s.
  */
 public final class Uplink {
     /** Many seconds' worth of the requests of bridges that have just started. */
@@ -30,6 +30,7 @@ public final class Uplink {
     private final Env env;
     private final Mesh mesh;
     private final CellRecords records;
+    private final QualityPolls polls;
     private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
     private final Writer out = new Writer();
 
@@ -37,13 +38,20 @@ public final class Uplink {
         this.env = context.env();
         this.mesh = mesh;
         this.records = records;
+        polls = new QualityPolls(env, mesh);
     }
 
-    /** Takes over the mesh's topics {@code FENCE} and {@code CELL}. */
-    public static void serve(NodeContext context, Mesh mesh, CellRecords records) {
+    /** Takes over the mesh's topics {@code FENCE}, {@code CELL} and {@code QUALITY}. */
+    public static Uplink serve(NodeContext context, Mesh mesh, CellRecords records) {
         Uplink uplink = new Uplink(context, mesh, records);
         mesh.on(Topic.FENCE, uplink::onFence);
         mesh.on(Topic.CELL, uplink::onQuestion);
+        return uplink;
+    }
+
+    /** Returns when to call again. */
+    public long onTick(long nowNs) {
+        return polls.onTick(nowNs);
     }
 
     private void onFence(Link from, Reader in) {
@@ -101,6 +109,8 @@ public final class Uplink {
             case Question.Crowds crowds -> answer(from, nonce, crowds, () -> crowds(crowds.after()));
             case Question.Servers servers -> answer(from, nonce, servers, records::servers);
             case Question.Members members -> reply(from, nonce, members, records.members());
+            case Question.Quality quality -> polls.sum(nonce, quality, sum -> reply(from, nonce, quality, sum));
+            case Question.OwnReport own -> polls.report(nonce, own, report -> reply(from, nonce, own, report));
             case Question.Builds builds -> reply(from, nonce, builds, builds());
             case Question.Presence since ->
                 answer(

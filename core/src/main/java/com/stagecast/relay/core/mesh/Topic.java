@@ -38,6 +38,8 @@ public enum Topic {
     LARGE_ROOM,
     /** Which cells have no voice server, for doors: bridge to broker and back, and on to voice servers. */
     DEAD_CELLS,
+    /** What listeners report, between a directory and its voice servers. */
+    QUALITY,
     /** A bridge's roll call of its cell's voice servers. */
     ROLL,
     /** Between a recorder and the registry. */

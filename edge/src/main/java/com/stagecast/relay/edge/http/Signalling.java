@@ -199,6 +199,11 @@ public final class Signalling {
         }
 
         @Override
+        public void onSurvey() {
+ if (resource != null) {resource.onSurvey();}
+}
+
+        @Override
         public void onChanged() {
             if (resource != null) {
                 resource.onChanged();

@@ -11,6 +11,9 @@ public interface Client {
     /** Its status has changed in a way that should not wait. */
     default void onChanged() {}
 
+    /** It is asked what it has heard lately. */
+    default void onSurvey() {}
+
     /**
      * The session was refused, or is over. There is no reason if the client itself left or was lost.
      *

@@ -38,6 +38,11 @@ public final class Doorman {
             }
 
             @Override
+            public void onSurvey() {
+ client.onSurvey();
+}
+
+            @Override
             public void onChanged() {
                 client.onChanged();
             }

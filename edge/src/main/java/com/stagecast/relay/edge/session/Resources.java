@@ -42,6 +42,10 @@ public final class Resources {
             return iceFragment;
         }
 
+        public void onSurvey() {
+ if (follower != null) {follower.onSurvey();}
+}
+
         public void onChanged() {
             if (follower != null) {
                 follower.onChanged();

@@ -1,4 +1,5 @@
 package com.stagecast.relay.edge.socket;
+import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -141,9 +142,14 @@ final class BrowserSocket extends SocketHandler implements Client {
                 sockets.env.post(this::onHurried);
             }
         } else if (text.startsWith(ORDER)) {
+            String order = text.substring(ORDER.length());
+            QualityReport report = QualityOrder.parse(order);
             sockets.env.post(() -> {
-                if (session instanceof SocketListener listener) {
-                    listener.onOrder(text.substring(ORDER.length()));
+                if (report != null && session != null) {
+                    Session.Status own = session.status();
+                    sockets.voice.local().onReport(own.room(), own.participant(), report);
+                } else if (session instanceof SocketListener listener) {
+                    listener.onOrder(order);
                 }
             });
         } else if (text.length() <= MAX_QUESTION_CHARS) {
@@ -203,6 +209,11 @@ final class BrowserSocket extends SocketHandler implements Client {
     @Override
     public void onChanged() {
         report(true);
+    }
+
+    @Override
+    public void onSurvey() {
+        Backlog.offer(channel(), text(message("survey")));
     }
 
     /** A speaker does not queue, since it may be unable to date its audio until it is answered. */

@@ -145,6 +145,11 @@ final class SocketListener implements SeatEvents, Session {
     }
 
     @Override
+    public void onSurvey() {
+ client.onSurvey();
+}
+
+    @Override
     public void onMove(boolean leaveCell) {
         mustMove = true;
     }

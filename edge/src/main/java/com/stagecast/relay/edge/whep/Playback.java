@@ -311,6 +311,11 @@ public final class Playback {
         }
 
         @Override
+        public void onSurvey() {
+ client.onSurvey();
+}
+
+        @Override
         public void onMove(boolean leaveCell) {
             if (player != null) {
                 player.onMove();

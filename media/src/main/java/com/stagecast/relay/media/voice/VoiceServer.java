@@ -93,7 +93,7 @@ public final class VoiceServer implements Machine {
         Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
         seats = new Seats(env, audiences, roster, rules, new Credentials(context, mesh));
         round = new Round(env, seats, rules);
-        deadAir = new DeadAir(env.counters(), audiences, roster.peers());
+        deadAir = new DeadAir(env.counters(), audiences, roster.peers(), mesh.catalog());
         admission = new Admission(context, mesh, roster, rules, seats, sender.pace, sender.headroom);
         door = new Door(context, mesh, roster.peers());
         Function<Shard.Way, Hub> hub = way -> new RemoteListeners(env, admission, seats, panel, door, way);
@@ -107,6 +107,7 @@ public final class VoiceServer implements Machine {
         absences.watch(sender.wards);
         absences.watch(shards);
         mesh.serve(connections);
+        seats.survey.answerDirectories(mesh);
         mesh.feed().watch(round::onChange);
         mesh.feed().watch(change -> {
             if (change.touchesNodes()) {
@@ -193,6 +194,7 @@ public final class VoiceServer implements Machine {
         Strain strain = adapt(seated, nowNs);
         admission.step(nowNs);
         deadAir.step(nowNs);
+        seats.survey.step(roster.peers().listenersHere(), sender.pace.wasRushed(), nowNs);
         round.step(nowNs);
         seats.credentials.step(nowNs);
         connections.step(nowNs);

@@ -1,4 +1,5 @@
 package com.stagecast.relay.player.sound;
+import com.stagecast.relay.sdk.listen.SoundFigures;
 
 /**
  * What a player has made of its frames so far. A speaker's pauses count as none of these.
@@ -8,6 +9,6 @@ package com.stagecast.relay.player.sound;
  * @param concealedNs made-up sound and silence, where a frame was lost or late
  * @param delayNs from the last frame's capture until it went to the device, at most
  */
-public record SoundStats(long playedNs, long recoveredNs, long concealedNs, long delayNs) {
+public record SoundStats(long playedNs, long recoveredNs, long concealedNs, long delayNs) implements SoundFigures {
     public static final SoundStats NONE = new SoundStats(0, 0, 0, 0);
 }

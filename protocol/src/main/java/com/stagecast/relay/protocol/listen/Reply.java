@@ -136,6 +136,14 @@ public sealed interface Reply {
         }
     }
 
+    /** Asks for a {@link Request.Report}. It goes only to listeners whose pings say {@link Request#COMPACT}. */
+    record Survey() implements Reply {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(20);
+        }
+    }
+
     Writer write(Writer out);
 
     static Reply read(Reader in) {
@@ -154,6 +162,7 @@ public sealed interface Reply {
             case 7 -> new Pending();
             case 8 -> new Renewed(in.bytes(), Ticket.read(in));
             case 9 -> new Speaker(in.varint(), in.text(), in.count());
+            case 20 -> new Survey();
             default -> throw new MalformedException("unknown reply of a voice server");
         };
     }

@@ -150,6 +150,14 @@ public sealed interface Request {
         }
     }
 
+    /** Answers a {@link Reply.Survey}. */
+    record Report(QualityReport quality) implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return quality.write(out.u8(20));
+        }
+    }
+
     Writer write(Writer out);
 
     static Request read(Reader in) {
@@ -172,6 +180,7 @@ public sealed interface Request {
             case 8 -> new Show(in.bytes());
             case 9 -> new Warn(Mark.read(in));
             case 10 -> new WhoSpeaks();
+            case 20 -> new Report(QualityReport.read(in));
             default -> throw new MalformedException("unknown request of a listener");
         };
     }

@@ -24,6 +24,7 @@ final class Gaps {
     private long outageSinceNs = NO_OUTAGE;
     private long longestNs;
     private long recentNs;
+    private long longestOfPeriodNs;
     private boolean isReported;
     private long firstWordNs = NEVER;
     private long firstPlayedNs = NEVER;
@@ -105,6 +106,18 @@ final class Gaps {
         return takenNs;
     }
 
+    /** Since the last {@link #endPeriod}. */
+    long longestOfPeriodNs(long nowNs) {
+        return outageSinceNs == NO_OUTAGE ? longestOfPeriodNs : Math.max(longestOfPeriodNs, nowNs - outageSinceNs);
+    }
+
+    /** Returns the longest of those that have ended in it. */
+    long endPeriod() {
+        long endedNs = longestOfPeriodNs;
+        longestOfPeriodNs = 0;
+        return endedNs;
+    }
+
     /** The wait for the first frame or, in a silent room, for the first word of it. 0 while neither is over. */
     long firstAudioNs(long nowNs) {
         boolean wasSilent = Math.min(firstPlayedNs, nowNs) - Timing.MAX_AGE_NS > firstWordNs;
@@ -124,6 +137,7 @@ final class Gaps {
 
     private void note(long gapNs) {
         longestNs = Math.max(longestNs, gapNs);
+        longestOfPeriodNs = Math.max(longestOfPeriodNs, gapNs);
         recentNs = isReported ? recentNs : Math.max(recentNs, gapNs);
     }
 }

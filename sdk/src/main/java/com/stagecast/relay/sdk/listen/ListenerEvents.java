@@ -1,4 +1,5 @@
 package com.stagecast.relay.sdk.listen;
+import org.jspecify.annotations.Nullable;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -20,6 +21,14 @@ public interface ListenerEvents {
 
     /** What is known of the speaker has changed. A speaker who is lost shows here within about 2.5 s. */
     default void onSpeaker(SpeakerState speaker) {}
+
+    /**
+     * For an application that plays the frames live through a buffer: what it has made of them, which goes into the listener's
+     * reports. Without it, they count each lost frame as concealed, and end the delay at {@link #onFrame}.
+     */
+    default @Nullable SoundFigures sound() {
+        return null;
+    }
 
     /** Whether {@link #onSpeakerNamed} is wanted, which costs a question to the server for each speaker. It is asked once. */
     default boolean wantsSpeakerNames() {

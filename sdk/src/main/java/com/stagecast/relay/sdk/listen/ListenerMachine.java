@@ -1,4 +1,7 @@
 package com.stagecast.relay.sdk.listen;
+import java.util.function.Predicate;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -34,6 +37,7 @@ public final class ListenerMachine implements Machine {
     private final Search search;
     private final Navigator navigator;
     private final Resumer resumer;
+    private final QualityMeter meter;
     private final @Nullable SpeakerNames names;
     private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
     private long dueNs;
@@ -54,6 +58,7 @@ public final class ListenerMachine implements Machine {
         this.env = env;
         gate = new Gate(env);
         lines = new Lines(gate);
+        meter = new QualityMeter(gate, events);
         status = new Status(events, aside, gate.gaps);
         playback = new Playback(env, gate, lines, status, events, aside, this::onSleep);
         search = new Search(env, gate.jam, relay, token, options, this::onSetback);
@@ -67,6 +72,11 @@ public final class ListenerMachine implements Machine {
     public static void checkToken(String token) {
         TokenRoom.of(token);
         JoinRequest.checkFits(token, new byte[0]);
+    }
+
+    /** For the listener's reports: what it runs on, and whether it reaches a server by a tunnel. */
+    public void setHost(QualityReport.Platform platform, Predicate<Address> isTunnelled) {
+        meter.setHost(platform, isTunnelled);
     }
 
     public ListenerState state() {
@@ -169,6 +179,7 @@ public final class ListenerMachine implements Machine {
             long nextNs = status.hasEnded() ? Long.MAX_VALUE : navigator.onTick(env.nowNs());
             dueNs = Math.min(dueNs, nextNs); // a callback may have asked for something meanwhile
         }
+        meter.onTick(nowNs);
         long namesNs = names == null || status.hasEnded()
                 ? Long.MAX_VALUE
                 : names.onTick(gate.mark().grant(), lines.server(), nowNs);
@@ -238,6 +249,8 @@ public final class ListenerMachine implements Machine {
             search.credentials.onRenewed(renewed);
         } else if (reply instanceof Reply.Speaker speaker && names != null) {
             names.onAnswer(speaker);
+        } else if (reply instanceof Reply.Survey) {
+            line.send(new Request.Report(meter.report(line, nowNs)));
         } else if (reply instanceof Reply.Challenge challenge) {
             navigator.onChallenge(line, challenge, nowNs);
         } else if (reply instanceof Reply.End end) {

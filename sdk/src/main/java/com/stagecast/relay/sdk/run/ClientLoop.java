@@ -106,6 +106,11 @@ public final class ClientLoop<M extends Machine> implements Env {
         transport.forgetNetwork();
     }
 
+    /** Call it on the loop's thread. */
+    public boolean isTunnelled(Address server) {
+        return transport.isTunnelled(server, nowNs());
+    }
+
     /** Runs a last task and ends the thread. From any thread but a client's, it waits for that. */
     public void stopAfter(Runnable last) {
         post(() -> {

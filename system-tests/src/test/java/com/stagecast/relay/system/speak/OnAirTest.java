@@ -1,4 +1,8 @@
 package com.stagecast.relay.system.speak;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.core.catalog.Tier;
 
 import static com.stagecast.relay.control.ops.Event.Type.SPEAKER_CONNECTED;
 import static com.stagecast.relay.control.ops.Event.Type.SPEAKER_LOST;
@@ -247,6 +251,24 @@ class OnAirTest {
     }
 
     @Test
+    void countsTowardsAPageOnlyThoseWhoWaitInAMainRoom() {
+        stage.run(3 * SECOND);
+        assertThat(deadAir("speaker_lost")).isEqualTo(1);
+        assertThat(summed("speaker_lost_main_room_listeners")).isZero();
+
+        stage.cluster.ok(new Write.CreateRoom("arena", List.of(), RoomInfo.Handoff.BARRIER, "", Tier.MAIN));
+        stage.cluster.ok(new Write.GrantFloor("arena", "absent"));
+        for (String fan : List.of("bo", "cy")) {
+            SimProcess phone = stage.cluster.client();
+            String token = stage.cluster.token(fan, "arena", Claims.Access.LISTENER);
+            phone.run(new ListenerMachine(phone, stage.cluster.relay(), token, ListenerOptions.DEFAULT, _ -> {}));
+        }
+        stage.run(4 * SECOND);
+
+        assertThat(summed("speaker_lost_main_room_listeners")).isEqualTo(2);
+    }
+
+    @Test
     void ordersRoomsByHowLiveTheyAreAndFindsOneByName() {
         IntStream.range(10, 40).forEach(i -> stage.cluster.ok(new Write.CreateRoom("a" + i)));
         stage.cluster.ok(new Write.CreateRoom("Final rehearsal"));
@@ -262,8 +284,12 @@ class OnAirTest {
     }
 
     private long deadAir(String kind) {
+        return summed("dead_air_listeners:" + kind);
+    }
+
+    private long summed(String gauge) {
         return stage.cluster.nodes(Role.VOICE).stream()
-                .mapToLong(node -> node.counter("dead_air_listeners:" + kind))
+                .mapToLong(node -> node.counter(gauge))
                 .sum();
     }
 

@@ -34,7 +34,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers "why can't this listener hear?" by following a frame's path: floor, brokers, seat and voice server. */
+/** Answers "why can't this listener hear?" by following a frame's path: floor, brokers, seat, voice server and the listener's own link. */
 public final class Diagnoses {
     public static final int MAX_OPEN = 64;
     private static final long WAIT_FOR_BROKERS_NS = 400 * Timing.MS;
@@ -62,6 +62,7 @@ public final class Diagnoses {
         final Consumer<Read.Diagnosis> done;
         final Map<String, Long> quietNsByBroker = new HashMap<>();
         Read.@Nullable Assignment assignment;
+        @Nullable List<Finding> link;
         CellSurvey.@Nullable Replies<List<Server>> servers;
 
         Case(Room room, long startedNs, CellView view, Consumer<Read.Diagnosis> done) {
@@ -84,7 +85,14 @@ public final class Diagnoses {
             throw new RefusedException(Problem.OVERLOADED, "this member has " + MAX_OPEN + " diagnoses open");
         }
         Case opened = new Case(room, env.nowNs(), view, done);
-        new ListenerReads(cells).assignment(room, participant, found -> opened.assignment = whereItHears(found));
+        new ListenerReads(cells).assignment(room, participant, found -> {
+            opened.assignment = whereItHears(found);
+            if (opened.assignment.server().isEmpty()) {
+                opened.link = List.of();
+            } else {
+                QualityReads.ofLink(room, opened.assignment, cells, link -> opened.link = link);
+            }
+        });
         cells.<List<Server>>ask(_ -> new Question.Servers(), replies -> opened.servers = replies);
         open.add(opened);
         for (Lane lane : Lane.values()) {
@@ -115,7 +123,7 @@ public final class Diagnoses {
     private boolean finish(Case each, long now) {
         boolean brokersDone =
                 each.quietNsByBroker.size() == Lane.values().length || now - each.startedNs > WAIT_FOR_BROKERS_NS;
-        if (each.assignment == null || each.servers == null || !brokersDone) {
+        if (each.assignment == null || each.servers == null || each.link == null || !brokersDone) {
             return false;
         }
         List<Finding> findings = new ArrayList<>(List.of(floor(each.room.floor())));
@@ -126,6 +134,7 @@ public final class Diagnoses {
         findings.add(seat(each.room, each.assignment, each.view.of(each.servers)));
         if (findings.getLast().ok()) {
             findings.add(server(each.assignment, each.servers));
+            findings.addAll(each.link);
         }
         each.done.accept(new Read.Diagnosis(findings));
         return true;

@@ -37,6 +37,7 @@ public final class Reads {
     private final CellSurvey survey;
     private final ReadBudget budget = new ReadBudget();
     private final Diagnoses diagnoses;
+    private final QualityReads quality = new QualityReads();
     private final ClusterView cluster;
     private final Overviews overviews;
     private final Recorders recorders;
@@ -117,6 +118,7 @@ public final class Reads {
             case Read.ListRecordings r -> done.accept(recorders.list(r));
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
+            case Read.GetQuality r -> quality.ofRoom(room(r.room()), cells, env.nowNs(), done::accept);
             case Read.GetAssignment r -> lookUps.start(room(r.room()), r.participant(), latestNs, done::accept);
             case Read.Diagnose r ->
                 diagnoses.start(

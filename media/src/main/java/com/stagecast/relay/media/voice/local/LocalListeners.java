@@ -1,4 +1,5 @@
 package com.stagecast.relay.media.voice.local;
+import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.media.roster.Claim;
@@ -139,6 +140,11 @@ public final class LocalListeners {
     public List<Frame> recent(long room) {
         Audience audience = audiences.find(room);
         return audience == null ? List.of() : audience.broadcast.schedule.backlog.inTime(env.nowNs());
+    }
+
+    /** Takes a listener's answer to {@link SeatEvents#onSurvey}. */
+    public void onReport(long room, String participant, QualityReport report) {
+        seats.survey.onReport(room, participant, report);
     }
 
     public boolean isFeedAlive(long room) {

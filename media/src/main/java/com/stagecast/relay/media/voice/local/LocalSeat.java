@@ -58,6 +58,11 @@ final class LocalSeat extends Seat {
     }
 
     @Override
+    protected void askForReport() {
+        events.onSurvey();
+    }
+
+    @Override
     protected boolean plays() {
         return events.isCovered();
     }

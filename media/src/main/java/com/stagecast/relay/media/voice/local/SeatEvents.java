@@ -18,6 +18,9 @@ public interface SeatEvents {
     /** It was refused or has ended. The delay is 0 if trying again will not help. */
     void onEnded(Reason reason, int retryMs);
 
+    /** The listener is to be asked what it has got. Its answer goes to {@link LocalListeners#onReport}. */
+    default void onSurvey() {}
+
     /** The listener should reconnect elsewhere. This repeats until it has left. */
     default void onMove(boolean leaveCell) {}
 }

@@ -1,4 +1,5 @@
 package com.stagecast.relay.media.voice.remote;
+import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
@@ -186,6 +187,16 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             Floor floor = server.seats().floorOf(audience.room);
             send(new Reply.Speaker(floor.grant(), floor.speaker(), audience.users() / NAMES_PER_MS));
         }
+    }
+
+    @Override
+    protected void askForReport() {
+        mail(connection::survey);
+    }
+
+    @Override
+    public void onReport(QualityReport report) {
+        server.seats().survey.onReport(this, report);
     }
 
     @Override

@@ -48,6 +48,13 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     /** The voices of its stage that its frames named last. */
     public List<String> talking = List.of();
+    /** The survey asks each of its listeners once in this long on average. */
+    public int surveyIntervalS;
+
+    /** How many visits to its seats the next question waits for, for each second of that interval. It is drawn anew each time. */
+    public double surveyStride;
+
+    public int visitsSinceSurvey;
 
     public interface Watcher {
         void onFrame(Frame frame);

@@ -1,4 +1,6 @@
 package com.stagecast.relay.media.voice.room;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Catalog;
 
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.media.roster.Peers;
@@ -15,14 +17,18 @@ public final class DeadAir {
 
     private final Audiences audiences;
     private final Peers peers;
+    private final Catalog catalog;
+    private final Counter inMainRooms;
     private final Counter withSpeakerLost;
     private final Counter withSpeakerSilent;
     private long lookAtNs;
 
-    public DeadAir(Counters counters, Audiences audiences, Peers peers) {
+    public DeadAir(Counters counters, Audiences audiences, Peers peers, Catalog catalog) {
+        this.catalog = catalog;
         this.audiences = audiences;
         this.peers = peers;
         withSpeakerLost = counters.get("dead_air_listeners:speaker_lost");
+        inMainRooms = counters.get("speaker_lost_main_room_listeners");
         withSpeakerSilent = counters.get("dead_air_listeners:speaker_silent");
     }
 
@@ -32,6 +38,7 @@ public final class DeadAir {
         }
         lookAtNs = nowNs + LOOK_EVERY_NS;
         int lost = 0;
+        int lostInMainRooms = 0;
         int silent = 0;
         for (Long2IntMap.Entry room : Long2IntMaps.fastIterable(peers.listenersHere())) {
             Audience audience = audiences.find(room.getLongKey());
@@ -39,11 +46,16 @@ public final class DeadAir {
                 SpeakerState speaker = audience.broadcast.speaker;
                 boolean quiet = speaker == SpeakerState.CONNECTED && nowNs - audience.fedNs >= LOOK_EVERY_NS;
                 audience.quietLooks = quiet ? audience.quietLooks + 1 : 0;
-                lost += speaker == SpeakerState.LOST ? room.getIntValue() : 0;
+                if (speaker == SpeakerState.LOST) {
+                    Room known = catalog.room(audience.room);
+                    lost += room.getIntValue();
+                    lostInMainRooms += known != null && known.isMain() ? room.getIntValue() : 0;
+                }
                 silent += audience.quietLooks * LOOK_EVERY_NS >= Census.SILENT_AFTER_NS ? room.getIntValue() : 0;
             }
         }
         withSpeakerLost.set(lost);
+        inMainRooms.set(lostInMainRooms);
         withSpeakerSilent.set(silent);
     }
 }

@@ -93,6 +93,8 @@ public final class Round {
             seat.tend(nowNs);
             if (seat.state() == Seat.State.STANDING_BY) {
                 seats.listWhilePlaying(seat, nowNs);
+            } else if (seat.state() == Seat.State.SEATED) {
+                seats.survey.visit(seat, nowNs);
             }
         }
     }

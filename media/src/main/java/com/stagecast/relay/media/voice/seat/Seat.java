@@ -98,6 +98,9 @@ public abstract class Seat implements Claim.Holder {
     /** Another session of its listener is about to take its place. */
     protected void onRedialled() {}
 
+    /** Its listener is asked what it has got, for the {@link Survey}. */
+    protected void askForReport() {}
+
     /** Its listener should find another seat. */
     protected abstract void askToMove(boolean leaveCell);
 

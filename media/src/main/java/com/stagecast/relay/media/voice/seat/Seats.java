@@ -27,6 +27,7 @@ public final class Seats implements Seat.Owner {
     public final SeatTable table;
     public final Credentials credentials;
     public final Renewals renewals;
+    public final Survey survey;
 
     private final Env env;
     private final Roster roster;
@@ -41,6 +42,7 @@ public final class Seats implements Seat.Owner {
         this.credentials = credentials;
         table = new SeatTable(env.counters());
         renewals = new Renewals(env, credentials);
+        survey = new Survey(env, table, audiences);
         roster.setOnUnheld(this::onUnheld);
         credentials.replacements.watch(this::onReplacedElsewhere);
     }

@@ -100,6 +100,13 @@ public final class Connection {
         }
     }
 
+    /** A client of 0.3.0 does not know the question. */
+    public void survey() {
+        if (playback().readsCompact()) {
+            send(new Reply.Survey());
+        }
+    }
+
     public void send(Reply reply) {
         server.replies().send(session, reply);
     }
@@ -200,6 +207,7 @@ public final class Connection {
                 case Request.Rest _ -> playback().endCover(nowNs);
                 case Request.WhoSpeaks _ -> tell(SeatAtHub::onWhoSpeaks);
                 case Request.Renew _ -> tell(SeatAtHub::onRenew);
+                case Request.Report report -> tell(atHub -> atHub.onReport(report.quality()));
                 case Request.Show show -> tell(atHub -> atHub.onShow(show.ticket()));
                 case Request.Proof _, Request.Leave _ -> {}
             }

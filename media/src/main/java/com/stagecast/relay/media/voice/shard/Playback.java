@@ -68,6 +68,10 @@ final class Playback extends Recipient {
         behind = ping.wantsSeat() ? NOBODY : server.nameOf(ping.other(), NOBODY);
     }
 
+    boolean readsCompact() {
+        return (repeats & Request.COMPACT) != 0;
+    }
+
     /** Counts a datagram against the listener's allowance, and says whether it was within it. */
     boolean spend(long nowNs) {
         if (ALLOWANCE.isSpent(spentUntilNs, nowNs)) {

@@ -1,4 +1,5 @@
 package com.stagecast.relay.media.voice.shard;
+import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.protocol.env.Address;
@@ -23,6 +24,8 @@ public interface SeatAtHub {
     void onRenew();
 
     void onWhoSpeaks();
+
+    void onReport(QualityReport report);
 
     void onShow(byte[] ticket);
 
