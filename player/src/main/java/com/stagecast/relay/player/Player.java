@@ -1,4 +1,5 @@
 package com.stagecast.relay.player;
+import com.stagecast.relay.sdk.listen.FrameUse;
 
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
@@ -235,6 +236,11 @@ public final class Player implements AutoCloseable {
         @Override
         public SoundStats sound() {
             return buffer.stats();
+        }
+
+        @Override
+        public FrameUse frameUse() {
+            return buffer.frameUse();
         }
 
         @Override

@@ -1,4 +1,5 @@
 package com.stagecast.relay.sdk;
+import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.SoundFigures;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,16 @@ abstract class Callbacks {
             } catch (Exception e) {
                 log("sound", e);
                 return null;
+            }
+        }
+
+        @Override
+        public FrameUse frameUse() {
+            try {
+                return application.frameUse();
+            } catch (Exception e) {
+                log("frameUse", e);
+                return FrameUse.KEPT;
             }
         }
 

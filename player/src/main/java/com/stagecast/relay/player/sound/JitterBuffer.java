@@ -1,4 +1,5 @@
 package com.stagecast.relay.player.sound;
+import com.stagecast.relay.sdk.listen.FrameUse;
 
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -21,6 +22,9 @@ public final class JitterBuffer {
     /** With the slack, it hides a failover on a near link. */
     private static final long RESERVE_NS = 50 * Timing.MS;
 
+    /** An encoder leaves its copies out between words, where a lost frame is hardly heard. */
+    private static final long FEC_MEMORY_NS = Timing.SECOND;
+
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final DeviceClock clock = new DeviceClock();
     private final Pcm pcm = new Pcm();
@@ -28,6 +32,8 @@ public final class JitterBuffer {
 
     private Playout playout = new Playout(RESERVE_NS);
     private @Nullable Frame last;
+    private long sinceCopyNs = FEC_MEMORY_NS;
+    private volatile FrameUse frameUse = FrameUse.PLAYED;
     private long madeUpSinceLastNs;
     private long recoveredSinceLastNs;
 
@@ -54,6 +60,8 @@ public final class JitterBuffer {
     /** Takes a listener's next frame. */
     public synchronized void offer(Frame frame, long nowNs) {
         dropExpired(nowNs);
+        sinceCopyNs = Decoder.copiedSamples(frame.payload()) > 0 ? 0 : sinceCopyNs + frame.durationUs() * 1000L;
+        frameUse = sinceCopyNs < FEC_MEMORY_NS ? FrameUse.PLAYED_WITH_FEC : FrameUse.PLAYED;
         long dueNs = playout.schedule(frame, nowNs);
         if (dueNs != Playout.MISSED) {
             long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - clock.lagNs() - SLACK_NS - 2 * Stretch.TOLERANCE_NS;
@@ -88,6 +96,11 @@ public final class JitterBuffer {
         waiting.clear();
         last = null;
         dropSound();
+    }
+
+    /** For the listener's events. */
+    public FrameUse frameUse() {
+        return frameUse;
     }
 
     public synchronized SoundStats stats() {

@@ -47,6 +47,9 @@ final class Gate {
     /** 100 ms, less a frame at each end of an outage. */
     private static final long BEYOND_ROUND_TRIP_NS = 60 * Timing.MS;
 
+    /** The frame behind a hole comes 20 ms after the lost one would have, and the copy may be 10 ms late. */
+    private static final long CLOSE_COPY_WAIT_NS = Repeats.CLOSE_LAG_NS - 10 * Timing.MS;
+
     private static final int FRAMES_TO_SHOW_JITTER = 25;
     private static final long USUAL_FRAME_MS = 20;
 
@@ -69,6 +72,7 @@ final class Gate {
     private long lossyUntilNs;
     private long copiesUntilNs; // while repeats come, a hole is waited out
     private long repairWaitNs; // for the datagram at hand
+    private long copiedByAgeNs; // of a frame, when the close copy of the one before it has come
     private long leftNs; // of the last new frame
     private @Nullable Frame last;
     private long lastPlayedNs;
@@ -274,7 +278,17 @@ final class Gate {
                 isInTime(frame, nowNs) ? frame.captureNs() + frame.lifeUs() * 1000L - SPARE_NS - nowNs : Long.MAX_VALUE;
         long silenceLeftNs = LONGEST_SILENCE_NS - (nowNs - lastPlayedNs);
         boolean endsHandoff = last != null && frame.grant() != last.grant() && silenceLeftNs > -HAND_OVER_NS;
-        return Math.min(playableNs, endsHandoff ? silenceLeftNs : patienceForHoleNs(frame, nowNs));
+        long usefulNs = Math.min(playableNs, patienceOfPlayerNs(frame, nowNs));
+        return Math.min(usefulNs, endsHandoff ? silenceLeftNs : patienceForHoleNs(frame, nowNs));
+    }
+
+    /** A player pays for each wait with seconds of added delay. So it waits for no answer where copies or FEC do nearly as well. */
+    private long patienceOfPlayerNs(Frame frame, long nowNs) {
+        if (repeats.use() != FrameUse.KEPT && nowNs < copiesUntilNs) {
+            return frame.captureNs() + copiedByAgeNs - nowNs;
+        }
+        boolean followsOneLost = frame.grant() == mark().grant() && frame.sequence() == mark().sequence() + 2;
+        return followsOneLost && repeats.use() == FrameUse.PLAYED_WITH_FEC ? 0 : Long.MAX_VALUE;
     }
 
     /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
@@ -330,7 +344,8 @@ final class Gate {
         }
         if (news && isFirst && !head.busy()) {
             leftNs = itsLeftNs;
-            repeats.onFrame(itsLeftNs, frame.durationUs(), from.clock.bestRttNs());
+            copiedByAgeNs = nowNs - frame.captureNs() + head.holdMs() * Timing.MS + CLOSE_COPY_WAIT_NS;
+            repeats.onFrame(itsLeftNs, head.holdMs() * Timing.MS, frame.durationUs(), from.clock.bestRttNs());
         }
         boolean canBeFilled =
                 (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !head.busy() && !mark().equals(Mark.NONE);

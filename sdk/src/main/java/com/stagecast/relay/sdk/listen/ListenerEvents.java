@@ -30,6 +30,11 @@ public interface ListenerEvents {
         return null;
     }
 
+    /** It is asked after each datagram of audio, so it must be quick. */
+    default FrameUse frameUse() {
+        return FrameUse.KEPT;
+    }
+
     /** Whether {@link #onSpeakerNamed} is wanted, which costs a question to the server for each speaker. It is asked once. */
     default boolean wantsSpeakerNames() {
         return false;

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ListenerMachine implements Machine {
     private final Env env;
+    private final ListenerEvents events;
     private final Gate gate;
     private final Lines lines;
     private final Status status;
@@ -56,6 +57,7 @@ public final class ListenerMachine implements Machine {
             ListenerEvents events,
             Consumer<Runnable> aside) {
         this.env = env;
+        this.events = events;
         gate = new Gate(env);
         lines = new Lines(gate);
         meter = new QualityMeter(gate, events);
@@ -215,6 +217,7 @@ public final class ListenerMachine implements Machine {
     private void onOpened(Line line, long nowNs) {
         line.onAudio(nowNs);
         status.tellOfSpeaker();
+        gate.repeats.setUse(events.frameUse());
         playback.play(nowNs);
         dueNs = navigator.isUsual(line, nowNs) ? Math.min(dueNs, line.heard.dueNs(nowNs)) : 0;
     }

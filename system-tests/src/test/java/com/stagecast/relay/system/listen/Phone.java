@@ -1,4 +1,6 @@
 package com.stagecast.relay.system.listen;
+import java.util.function.Supplier;
+import com.stagecast.relay.sdk.listen.FrameUse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +39,7 @@ final class Phone implements ListenerEvents {
     double burstPackets = 1;
     boolean offline;
     Consumer<Frame> onPlay = _ -> {};
+    Supplier<FrameUse> frameUse = () -> FrameUse.KEPT;
 
     long played;
     long missed;
@@ -135,6 +138,11 @@ final class Phone implements ListenerEvents {
     public void onState(ListenerState state, Cause cause) {
         states.add(state);
         causes.add(cause);
+    }
+
+    @Override
+    public FrameUse frameUse() {
+        return frameUse.get();
     }
 
     @Override
