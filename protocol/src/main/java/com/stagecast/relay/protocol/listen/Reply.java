@@ -124,7 +124,7 @@ public sealed interface Reply {
     }
 
     /**
-     * The room's newest grant, and whose it is.
+     * The grant of the room's newest frame, or a later one, and whose it is.
      *
      * @param participant empty if the floor is free
      * @param spreadMs over how long the room's listeners are to spread their questions at the next grant

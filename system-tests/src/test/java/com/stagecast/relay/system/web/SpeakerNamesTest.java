@@ -1,4 +1,5 @@
 package com.stagecast.relay.system.web;
+import com.stagecast.relay.protocol.wire.Timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +45,23 @@ class SpeakerNamesTest implements ListenerEvents {
         assertThat(named)
                 .hasSize(6)
                 .isEqualTo(grantsHeard.stream().map(grant -> grant + " cy").toList());
+    }
+
+    @Test
+    void aListenerWhoAsksOnlyAfterTheNextGrantIsStillToldWhomItHasHeard() {
+        var _ = studio.new App('A', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        String token = studio.cluster.token("fan", "final", Claims.Access.LISTENER);
+        phone.run(new ListenerMachine(phone, studio.cluster.relay(), token, ListenerOptions.DEFAULT, this));
+        // From its first frame on, nothing that it says gets through until the floor has moved on.
+        studio.lost = (from, _) -> from.equals(phone.address()) && !grantsHeard.isEmpty();
+        studio.cluster.world().runUntil(() -> !grantsHeard.isEmpty(), Timing.SECOND);
+
+        studio.cluster.ok(new Write.GrantFloor("final", "absent guest"));
+        studio.lost = (_, _) -> false;
+        studio.run(4000);
+
+        assertThat(named).containsExactly(grantsHeard.iterator().next() + " cy");
     }
 
     @Override

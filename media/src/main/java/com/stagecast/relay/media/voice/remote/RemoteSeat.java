@@ -184,7 +184,7 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     @Override
     public void onWhoSpeaks() {
         if (state() == State.SEATED || state() == State.STANDING_BY) {
-            Floor floor = server.seats().floorOf(audience.room);
+            Floor floor = audience.heardFloor != null ? audience.heardFloor : server.seats().floorOf(audience.room);
             send(new Reply.Speaker(floor.grant(), floor.speaker(), audience.users() / NAMES_PER_MS));
         }
     }

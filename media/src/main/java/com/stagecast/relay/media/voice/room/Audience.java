@@ -1,4 +1,5 @@
 package com.stagecast.relay.media.voice.room;
+import com.stagecast.relay.core.catalog.Floor;
 
 import com.stagecast.relay.media.stream.FeedStart;
 import com.stagecast.relay.media.stream.LaneMerge;
@@ -48,6 +49,9 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     /** The voices of its stage that its frames named last. */
     public List<String> talking = List.of();
+    /** The floor that its newest frame was spoken under, if this server has known it. The catalog forgets that at the next grant. */
+    public @Nullable Floor heardFloor;
+
     /** The survey asks each of its listeners once in this long on average. */
     public int surveyIntervalS;
 

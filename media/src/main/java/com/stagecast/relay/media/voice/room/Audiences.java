@@ -128,6 +128,7 @@ public final class Audiences implements FrameSink {
             long nowNs = env.nowNs();
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
+            noteFloor(audience, frame.grant());
             audience.offer(frame, nowNs);
             audience.wake(Math.min(audience.merge.dueNs(), nowNs + Schedule.GRACE_NS));
         }
@@ -167,5 +168,12 @@ public final class Audiences implements FrameSink {
         byRoom.remove(audience.room);
         rooms.set(byRoom.size());
         feed.drop(audience.room);
+    }
+
+    private void noteFloor(Audience audience, long grant) {
+        if (audience.heardFloor == null || grant > audience.heardFloor.grant()) {
+            Room room = mesh.catalog().room(audience.room);
+            audience.heardFloor = room != null && room.floor().grant() == grant ? room.floor() : null;
+        }
     }
 }
