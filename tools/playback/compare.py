@@ -129,7 +129,7 @@ def measure(studio: Studio, options: argparse.Namespace) -> None:
     channels = 1 + 2 * len(options.links)
     record = studio.start_sound_card(channels)
     studio.callback(stagecast, "down")
-    stagecast("up", "--cells", "1", "--voice-servers", "2")
+    stagecast("up", "--cells", "1", "--voice-servers", "2", "--recorders", "0")
     stagecast("room", "create", "final")
     stagecast("floor", "grant", "final", "caster")
     studio.start_speech()
