@@ -1,5 +1,4 @@
 package com.stagecast.relay.player;
-import com.stagecast.relay.sdk.listen.FrameUse;
 
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
@@ -10,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;

@@ -1,20 +1,20 @@
 package com.stagecast.relay.sdk;
-import com.stagecast.relay.sdk.listen.FrameUse;
-import com.stagecast.relay.sdk.listen.SoundFigures;
-import org.jspecify.annotations.Nullable;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.listen.SoundFigures;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between a client and its application, so that an exception in a callback costs that one event: a packet that

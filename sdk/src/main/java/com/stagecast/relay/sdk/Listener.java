@@ -1,8 +1,8 @@
 package com.stagecast.relay.sdk;
-import com.stagecast.relay.protocol.listen.QualityReport.Platform;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.QualityReport.Platform;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
@@ -106,7 +106,8 @@ public final class Listener implements AutoCloseable {
 
     private static ListenerMachine machine(
             ClientLoop<Current> host, Relay relay, String token, ListenerOptions options, ListenerEvents events) {
-        ListenerMachine machine = new ListenerMachine(host, relay, token, options, new Callbacks.OfListener(events), host::aside);
+        ListenerMachine machine =
+                new ListenerMachine(host, relay, token, options, new Callbacks.OfListener(events), host::aside);
         boolean isAndroid = "Dalvik".equals(System.getProperty("java.vm.name"));
         machine.setHost(isAndroid ? Platform.ANDROID : Platform.JVM, host::isTunnelled);
         return machine;

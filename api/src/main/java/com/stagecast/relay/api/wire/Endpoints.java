@@ -1,10 +1,10 @@
 package com.stagecast.relay.api.wire;
-import com.stagecast.relay.control.ops.RoomQuality;
 
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.RoomQuality;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import java.util.List;

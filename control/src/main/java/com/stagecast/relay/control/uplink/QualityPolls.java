@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.uplink;
 
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -9,6 +8,7 @@ import com.stagecast.relay.core.quality.QualitySum;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -97,7 +97,9 @@ final class QualityPolls {
     /** The registry repeats a question under its nonce, which starts nothing new. */
     private void start(QualityMessage question, Stream<Link> servers, Consumer<Poll> done) {
         if (open.size() < MAX_OPEN) {
-            open.putIfAbsent(question.nonce(), new Poll(question, servers.filter(Link::isUp).toList(), done));
+            open.putIfAbsent(
+                    question.nonce(),
+                    new Poll(question, servers.filter(Link::isUp).toList(), done));
         } else {
             env.counters().dropped("too_many_quality_questions").increment();
         }

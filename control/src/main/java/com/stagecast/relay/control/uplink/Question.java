@@ -1,11 +1,10 @@
 package com.stagecast.relay.control.uplink;
-import java.util.Optional;
-import com.stagecast.relay.core.quality.QualitySum;
-import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.core.quality.QualitySum;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -13,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -215,7 +215,8 @@ public sealed interface Question<R> {
             case Servers() -> out.u8(4);
             case Crowds(long after) -> out.u8(6).varint(after);
             case Quality(long room) -> out.u8(30).varint(room);
-            case OwnReport(long room, String participant, String server) -> out.u8(31).varint(room).text(participant).text(server);
+            case OwnReport(long room, String participant, String server) ->
+                out.u8(31).varint(room).text(participant).text(server);
             case Builds() -> out.u8(20);
             case Members() -> out.u8(21);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);

@@ -25,7 +25,8 @@ public sealed interface QualityMessage {
         return switch (this) {
             case AskSum(long _, long room) -> out.u8(1).varint(room);
             case Sum(long _, QualitySum sum) -> sum.write(out.u8(2));
-            case AskReport(long _, long room, String participant) -> out.u8(3).varint(room).text(participant);
+            case AskReport(long _, long room, String participant) ->
+                out.u8(3).varint(room).text(participant);
             case Report(long _, QualityReport report) -> report.write(out.u8(4));
         };
     }

@@ -83,11 +83,14 @@ public final class QualitySum {
     }
 
     public Writer write(Writer out) {
-        out.varint(unansweredWeight).list(byClient.entrySet(), (w, each) -> w.choice(each.getKey().platform)
-                .choice(each.getKey().transport)
-                .varint(each.getValue().reports)
-                .varint(each.getValue().weight)
-                .varint(each.getValue().poorWeight));
+        out.varint(unansweredWeight)
+                .list(
+                        byClient.entrySet(),
+                        (w, each) -> w.choice(each.getKey().platform)
+                                .choice(each.getKey().transport)
+                                .varint(each.getValue().reports)
+                                .varint(each.getValue().weight)
+                                .varint(each.getValue().poorWeight));
         Arrays.stream(histograms).flatMapToLong(Arrays::stream).forEach(out::varint);
         return out;
     }

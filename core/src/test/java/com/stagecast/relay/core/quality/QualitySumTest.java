@@ -38,6 +38,8 @@ class QualitySumTest {
         byte[] written = sum.write(new Writer()).toBytes();
 
         assertThat(new QualityMessage.Sum(1, sum).write().length()).isLessThan(Datagram.MAX_MESSAGE_BYTES);
-        assertThat(QualitySum.read(new Reader(written))).usingRecursiveComparison().isEqualTo(sum);
+        assertThat(QualitySum.read(new Reader(written)))
+                .usingRecursiveComparison()
+                .isEqualTo(sum);
     }
 }

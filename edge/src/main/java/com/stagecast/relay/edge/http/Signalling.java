@@ -200,8 +200,10 @@ public final class Signalling {
 
         @Override
         public void onSurvey() {
- if (resource != null) {resource.onSurvey();}
-}
+            if (resource != null) {
+                resource.onSurvey();
+            }
+        }
 
         @Override
         public void onChanged() {

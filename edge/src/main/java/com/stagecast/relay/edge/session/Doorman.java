@@ -39,8 +39,8 @@ public final class Doorman {
 
             @Override
             public void onSurvey() {
- client.onSurvey();
-}
+                client.onSurvey();
+            }
 
             @Override
             public void onChanged() {

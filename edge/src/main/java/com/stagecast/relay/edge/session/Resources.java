@@ -43,8 +43,10 @@ public final class Resources {
         }
 
         public void onSurvey() {
- if (follower != null) {follower.onSurvey();}
-}
+            if (follower != null) {
+                follower.onSurvey();
+            }
+        }
 
         public void onChanged() {
             if (follower != null) {

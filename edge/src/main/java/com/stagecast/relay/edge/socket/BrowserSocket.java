@@ -1,5 +1,4 @@
 package com.stagecast.relay.edge.socket;
-import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +8,7 @@ import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.door.Renewal;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBuf;

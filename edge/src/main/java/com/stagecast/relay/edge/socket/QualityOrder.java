@@ -14,7 +14,10 @@ final class QualityOrder {
     /** Null for any other order. */
     static @Nullable QualityReport parse(String order) {
         return FORM.matcher(order).matches()
-                ? QualityReport.of(Stream.of(order.split(" ")).skip(1).mapToInt(Integer::parseInt).toArray())
+                ? QualityReport.of(Stream.of(order.split(" "))
+                        .skip(1)
+                        .mapToInt(Integer::parseInt)
+                        .toArray())
                 : null;
     }
 }

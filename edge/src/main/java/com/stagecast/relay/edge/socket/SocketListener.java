@@ -146,8 +146,8 @@ final class SocketListener implements SeatEvents, Session {
 
     @Override
     public void onSurvey() {
- client.onSurvey();
-}
+        client.onSurvey();
+    }
 
     @Override
     public void onMove(boolean leaveCell) {

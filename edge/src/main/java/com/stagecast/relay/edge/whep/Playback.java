@@ -312,8 +312,8 @@ public final class Playback {
 
         @Override
         public void onSurvey() {
- client.onSurvey();
-}
+            client.onSurvey();
+        }
 
         @Override
         public void onMove(boolean leaveCell) {

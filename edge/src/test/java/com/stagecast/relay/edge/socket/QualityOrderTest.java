@@ -11,7 +11,8 @@ class QualityOrderTest {
     @Test
     void eightWholeNumbersAreAReport() {
         assertThat(QualityOrder.parse("quality 5 3 900 100 50 131 400 31"))
-                .isEqualTo(new QualityReport(QualityReport.Platform.BROWSER, QualityReport.Transport.WEBRTC, 900, 100, 50, 131, 400, 31));
+                .isEqualTo(new QualityReport(
+                        QualityReport.Platform.BROWSER, QualityReport.Transport.WEBRTC, 900, 100, 50, 131, 400, 31));
     }
 
     @ParameterizedTest

@@ -1,8 +1,8 @@
 package com.stagecast.relay.player.sound;
-import com.stagecast.relay.sdk.listen.FrameUse;
 
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.Playout;
 import java.util.ArrayDeque;
 import java.util.Deque;

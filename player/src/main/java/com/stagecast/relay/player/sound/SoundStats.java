@@ -1,4 +1,5 @@
 package com.stagecast.relay.player.sound;
+
 import com.stagecast.relay.sdk.listen.SoundFigures;
 
 /**

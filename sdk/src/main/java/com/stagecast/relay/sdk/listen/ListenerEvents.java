@@ -1,9 +1,9 @@
 package com.stagecast.relay.sdk.listen;
-import org.jspecify.annotations.Nullable;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a listener tells its application, on the thread that runs it. An exception from here is logged, and costs only that event. */
 public interface ListenerEvents {

@@ -1,7 +1,4 @@
 package com.stagecast.relay.sdk.listen;
-import java.util.function.Predicate;
-import com.stagecast.relay.protocol.listen.Request;
-import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -9,7 +6,9 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -19,6 +18,7 @@ import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

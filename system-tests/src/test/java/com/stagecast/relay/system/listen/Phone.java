@@ -1,6 +1,4 @@
 package com.stagecast.relay.system.listen;
-import java.util.function.Supplier;
-import com.stagecast.relay.sdk.listen.FrameUse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** A listener on a link of its own. It fails the test at once if a frame is played twice, out of order or late. */
 final class Phone implements ListenerEvents {

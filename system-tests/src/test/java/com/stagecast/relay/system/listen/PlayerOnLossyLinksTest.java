@@ -1,6 +1,4 @@
 package com.stagecast.relay.system.listen;
-import java.util.function.ToDoubleFunction;
-import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,8 @@ import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.system.listen.PlayingPhone.Radio;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
+import java.util.Random;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,8 @@ class PlayerOnLossyLinksTest {
     private final Show show = new Show(1, 3, 1);
 
     @ParameterizedTest(name = "round trip {0} ms, jitter {1} ms, {2}% lost in bursts of {3} ms")
-    @CsvSource({"40, 10, 5, 0, 125, 0.1", "40, 10, 4, 90, 140, 1.5", "160, 30, 5, 0, 195, 0.1", "160, 60, 4, 90, 230, 2"})
+    @CsvSource({"40, 10, 5, 0, 125, 0.1", "40, 10, 4, 90, 140, 1.5", "160, 30, 5, 0, 195, 0.1", "160, 60, 4, 90, 230, 2"
+    })
     void aLossyLinkCostsLittleDelayAndMostOfItsLossIsMended(
             int roundTripMs, int jitterMs, int lossPercent, int burstMs, double delayMs, double concealedPercent) {
         List<PlayingPhone> players = playOn(new Radio(roundTripMs, jitterMs, lossPercent, burstMs));
@@ -59,16 +60,20 @@ class PlayerOnLossyLinksTest {
         show.run(5000);
 
         assertThat(show.worstGapMs()).isLessThan(500);
-        assertThat(phones.stream().mapToLong(phone -> phone.missed).sum()).as("of 5,000 frames").isLessThan(50);
+        assertThat(phones.stream().mapToLong(phone -> phone.missed).sum())
+                .as("of 5,000 frames")
+                .isLessThan(50);
     }
 
     private static double mean(List<PlayingPhone> players, ToDoubleFunction<PlayingPhone> figure) {
- return players.stream().mapToDouble(figure).average().orElseThrow();
-}
+        return players.stream().mapToDouble(figure).average().orElseThrow();
+    }
 
     private List<PlayingPhone> playOn(Radio radio) {
         Random seeds = new Random(1);
-        List<PlayingPhone> players = show.seat(5, radio.roundTripMs()).stream().map(phone -> new PlayingPhone(show, phone, radio, WITH_FEC, seeds.nextLong())).toList();
+        List<PlayingPhone> players = show.seat(5, radio.roundTripMs()).stream()
+                .map(phone -> new PlayingPhone(show, phone, radio, WITH_FEC, seeds.nextLong()))
+                .toList();
         show.run(20_000);
         show.phones.forEach(Phone::startCounting);
         players.forEach(PlayingPhone::startCounting);
@@ -83,6 +88,9 @@ class PlayerOnLossyLinksTest {
         for (int i = 0; i < block.length; i++) {
             block[i] = (short) (8000 * Math.sin(2 * Math.PI * 4 * i / block.length));
         }
-        return IntStream.range(0, 10).mapToObj(_ -> encoder.encode(block)).toList().subList(2, 10);
+        return IntStream.range(0, 10)
+                .mapToObj(_ -> encoder.encode(block))
+                .toList()
+                .subList(2, 10);
     }
 }

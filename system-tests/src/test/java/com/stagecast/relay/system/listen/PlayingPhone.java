@@ -1,11 +1,11 @@
 package com.stagecast.relay.system.listen;
-import java.nio.ByteBuffer;
 
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.wire.Frame;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
@@ -36,12 +36,14 @@ final class PlayingPhone {
         this.radio = radio;
         bursts = new Random(seed);
         burstEndNs = show.world.nowNs();
-        phone.onPlay = frame -> buffer.offer(with(frame, packets.get((int) (frame.sequence() % packets.size()))), show.world.nowNs());
+        phone.onPlay = frame ->
+                buffer.offer(with(frame, packets.get((int) (frame.sequence() % packets.size()))), show.world.nowNs());
         phone.frameUse = buffer::frameUse;
         Show.Filter others = show.loses;
-        show.loses = (from, to, datagram) -> (from.equals(phone.process.address()) || to.equals(phone.process.address()))
-                ? loses(to.equals(phone.process.address()) ? 1 : 0)
-                : others.test(from, to, datagram);
+        show.loses =
+                (from, to, datagram) -> (from.equals(phone.process.address()) || to.equals(phone.process.address()))
+                        ? loses(to.equals(phone.process.address()) ? 1 : 0)
+                        : others.test(from, to, datagram);
         play();
     }
 
@@ -71,7 +73,17 @@ final class PlayingPhone {
 
     private Frame with(Frame frame, byte[] packet) {
         overstatedNs = ByteBuffer.wrap(frame.payload()).getLong(Long.BYTES) - frame.captureNs();
-        return new Frame(frame.grant(), frame.sequence(), frame.startsTake(), frame.mediaUs(), frame.durationUs(), frame.captureNs(), frame.lifeUs(), frame.lane(), frame.brokerEpoch(), packet);
+        return new Frame(
+                frame.grant(),
+                frame.sequence(),
+                frame.startsTake(),
+                frame.mediaUs(),
+                frame.durationUs(),
+                frame.captureNs(),
+                frame.lifeUs(),
+                frame.lane(),
+                frame.brokerEpoch(),
+                packet);
     }
 
     /** It also sets how long the datagram takes. */

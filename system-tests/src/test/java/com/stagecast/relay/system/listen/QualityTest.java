@@ -1,5 +1,4 @@
 package com.stagecast.relay.system.listen;
-import com.stagecast.relay.drill.rig.Scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -8,10 +7,11 @@ import static org.assertj.core.api.Assertions.within;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomQuality;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.listen.QualityReport.Platform;
 import com.stagecast.relay.protocol.listen.QualityReport.Transport;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,10 @@ class QualityTest {
         for (int room = 0; room < 10; room++) {
             RoomQuality quality = show.cluster.ok(new Read.GetQuality("side" + room));
             assertThat(quality.reports()).isGreaterThan(10);
-            assertThat(quality.measures()).as("of a silent room").extracting(RoomQuality.Spread::measure).containsExactly("join_ms");
+            assertThat(quality.measures())
+                    .as("of a silent room")
+                    .extracting(RoomQuality.Spread::measure)
+                    .containsExactly("join_ms");
             reports += quality.reports();
         }
         assertThat(reports).isBetween(40 * 60L, 50 * 60L);
@@ -138,11 +141,16 @@ class QualityTest {
             link(show, "fan1");
             show.run(3000);
         }
-        assertThat(quality(show).reports()).as("two listeners, each asked every 10 s").isBetween(9L, 15L);
+        assertThat(quality(show).reports())
+                .as("two listeners, each asked every 10 s")
+                .isBetween(9L, 15L);
     }
 
     private static Read.Finding link(Show show, String participant) {
-        Read.Finding last = show.cluster.ok(new Read.Diagnose(Show.ROOM, participant)).findings().getLast();
+        Read.Finding last = show.cluster
+                .ok(new Read.Diagnose(Show.ROOM, participant))
+                .findings()
+                .getLast();
         assertThat(last.step()).isEqualTo("link");
         return last;
     }
@@ -158,6 +166,9 @@ class QualityTest {
     }
 
     private static RoomQuality.Spread spread(RoomQuality quality, String measure) {
-        return quality.measures().stream().filter(each -> each.measure().equals(measure)).findFirst().orElseThrow();
+        return quality.measures().stream()
+                .filter(each -> each.measure().equals(measure))
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -1,8 +1,4 @@
 package com.stagecast.relay.system.speak;
-import com.stagecast.relay.control.ops.RoomInfo;
-import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.sdk.listen.ListenerMachine;
-import com.stagecast.relay.core.catalog.Tier;
 
 import static com.stagecast.relay.control.ops.Event.Type.SPEAKER_CONNECTED;
 import static com.stagecast.relay.control.ops.Event.Type.SPEAKER_LOST;
@@ -14,13 +10,17 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;

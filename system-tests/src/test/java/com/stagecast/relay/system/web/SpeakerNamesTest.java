@@ -1,11 +1,11 @@
 package com.stagecast.relay.system.web;
-import com.stagecast.relay.protocol.wire.Timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;

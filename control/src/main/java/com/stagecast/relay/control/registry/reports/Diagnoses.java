@@ -62,7 +62,10 @@ public final class Diagnoses {
         final Consumer<Read.Diagnosis> done;
         final Map<String, Long> quietNsByBroker = new HashMap<>();
         Read.@Nullable Assignment assignment;
-        @Nullable List<Finding> link;
+
+        @Nullable
+        List<Finding> link;
+
         CellSurvey.@Nullable Replies<List<Server>> servers;
 
         Case(Room room, long startedNs, CellView view, Consumer<Read.Diagnosis> done) {

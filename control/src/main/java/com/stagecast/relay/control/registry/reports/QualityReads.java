@@ -34,9 +34,11 @@ final class QualityReads {
     void ofRoom(Room room, Cells cells, long nowNs, Consumer<RoomQuality> done) {
         if (!reads.trySpend(nowNs)) {
             throw new RefusedException(
-                    Problem.OVERLOADED, "this member answers " + READS_PER_S + " reads of quality a second; ask less often");
+                    Problem.OVERLOADED,
+                    "this member answers " + READS_PER_S + " reads of quality a second; ask less often");
         }
-        cells.<Question.Quality.CellSum>ask(_ -> new Question.Quality(room.id()), replies -> done.accept(merge(replies)));
+        cells.<Question.Quality.CellSum>ask(
+                _ -> new Question.Quality(room.id()), replies -> done.accept(merge(replies)));
     }
 
     /** A diagnosis's last step. There is none if the listener does not report, since that is no fault in a stock player. */
@@ -53,9 +55,10 @@ final class QualityReads {
         String link = "Their client (" + word(report.platform()) + ", by " + word(report.transport())
                 + ") reports a round trip of " + report.roundTripMs() + " ms. ";
         if (report.delayMs() == 0) {
-            return link + (report.gapMs() == 0
-                    ? "It has had no speech in the last seconds."
-                    : "It has waited " + report.gapMs() + " ms for audio.");
+            return link
+                    + (report.gapMs() == 0
+                            ? "It has had no speech in the last seconds."
+                            : "It has waited " + report.gapMs() + " ms for audio.");
         }
         return link + "In the last seconds it lost " + report.lostPermille() / 10.0 + "% of the frames and concealed "
                 + report.concealedPermille() / 10.0 + "% of the sound. Its longest gap was " + report.gapMs()
@@ -67,8 +70,13 @@ final class QualityReads {
         replies.byCell().values().forEach(reply -> sum.add(reply.sum()));
         Tally all = sum.total();
         List<RoomQuality.OfClient> clients = new ArrayList<>();
-        sum.byClient().forEach((client, its) -> clients.add(new RoomQuality.OfClient(
-                client.platform(), client.transport(), its.reports(), percent(its.weight(), all.weight()), poor(its))));
+        sum.byClient()
+                .forEach((client, its) -> clients.add(new RoomQuality.OfClient(
+                        client.platform(),
+                        client.transport(),
+                        its.reports(),
+                        percent(its.weight(), all.weight()),
+                        poor(its))));
         List<RoomQuality.OfCell> cells = new ArrayList<>();
         SortedSet<String> silent = new TreeSet<>(replies.silentCells());
         replies.byCell().forEach((cell, reply) -> {
@@ -82,7 +90,10 @@ final class QualityReads {
                 all.reports(),
                 percent(all.weight(), all.weight() + sum.unansweredWeight()),
                 poor(all),
-                Stream.of(Measure.values()).filter(sum::has).map(measure -> spread(sum, measure)).toList(),
+                Stream.of(Measure.values())
+                        .filter(sum::has)
+                        .map(measure -> spread(sum, measure))
+                        .toList(),
                 clients,
                 cells,
                 List.copyOf(silent));

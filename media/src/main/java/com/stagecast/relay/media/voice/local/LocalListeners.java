@@ -1,5 +1,4 @@
 package com.stagecast.relay.media.voice.local;
-import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.media.roster.Claim;
@@ -16,6 +15,7 @@ import com.stagecast.relay.media.voice.seat.Seats;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;

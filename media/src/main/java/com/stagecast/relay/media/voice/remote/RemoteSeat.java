@@ -1,5 +1,4 @@
 package com.stagecast.relay.media.voice.remote;
-import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
@@ -13,6 +12,7 @@ import com.stagecast.relay.media.voice.shard.SeatAtHub;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Experience;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -184,7 +184,9 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     @Override
     public void onWhoSpeaks() {
         if (state() == State.SEATED || state() == State.STANDING_BY) {
-            Floor floor = audience.heardFloor != null ? audience.heardFloor : server.seats().floorOf(audience.room);
+            Floor floor = audience.heardFloor != null
+                    ? audience.heardFloor
+                    : server.seats().floorOf(audience.room);
             send(new Reply.Speaker(floor.grant(), floor.speaker(), audience.users() / NAMES_PER_MS));
         }
     }

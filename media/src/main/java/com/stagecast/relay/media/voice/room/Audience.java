@@ -1,6 +1,6 @@
 package com.stagecast.relay.media.voice.room;
-import com.stagecast.relay.core.catalog.Floor;
 
+import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.media.stream.FeedStart;
 import com.stagecast.relay.media.stream.LaneMerge;
 import com.stagecast.relay.media.voice.delivery.Broadcast;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.media.voice.room;
-import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Catalog;
 
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.protocol.env.Counter;

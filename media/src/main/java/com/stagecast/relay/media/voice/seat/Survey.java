@@ -1,19 +1,19 @@
 package com.stagecast.relay.media.voice.seat;
-import com.stagecast.relay.media.voice.room.Audiences;
 
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.core.quality.QualityMessage;
 import com.stagecast.relay.core.quality.QualitySum;
 import com.stagecast.relay.media.voice.room.Audience;
+import com.stagecast.relay.media.voice.room.Audiences;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
@@ -126,7 +126,9 @@ public final class Survey {
     /** Takes each visit of the {@link Round} to a seated listener. */
     void visit(Seat seat, long nowNs) {
         Audience room = seat.audience;
-        if (isHeld || room.surveyIntervalS == 0 || ++room.visitsSinceSurvey < room.surveyStride * room.surveyIntervalS) {
+        if (isHeld
+                || room.surveyIntervalS == 0
+                || ++room.visitsSinceSurvey < room.surveyStride * room.surveyIntervalS) {
             return;
         }
         room.visitsSinceSurvey = 0;
@@ -146,7 +148,11 @@ public final class Survey {
 
     /** Each room has a share of its own, so that a large one does not crowd out the small. */
     private void plan(Long2IntMap listenersByRoom) {
-        double wantedPerS = listenersByRoom.values().intStream().mapToDouble(each -> each / intervalS(each)).sum();
+        double wantedPerS = listenersByRoom
+                .values()
+                .intStream()
+                .mapToDouble(each -> each / intervalS(each))
+                .sum();
         double thinning = Math.max(1, wantedPerS / QUESTIONS_PER_S);
         for (Long2IntMap.Entry room : Long2IntMaps.fastIterable(listenersByRoom)) {
             Audience audience = audiences.find(room.getLongKey());
@@ -175,7 +181,8 @@ public final class Survey {
             throw new MalformedException("only a directory asks about quality");
         }
         switch (QualityMessage.read(in)) {
-            case QualityMessage.AskSum(long nonce, long room) -> from.send(new QualityMessage.Sum(nonce, sum(room)).write());
+            case QualityMessage.AskSum(long nonce, long room) ->
+                from.send(new QualityMessage.Sum(nonce, sum(room)).write());
             case QualityMessage.AskReport(long nonce, long room, String participant) -> {
                 QualityReport report = freshReport(table.find(room, participant));
                 if (report != null) {

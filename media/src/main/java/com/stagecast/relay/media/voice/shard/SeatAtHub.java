@@ -1,8 +1,8 @@
 package com.stagecast.relay.media.voice.shard;
-import com.stagecast.relay.protocol.listen.QualityReport;
 
 import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Request;
 
 /** What a connection tells its seat. Each call is mailed to the hub's thread, where the seat may have closed meanwhile. */
