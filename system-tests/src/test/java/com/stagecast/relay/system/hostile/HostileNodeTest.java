@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.hostile;
 
+import com.stagecast.relay.core.catalog.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -28,7 +29,9 @@ class HostileNodeTest {
             SimCluster cluster = SimCluster.start(Scale.of(1, 2, 10), seed);
             cluster.ok(new Write.CreateRoom("final"));
             if (role == Role.RECORDER) {
-                cluster.ok(new Write.PutNode(cluster.layout().addRecorder("cell-1")));
+                Node recorder = cluster.layout().addRecorder("cell-1");
+ cluster.ok(new Write.PutNode(recorder));
+ cluster.fleet().start(recorder);
             }
             cluster.ok(new Write.GrantFloor("final", "caster"));
             Mesh mesh = replace(cluster, cluster.nodes(role).getFirst(), role);
