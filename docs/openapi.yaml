@@ -31,6 +31,8 @@ paths:
                 region: { type: string, default: "", description: Where its speakers are. Brokers there are preferred. }
                 tier: { type: string, enum: [standard, main], default: standard, description: A main room is protected from the load of standard rooms. }
                 record: { type: boolean, default: false, description: Records the room from its start. }
+                empty_timeout_s: { type: integer, minimum: 0, maximum: 2592000, default: 0, description: "Ends the room when it has had no listener, no speaker and no event for this long. 0 means never." }
+                max_listeners: { type: integer, minimum: 0, maximum: 100000000, default: 0, description: "Exact within a cell. Joins that reach several cells at the same moment can exceed it. 0 means no limit." }
       responses:
         "201": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -753,6 +755,8 @@ components:
             pending: { type: boolean, description: "The barrier has yet to pass. After a grant, the last holder may still be heard." }
         cue_at_ms: { type: integer, description: "The Unix time at which a cued hand-off changes the floor, or 0." }
         recording: { type: integer, description: "The id of the recording that is running, or 0." }
+        empty_timeout_s: { type: integer }
+        max_listeners: { type: integer }
         slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
         stage: { type: array, items: { $ref: "#/components/schemas/StageVoice" }, description: "The voices, while the floor's speaker is `@stage`." }
 
@@ -833,6 +837,15 @@ components:
               participant: { type: string }
               grant: { type: integer }
               recording: { $ref: "#/components/schemas/Recording" }
+              totals:
+                description: Only in `room_ended`.
+                type: object
+                properties:
+                  peak_listeners: { type: integer }
+                  listener_seconds: { type: integer }
+                  bytes: { type: integer, description: "The audio that listeners got, without headers, as estimated from the room's bitrate." }
+                  complete: { type: boolean, description: "If false, part of the room's life was not seen, and the figures may be too low." }
+                  timed_out: { type: boolean, description: Whether `empty_timeout_s` ended the room. }
         next: { type: integer }
         missed: { $ref: "#/components/schemas/Missed" }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.api.wire;
 
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -55,6 +56,7 @@ public final class Json {
             .withConfigOverride(
                     CanaryState.class, type -> type.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET)))
             .withConfigOverride(RecordingInfo.class, Json::mayBeLeftOut)
+.withConfigOverride(RoomTotals.class, Json::mayBeLeftOut)
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, new AddressWriter())
                     .addDeserializer(Address.class, new AddressReader())

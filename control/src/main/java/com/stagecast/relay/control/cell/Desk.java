@@ -39,6 +39,7 @@ final class Desk {
     private final Committer committer;
     private final Lookout lookout;
     private final BooleanSupplier isFull;
+ private final Caps caps;
     private final Map<String, Account> accounts = new HashMap<>();
     private final Set<String> opening = new HashSet<>();
     private final Writer out = new Writer();
@@ -70,7 +71,8 @@ final class Desk {
         }
     }
 
-    Desk(Env env, Directory directory, CellSeats table, Committer committer, Lookout lookout, BooleanSupplier isFull) {
+    Desk(Env env, Directory directory, CellSeats table, Committer committer, Lookout lookout, Caps caps, BooleanSupplier isFull) {
+ this.caps = caps;
         this.env = env;
         this.directory = directory;
         this.table = table;
@@ -177,6 +179,10 @@ final class Desk {
         List<Seat.At> uncommitted = new ArrayList<>();
         for (Seat.Report report : batch.seats()) {
             Seat seat = report.seat();
+            if (caps.refuses(report)) {
+                verdicts.add(Verdict.FULL);
+                continue;
+            }
             if (report.highest() != 0 && !table.isDurable(seat.at(report.highest()))) {
                 long committed = directory.committedGeneration(seat);
                 if (committed == 0 && takesNewcomers == null) {

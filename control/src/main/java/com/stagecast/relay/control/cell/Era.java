@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.cell;
 
+import com.stagecast.relay.control.counts.CountLog;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.seating.CellSeats;
@@ -24,6 +25,8 @@ final class Era implements CellSeats.Watcher {
 
     final long id;
     final CellSeats table;
+ final CountLog counts;
+ final Caps caps;
     final PresenceLog presence = new PresenceLog();
 
     private final Mesh mesh;
@@ -49,13 +52,16 @@ final class Era implements CellSeats.Watcher {
         this.mesh = mesh;
         id = directory.era();
         table = new CellSeats(directory, this);
-        desk = new Desk(
+        counts = new CountLog(id);
+ caps = new Caps(mesh, table, context.env().nowNs());
+ desk = new Desk(
                 context.env(),
                 directory,
                 table,
                 committer,
                 lookout,
-                () -> Headroom.isFull(context, mesh.catalog(), stewardship, directory));
+                caps,
+ () -> Headroom.isFull(context, mesh.catalog(), stewardship, directory));
         upkeep = new Upkeep(
                 context.env().counters(),
                 directory,
@@ -77,6 +83,7 @@ final class Era implements CellSeats.Watcher {
     void onRound(boolean leads, boolean isCurrent, long nowNs) {
         upkeep.onRound(leads, nowNs);
         desk.onRound();
+ caps.setKnowsAllSeats(isCurrent);
         table.onRound();
         formerHolders
                 .onRound(nowNs, leads && isCurrent)
@@ -98,13 +105,19 @@ final class Era implements CellSeats.Watcher {
             replaced.flush();
             contested.flush();
         }
-        return Math.min(upkeep.onTick(nowNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
+        long countsNs = Math.min(counts.onTick(nowNs), caps.onTick(nowNs));
+ return Math.min(Math.min(upkeep.onTick(nowNs), countsNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
     }
 
     @Override
     public void onPresence(Seat.At session, boolean present) {
         presence.record(new PresenceLog.Event(
                 session.seat().room(), session.seat().participant(), session.generation(), present));
+    }
+
+    @Override
+    public void onCount(long room, int listed) {
+        counts.set(room, listed, caps.capOf(room) != 0);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package com.stagecast.relay.control.cell;
 
+import com.stagecast.relay.control.counts.CountLog;
+import com.stagecast.relay.control.counts.CountMessage;
+import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Duty;
@@ -70,7 +73,8 @@ public final class RoomServer implements Machine, CellRecords {
         lookout = new Lookout(context, mesh, server -> era == null ? null : era.table.lease(server));
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         mesh.on(Topic.DIRECTORY, this::onMessage);
-        mesh.histories().claim(log::historyStart);
+        mesh.on(Topic.COUNTS, this::onCounts);
+ mesh.histories().claim(log::historyStart);
         mesh.on(Topic.FOUNDING, (from, in) -> {
             if (from.role() == Role.REGISTRY) {
                 log.letFound(in.varint());
@@ -225,6 +229,29 @@ public final class RoomServer implements Machine, CellRecords {
                 era = new Era(context, mesh, directory, committer, lookout, stewardship);
             }
         });
+    }
+
+    private void onCounts(Link from, Reader in) {
+        if (from.role() != Role.REGISTRY) {
+            throw new MalformedException("only the registry exchanges counts");
+        }
+        CountMessage message = CountMessage.read(in);
+        Era own = ownEra();
+        if (own == null || !log.isLeader()) {
+            return;
+        }
+        switch (message) {
+            case CountMessage.Page page -> own.caps.onPage(page);
+            case CountMessage.Ask ask when ask.confirms() -> catchUp(() -> tellCounts(from, ask, unaccounted()));
+            case CountMessage.Ask ask -> tellCounts(from, ask, List.of());
+        }
+    }
+
+    /** A leader that may lack some listeners says nothing. */
+    private void tellCounts(Link to, CountMessage.Ask ask, List<String> unaccounted) {
+        if (era != null && isCurrent() && unaccounted.size() <= CountLog.MAX_UNACCOUNTED) {
+            era.counts.answer(to, ask, unaccounted, env.nowNs());
+        }
     }
 
     private void onMessage(Link from, Reader in) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param participant the speaker or the one removed, or empty
  * @param grant the room's grant after the event
  * @param recording only in {@link Type#RECORDING_FINISHED}
+ * @param totals only in {@link Type#ROOM_ENDED}
  */
 public record Event(
         long id,
@@ -18,9 +19,9 @@ public record Event(
         long roomId,
         String participant,
         long grant,
-        @Nullable RecordingInfo recording) {
+        @Nullable RecordingInfo recording, @Nullable RoomTotals totals) {
     public Event(long id, Type type, long atMs, String room, long roomId, String participant, long grant) {
-        this(id, type, atMs, room, roomId, participant, grant, null);
+        this(id, type, atMs, room, roomId, participant, grant, null, null);
     }
 
     /** These are stored, so the list grows only at its end. */

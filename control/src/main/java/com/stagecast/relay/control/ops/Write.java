@@ -26,10 +26,9 @@ public sealed interface Write<A> extends Request<A> {
      * @param region where its speakers are, or empty
      */
     record CreateRoom(
-            String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier, boolean record)
-            implements OfRoom {
+            String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier, boolean record, int emptyTimeoutS, int maxListeners) implements OfRoom {
         public CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier) {
-            this(room, cells, handoff, region, tier, false);
+            this(room, cells, handoff, region, tier, false, 0, 0);
         }
 
         public CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region) {
@@ -45,11 +44,15 @@ public sealed interface Write<A> extends Request<A> {
         }
 
         public CreateRoom withRecording(boolean records) {
-            return new CreateRoom(room, cells, handoff, region, tier, records);
+            return new CreateRoom(room, cells, handoff, region, tier, records, emptyTimeoutS, maxListeners);
+        }
+
+        public CreateRoom withLimits(int timeoutS, int mostListeners) {
+            return new CreateRoom(room, cells, handoff, region, tier, record, timeoutS, mostListeners);
         }
 
         public boolean hasOptions() {
-            return record;
+            return record || emptyTimeoutS != 0 || maxListeners != 0;
         }
     }
 

@@ -57,6 +57,9 @@ public final class CellSeats {
     public interface Watcher {
         void onPresence(Seat.At session, boolean present);
 
+        /** The number of a room's listed participants has changed. */
+        default void onCount(long room, int listed) {}
+
         void onReplaced(ServerLease loser, Seat.At winner);
 
         /** A later join has begun for a seat that this server claims. */
@@ -224,6 +227,7 @@ public final class CellSeats {
             remove(row);
         }
         listedByRoom.remove(roomId);
+ watcher.onCount(roomId, 0);
         inOrder.remove(roomId);
     }
 
@@ -310,6 +314,9 @@ public final class CellSeats {
         } else if (before != null && after == null) {
             unlist(seat);
             departures.add(row);
+        }
+        if ((before == null) != (after == null)) {
+            watcher.onCount(seat.room(), listedCount(seat.room()));
         }
         tellPresence(seat, row, before, after);
     }

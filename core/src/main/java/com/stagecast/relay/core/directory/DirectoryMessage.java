@@ -202,6 +202,6 @@ public sealed interface DirectoryMessage {
         int generations = Writer.varintBytes(report.seated())
                 + Writer.varintBytes(report.covered())
                 + Writer.varintBytes(report.joining());
-        return Math.max(bytesOf(report.seat()) - MAX_GENERATION_BYTES + generations, Verdict.MAX_BYTES);
+        return Math.max(bytesOf(report.seat()) - MAX_GENERATION_BYTES + generations + 1, Verdict.MAX_BYTES);
     }
 }

@@ -23,8 +23,13 @@ public record Seat(long room, String participant) {
      * @param seated of a session that its client has taken up, which ends all lower ones in the cell
      * @param covered of a standby that plays
      * @param joining of a join that may yet be refused or given up
+     * @param rejoins whether a joining device has shown its receipt
      */
-    public record Report(Seat seat, long seated, long covered, long joining) {
+    public record Report(Seat seat, long seated, long covered, long joining, boolean rejoins) {
+        public Report(Seat seat, long seated, long covered, long joining) {
+            this(seat, seated, covered, joining, false);
+        }
+
         public long highest() {
             return Math.max(seated, Math.max(covered, joining));
         }
@@ -35,12 +40,12 @@ public record Seat(long room, String participant) {
 
         public void write(Writer out) {
             seat.at(seated).write(out);
-            out.varint(covered).varint(joining);
+            out.varint(covered).varint(joining).bool(rejoins);
         }
 
         public static Report read(Reader in) {
             At seated = At.read(in);
-            return new Report(seated.seat(), seated.generation(), in.varint(), in.varint());
+            return new Report(seated.seat(), seated.generation(), in.varint(), in.varint(), in.bool());
         }
 
         private static boolean isBelow(long claimed, long generation) {

@@ -43,5 +43,7 @@ public enum Topic {
     /** A bridge's roll call of its cell's voice servers. */
     ROLL,
     /** Between a recorder and the registry. */
-    RECORDING
+    RECORDING,
+    /** Changes in the rooms' counts of listeners, both ways between a directory and the registry. */
+    COUNTS
 }

@@ -32,14 +32,16 @@ final class ClaimTable {
         long seated = 0;
         long covered = 0;
         long joining = 0;
+ boolean rejoins = false;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
-            switch (claim.kind) {
+            rejoins |= claim.kind == Claim.Kind.REJOIN;
+ switch (claim.kind) {
                 case SEATED -> seated = Math.max(seated, claim.generation);
                 case COVERED -> covered = Math.max(covered, claim.generation);
                 case FIRST_JOIN, REJOIN -> joining = Math.max(joining, claim.generation);
             }
         }
-        return new Seat.Report(seat, seated, covered, joining);
+        return new Seat.Report(seat, seated, covered, joining, rejoins);
     }
 
     /** How many seats are claimed. */

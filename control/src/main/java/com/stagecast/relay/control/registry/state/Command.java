@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
@@ -108,6 +109,12 @@ public sealed interface Command {
 
     /** A call that sets a stage. A new one is refused if a slot of its room has this many already. */
     record Staged(Call call, int mostPerSlot) implements Command {}
+    /** A call that ends a room, with the totals that the leader has for the room of this id. */
+    record Totalled(Call call, long room, RoomTotals totals) implements Command {}
+
+    /** Ends a room that has been empty for too long, unless a speaker has come. */
+    record EndEmpty(long room, long atMs, RoomTotals totals) implements Command {}
+
     /** Has one more recorder take a recording. */
     record AddRecorder(long recording, String recorder) implements Command {}
 
@@ -244,6 +251,11 @@ public sealed interface Command {
                 write(out.u8(160), call);
                 out.varint(most);
             }
+            case Totalled(Call call, long room, RoomTotals totals) -> {
+                write(out.u8(154), call);
+                totals.write(out.varint(room));
+            }
+            case EndEmpty(long room, long atMs, RoomTotals totals) -> totals.write(out.u8(155).varint(room).varint(atMs));
             case AddRecorder(long recording, String recorder) ->
                 out.u8(150).varint(recording).text(recorder);
             case HandIn(String recorder, Recording recording) ->
@@ -322,6 +334,8 @@ public sealed interface Command {
             case 93 -> new AgeKeys(in.varint());
             case 92 -> new PassRestore(in.varint());
             case 120 -> new Nominate(in.count(), in.varint(), in.text());
+            case 154 -> new Totalled(readInnerCall(in), in.varint(), RoomTotals.read(in));
+            case 155 -> new EndEmpty(in.varint(), in.varint(), RoomTotals.read(in));
             case 150 -> new AddRecorder(in.varint(), in.text());
             case 151 -> new HandIn(in.text(), Recording.read(in));
             case 152 -> new NameAssembler(in.varint(), in.varint(), in.text());

@@ -1,5 +1,8 @@
 package com.stagecast.relay.control.registry.state;
 
+import org.jspecify.annotations.Nullable;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
@@ -74,6 +77,13 @@ final class CommandRules {
             case Command.Regroup regroup -> regroup(regroup);
             case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
             case Command.Promote(long room, int most) -> state.rooms.promote(room, most);
+            case Command.Totalled totalled -> answer(totalled.call(), command);
+            case Command.EndEmpty(long id, long atMs, RoomTotals totals) -> {
+                Room room = state.catalog.room(id);
+                if (room != null && !state.speakers.hasAnyIn(room)) {
+                    end(new Write.EndRoom(room.name()), atMs, totals);
+                }
+            }
             case Command.AddRecorder(long id, String recorder) -> state.recordings.addRecorder(id, recorder);
             case Command.HandIn(String recorder, Recording recording) -> state.recordings.handIn(recorder, recording);
             case Command.NameAssembler(long id, long lastEdition, String recorder) ->
@@ -143,7 +153,7 @@ final class CommandRules {
                 case Write.CreateRoom w ->
                     new Result.RoomIs(state.rooms.create(w, form instanceof Command.Place place ? place : null, atMs));
                 case Write.EndRoom w ->
-                    new Result.RoomIs(state.checkpoints.onEnded(state.speakers.onEnded(state.rooms.end(w, atMs))));
+                    new Result.RoomIs(end(w, atMs, totalsFor(w, form)));
                 case Write.StartRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), true, atMs));
                 case Write.StopRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), false, atMs));
                 case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));
@@ -188,6 +198,19 @@ final class CommandRules {
             Answer.Failed<?> failed = e.toAnswer();
             return new Result.Refused(failed.problem(), failed.message());
         }
+    }
+
+    private Room end(Write.EndRoom write, long atMs, @Nullable RoomTotals totals) {
+        return state.checkpoints.onEnded(state.speakers.onEnded(state.rooms.end(write, atMs, totals)));
+    }
+
+    /** Older logs have none. A room that was made after the leader looked has not been seen. */
+    private @Nullable RoomTotals totalsFor(Write.EndRoom write, Command form) {
+        if (!(form instanceof Command.Totalled totalled)) {
+            return null;
+        }
+        Room room = state.catalog.room(write.room());
+        return room != null && room.id() == totalled.room() ? totalled.totals() : RoomTotals.UNSEEN;
     }
 
     private Result change(Runnable rule) {

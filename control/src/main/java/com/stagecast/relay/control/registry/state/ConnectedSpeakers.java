@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
@@ -55,6 +56,11 @@ public final class ConnectedSpeakers {
             next.add(rest.next());
         }
         return next;
+    }
+
+    /** A stage's mixers do not count. */
+ public boolean hasAnyIn(Room room) {
+ return page(room.id(), "", 2).stream().anyMatch(each -> !each.getKey().participant().equals(Names.STAGE));
     }
 
     public boolean has(Speaker speaker) {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
+import org.jspecify.annotations.Nullable;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
@@ -103,8 +105,11 @@ public final class EventLog {
                 recording.room(),
                 recording.roomId(),
                 "",
-                0,
-                recording));
+                0, recording, null));
+    }
+
+    void addEnd(long version, long atMs, Room room, @Nullable RoomTotals totals) {
+        add(new Event(lastId(version - 1) + 1, Event.Type.ROOM_ENDED, atMs, room.name(), room.id(), "", 0, null, totals));
     }
 
     void add(Event event) {
@@ -148,7 +153,10 @@ public final class EventLog {
     private static void write(Writer out, Event event) {
         out.varint(event.id()).choice(event.type()).varint(event.atMs()).text(event.room());
         out.varint(event.roomId()).text(event.participant()).varint(event.grant());
-        if (event.recording() != null) {
+        if (event.totals() != null) {
+ event.totals().write(out);
+ }
+ if (event.recording() != null) {
             RecordingInfo.write(out, event.recording());
         }
     }
@@ -164,6 +172,7 @@ public final class EventLog {
                 in.varint(),
                 in.text(),
                 in.varint(),
-                type == Event.Type.RECORDING_FINISHED ? RecordingInfo.read(in) : null);
+                type == Event.Type.RECORDING_FINISHED ? RecordingInfo.read(in) : null,
+ type == Event.Type.ROOM_ENDED && in.remaining() > 0 ? RoomTotals.read(in) : null);
     }
 }

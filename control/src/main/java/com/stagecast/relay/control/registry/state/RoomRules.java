@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.catalog.RoomOptions;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
@@ -78,7 +80,7 @@ public final class RoomRules {
                         .pickAsOldLogsDid(Lane.B, write.region(), catalog.slot(a))
                         .id();
         boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
-        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE).with(write.tier());
+        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE).with(write.tier()).with(new RoomOptions(0, write.emptyTimeoutS(), write.maxListeners()));
         List<String> recorders = write.record() ? recordings.recordersFor(room) : List.of();
         placement.count(room, 1);
         feed.publish(room);
@@ -101,7 +103,7 @@ public final class RoomRules {
         return room;
     }
 
-    Room end(Write.EndRoom write, long atMs) {
+    Room end(Write.EndRoom write, long atMs, @Nullable RoomTotals totals) {
         String name = write.room();
         Room room = require(name);
         if (write.expectedId() != Write.EndRoom.ANY_ID && write.expectedId() != room.id()) {
@@ -116,7 +118,8 @@ public final class RoomRules {
         room = recordings.stop(room, atMs);
         catalog.removedParticipants(room.id()).forEach(removed -> strays.keep(name, removed));
         feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
-        return announce(Event.Type.ROOM_ENDED, room.with(Floor.FREE), "", atMs);
+        events.addEnd(catalog.version(), atMs, room, totals);
+ return room.with(Floor.FREE);
     }
 
     Room assign(String name, List<String> cells, long atMs) {

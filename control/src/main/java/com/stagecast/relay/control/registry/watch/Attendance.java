@@ -184,6 +184,11 @@ public final class Attendance {
                 .orElse(0);
     }
 
+    /** The same for any audio that the holder sends, be it silence. */
+    public int sentKbitPerS(Room room) {
+        return reportsOfHolder(room).mapToInt(Census.Present::kbitPerS).max().orElse(0);
+    }
+
     /** The nodes that take in the holder's audio, the one on air first. There are none for a speaker with the SDK. */
     List<String> ingestNodes(Room room) {
         return reportsOfHolder(room)

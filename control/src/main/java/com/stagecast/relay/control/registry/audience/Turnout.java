@@ -1,0 +1,189 @@
+package com.stagecast.relay.control.registry.audience;
+
+import com.stagecast.relay.core.Allowance;
+import java.util.HashMap;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.control.counts.CountCopy;
+import com.stagecast.relay.control.counts.CountLog;
+import com.stagecast.relay.control.counts.CountMessage;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.core.mesh.Link;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.LongConsumer;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import java.util.Map;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.control.registry.watch.Rolls;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.control.ops.RoomTotals;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.TreeMap;
+/** Each room's listeners in all cells, now and so far. Every member follows the cells, so a new leader has the totals at hand. */
+public final class Turnout {
+    /** Rooms whose counts stand still have their bitrates looked at in turn. */
+    private static final int METERED_AT_ONCE = 2500;
+
+    private static final long METER_EVERY_NS = Timing.SECOND;
+
+    private final Env env;
+    private final Mesh mesh;
+    private final Catalog catalog;
+    private final Rolls rolls;
+    private final Map<String, CountCopy> byCell = new TreeMap<>();
+    private final Map<String, Allowance> questions = new HashMap<>();
+ private final Long2ObjectMap<Sum> byRoom = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Sum> attended = new Long2ObjectLinkedOpenHashMap<>();
+    /** The sums of the rooms that have a cap, for the cells. */
+    private final CountLog capped;
+
+    private LongConsumer onChange = _ -> {};
+    /** Rooms up to this id have lived through a time that this member did not see. */
+    private long unseenUpTo = Long.MAX_VALUE;
+
+    private boolean cellsChanged = true;
+    private long askAtNs;
+    private long meterAtNs;
+
+    private static final class Sum {
+        long listeners;
+        long peak;
+        double seconds;
+        double bytes;
+        long meteredNs;
+    }
+
+    public Turnout(Env env, Mesh mesh, Rolls rolls) {
+        this.env = env;
+        this.mesh = mesh;
+        this.catalog = mesh.catalog();
+        this.rolls = rolls;
+        capped = new CountLog(env.random().nextLong(1, Long.MAX_VALUE));
+        mesh.feed().watch(change -> {
+            cellsChanged |= change.touchesNodes();
+            if (change.entry() == null) {
+                byRoom.keySet().removeIf((long room) -> catalog.room(room) == null);
+            } else if (change.entry() instanceof Entry.Removal && change.before() != null) {
+                byRoom.remove(change.before().id());
+            }
+        });
+    }
+
+    /** Calls back with each room in which somebody has come or gone. */
+    void watch(LongConsumer watcher) {
+        onChange = watcher;
+    }
+
+    public void onMessage(Link from, Reader in, boolean leading) {
+        if (from.role() != Role.DIRECTORY) {
+            throw new MalformedException("only directories exchange counts");
+        }
+        CountCopy copy = byCell.get(from.cell());
+        switch (CountMessage.read(in)) {
+            case CountMessage.Ask ask when leading && mayAsk(from.cell()) -> capped.answer(from, ask, List.of(), env.nowNs());
+            case CountMessage.Page page when copy != null && page.unaccounted().stream().noneMatch(rolls::mayBeFed) -> {
+                copy.onPage(page);
+                askAtNs = 0;
+            }
+            default -> {}
+        }
+    }
+
+    /** With {@code confirms}, the cells prove their answers through their logs. */
+    public long onTick(long now, boolean leading, boolean confirms) {
+        if (cellsChanged) {
+            cellsChanged = false;
+            catalog.cells().forEach(cell -> byCell.computeIfAbsent(cell.name(), _ -> new CountCopy(catalog, now, this::add)));
+            askAtNs = 0;
+        }
+        if (now >= askAtNs) {
+            ask(now, leading, confirms);
+        }
+        if (unseenUpTo == Long.MAX_VALUE && catalog.hasCaughtUp()) {
+            unseenUpTo = catalog.version();
+        }
+        if (now >= meterAtNs) {
+            meterAtNs = now + METER_EVERY_NS;
+            for (int left = Math.min(METERED_AT_ONCE, attended.size()); left > 0; left--) {
+                meter(attended.firstLongKey(), attended.removeFirst(), 0);
+            }
+        }
+        return Math.min(askAtNs, capped.onTick(now));
+    }
+
+    public RoomTotals totalsOf(Room room, boolean timedOut) {
+        Sum sum = byRoom.getOrDefault(room.id(), new Sum());
+        meter(room.id(), sum, 0);
+        return new RoomTotals(sum.peak, Math.round(sum.seconds), Math.round(sum.bytes), room.id() > unseenUpTo && !missesACell(), timedOut);
+    }
+
+    boolean hasListeners(long room) {
+        return attended.containsKey(room);
+    }
+
+    boolean missesACell() {
+        return byCell.values().stream().anyMatch(CountCopy::hasLapsed);
+    }
+
+    /** Every cell has proved that the counts here have all changes from before this time. */
+    long confirmedNs() {
+        return catalog.cells().stream()
+                .map(cell -> byCell.get(cell.name()))
+                .mapToLong(copy -> copy == null ? 0 : copy.confirmedNs())
+                .min()
+                .orElse(0);
+    }
+
+    private void ask(long now, boolean leading, boolean confirms) {
+        askAtNs = Long.MAX_VALUE;
+        byCell.forEach((cell, copy) -> askAtNs = Math.min(askAtNs, copy.onTick(now, () -> directoryOf(cell), leading, confirms)));
+        byCell.entrySet().removeIf(each -> each.getValue().hasLapsed() && catalog.cell(each.getKey()) == null);
+        if (unseenUpTo != Long.MAX_VALUE && missesACell()) {
+            unseenUpTo = catalog.version();
+        }
+    }
+
+    /** A faulty cell must not keep the leader writing pages. */
+    private boolean mayAsk(String cell) {
+        return questions.computeIfAbsent(cell, _ -> new Allowance(CountLog.LEAST_INTERVAL_NS, Timing.SECOND)).trySpend(env.nowNs());
+    }
+
+    private List<Link> directoryOf(String cell) {
+        return mesh.links(Role.DIRECTORY).stream().filter(link -> link.cell().equals(cell)).toList();
+    }
+
+    private void add(long id, int change) {
+        Room room = catalog.room(id);
+        if (room == null) {
+            capped.set(id, 0, false);
+            return;
+        }
+        Sum sum = byRoom.computeIfAbsent(id, _ -> new Sum());
+        meter(id, sum, change);
+        if (room.options().maxListeners() != 0) {
+            capped.set(id, Math.clamp(sum.listeners, 0, Integer.MAX_VALUE), true);
+        }
+        onChange.accept(id);
+    }
+
+    /** Adds the time since the last call, and then changes the count. */
+    private void meter(long id, Sum sum, int change) {
+        Room room = catalog.room(id);
+        double seconds = (double) sum.listeners * (env.nowNs() - sum.meteredNs) / Timing.SECOND;
+        sum.seconds += seconds;
+        sum.bytes += room == null ? 0 : seconds * rolls.speakers.sentKbitPerS(room) * 1000 / Byte.SIZE;
+        sum.meteredNs = env.nowNs();
+        sum.listeners = Math.max(0, sum.listeners + change);
+        sum.peak = Math.max(sum.peak, sum.listeners);
+        if (room != null && sum.listeners > 0) {
+            attended.putAndMoveToLast(id, sum);
+        } else {
+            attended.remove(id);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# Timeouts, caps and totals from one feed of changed counts
+
+**Problem.** A backend that crashes leaves its rooms open for ever, nothing limits a room's listeners, and `room_ended` said nothing of what the room had been.
+All three need the registry to know each room's listeners. It could only ask: `Headcount` pages through every room that has any, and each page of 4,096 sorts all of a cell's rooms. That suits a console, but not a question each second with 28,000 rooms in use.
+
+## The feed
+
+A directory's leader keeps its counts in the order of their last changes. Every member of the registry asks once a second for those after the last that it has. An idle cell costs a member one question to each room server and one answer, whatever the number of rooms.
+The same two classes carry the sums of capped rooms back to the cells.
+
+Totals are kept in each member's memory, and not in the log. Logging them would add a command for each room in use every few seconds, as much as all hand-offs together. The price is that a leader which has restarted reports `complete: false`.
+
+## Ending a room
+
+The feed alone must not end a room, since a directory that has been replaced does not know it, and a copy may be a second old. So once a room's time is up, the leader's next questions ask each cell to prove its answer through its log.
+While no room is due, the feed writes to no log.
+
+Timers live only at the leader, in an agenda by due time. A new leader starts them all again. Keeping "empty since" in the log would make them exact across leaders, at the cost of two commands for each visit to an empty room.
+
+## The cap
+
+None of the losing options was built.
+
+| Option | Never exceeded? | Why not |
+|---|---|---|
+| Split the cap between the cells | yes | A room of 8 in 6 cells is spread over all 6, and its last listener is refused by five before it finds its seat. A dead cell takes its share along |
+| Each join asks the registry | yes | Joins would wait for a far region and stop with the registry. A directory takes a server's reports in order, so other rooms' joins would wait too |
+| Exact in each cell, and the registry tells the cells the sum | only in one cell | Chosen. A user who needs it exact names one cell |
+
+With the sum sent once a second, the cap would have failed the plainest use: a client that one cell refuses goes straight to the next, which has not heard yet. So changes of capped rooms are sent at once, at most every 50 ms.

@@ -1,0 +1,216 @@
+package com.stagecast.relay.system.cells;
+
+import java.util.ArrayList;
+import com.stagecast.relay.core.token.Claims;
+import java.util.List;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.RoomTotals;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.control.ops.StageVoice;
+import org.junit.jupiter.api.Test;
+import com.stagecast.relay.control.ops.Write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+class RoomLimitsTest {
+    private static final String LOUNGE = "lounge";
+
+    private final Show show = new Show(Scale.of(2, 3, 100), 1);
+    private final SimCluster cluster = show.cluster;
+
+    @Test
+    void aRoomEndsOnceItHasBeenEmptyForItsWholeTimeout() {
+        create(10, 0);
+        show.runFor(8 * SECOND);
+        Show.Fan fan = show.join(1, LOUNGE, "cell-2").getFirst();
+        show.runFor(30 * SECOND);
+        fan.leave();
+        show.runFor(8 * SECOND);
+        Show.Fan brief = show.join(1, LOUNGE, "cell-1").getFirst();
+        show.runFor(100 * MS);
+        brief.leave();
+
+        assertEndsAfter(10);
+        assertThat(totalsOf(LOUNGE)).matches(totals -> totals.timedOut() && totals.complete() && totals.peakListeners() == 1);
+        assertThat(isOpen(Show.ROOM)).isTrue();
+    }
+
+    @Test
+    void aConnectedSpeakerKeepsARoomOpen() {
+        create(5, 0);
+        SimProcess desk = cluster.client();
+        desk.run(new SpeakerMachine(desk, cluster.relay(), cluster.token("ann", LOUNGE, Claims.Access.SPEAKER), SpeakerOptions.DEFAULT, new SpeakerEvents() {}));
+        show.runFor(20 * SECOND);
+        desk.kill();
+        show.runFor(2 * SECOND);
+
+        assertEndsAfter(5);
+    }
+
+    @Test
+    void aStageWhoseVoicesHaveGoneKeepsNoRoomOpen() {
+        create(5, 0);
+        cluster.ok(new Write.SetStage(LOUNGE, List.of(new StageVoice("ann", 0, false)), Write.ANY_GRANT));
+
+        assertEndsAfter(5);
+    }
+
+    @Test
+    void noRoomEndsWhileACellThatHasSeatedAListenerIsCutOffFromTheRegistry() {
+        create(2, 0);
+        List<Node> directory = show.nodes(Role.DIRECTORY, "cell-2");
+        directory.forEach(member -> show.cut(member, show.nodes(Role.REGISTRY, "")));
+        Show.Fan fan = show.join(1, LOUNGE, "cell-2").getFirst();
+        show.runFor(20 * SECOND);
+        assertThat(fan.seat().cell()).isEqualTo("cell-2");
+        directory.forEach(member -> show.cut(member, List.of()));
+        show.runFor(10 * SECOND);
+        fan.leave();
+
+        assertEndsAfter(2);
+        assertThat(totalsOf(LOUNGE).complete()).isFalse();
+    }
+
+    @Test
+    void newLeadersEndNoRoomThatHasAListenerAndEndThoseThatHaveNone() {
+        create(1, 0);
+        Show.Fan fan = show.join(1, LOUNGE, "cell-1").getFirst();
+        cluster.ok(new Write.CreateRoom("unused").withLimits(10, 0));
+        show.runFor(3 * SECOND);
+        for (int round = 0; round < 3; round++) {
+            List<Node> leaders = List.of(show.leaders("cell-1").getFirst(), registryLeader());
+            leaders.forEach(cluster.fleet()::kill);
+            show.runFor(2 * SECOND);
+            leaders.forEach(cluster.fleet()::start);
+            show.runFor(3 * SECOND);
+        }
+        show.runFor(8 * SECOND);
+        assertThat(isOpen("unused")).isFalse();
+        fan.leave();
+
+        assertEndsAfter(1);
+    }
+
+    @Test
+    void totalsAddUpAllCellsAndSurviveTheLeader() {
+        List<Show.Fan> early = show.join(6, "cell-1");
+        show.runFor(20 * SECOND);
+        show.join(4, "cell-2");
+        show.runFor(10 * SECOND);
+        cluster.fleet().kill(registryLeader());
+        early.forEach(Show.Fan::leave);
+        show.runFor(20 * SECOND);
+
+        cluster.ok(new Write.EndRoom(Show.ROOM));
+
+        RoomTotals totals = totalsOf(Show.ROOM);
+        assertThat(totals).matches(each -> each.peakListeners() == 10 && each.complete() && !each.timedOut());
+        assertThat(totals.listenerSeconds()).isCloseTo(300, withinPercentage(3));
+        assertThat(totals.bytes()).isCloseTo(300 * 50 * 80, withinPercentage(5));
+    }
+
+    @Test
+    void totalsSayThatTheyAreIncompleteAfterTheWholeRegistryHasRestarted() {
+        show.seat(3, "cell-1");
+        show.nodes(Role.REGISTRY, "").forEach(cluster.fleet()::kill);
+        show.nodes(Role.REGISTRY, "").forEach(cluster.fleet()::start);
+        show.runFor(5 * SECOND);
+
+        cluster.ok(new Write.EndRoom(Show.ROOM));
+
+        assertThat(totalsOf(Show.ROOM)).matches(totals -> totals.peakListeners() == 3 && !totals.complete());
+    }
+
+    @Test
+    void aCrowdFillsARoomOfOneCellExactlyThroughFaultsAndTheNextGetsInWhenOneLeaves() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of("cell-1"), RoomInfo.Handoff.BARRIER, "").withLimits(0, 5));
+        List<Show.Fan> crowd = show.join(30, LOUNGE, "");
+        show.runFor(4 * SECOND);
+        List<Show.Fan> first = seated(crowd);
+        assertThat(first).hasSize(5);
+
+        cluster.fleet().kill(show.leaders("cell-1").getFirst());
+        cluster.fleet().kill(show.serverOf(first.getFirst()));
+        show.runFor(15 * SECOND);
+        assertThat(seated(crowd)).isEqualTo(first);
+
+        first.getLast().leave();
+        show.runFor(10 * SECOND);
+        assertThat(seated(crowd)).hasSize(5).doesNotContain(first.getLast());
+    }
+
+    @Test
+    void theCapHoldsAcrossCellsAndLetsTheListenersOfADeadCellMove() {
+        create(0, 5);
+        show.runFor(SECOND);
+        List<Show.Fan> fans = new ArrayList<>();
+        for (int i = 0; i < 12; i++) {
+            fans.addAll(show.join(1, LOUNGE, "cell-" + (1 + i % 2)));
+            show.runFor(200 * MS);
+        }
+        show.runFor(5 * SECOND);
+        assertThat(seated(fans)).isEqualTo(fans.subList(0, 5));
+
+        show.nodes("cell-2").forEach(cluster.fleet()::kill);
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(fans)).isEqualTo(fans.subList(0, 5));
+    }
+
+    @Test
+    void aLimitOutOfRangeIsRefusedByName() {
+        assertThat(cluster.call(new Write.CreateRoom(LOUNGE).withLimits(-1, 0))).asString().contains("INVALID", "empty_timeout_s");
+        assertThat(cluster.call(new Write.CreateRoom(LOUNGE).withLimits(0, -1))).asString().contains("INVALID", "max_listeners");
+        assertThat(isOpen(LOUNGE)).isFalse();
+    }
+
+    @Test
+    void manyRoomsEndAndThoseWithListenersStay() {
+        for (int i = 0; i < 600; i++) {
+            cluster.ok(new Write.CreateRoom("room-" + i).withLimits(5, 0));
+            show.join(i % 3 == 0 ? 1 : 0, "room-" + i, "cell-1");
+        }
+        cluster.fleet().kill(show.leaders("cell-1").getFirst());
+        show.runFor(15 * SECOND);
+
+        assertThat(cluster.ok(new Read.ListRooms("room", 1000)).rooms()).hasSize(200).allMatch(room -> Integer.parseInt(room.name().substring(5)) % 3 == 0);
+    }
+
+    private void create(int emptyTimeoutS, int maxListeners) {
+        cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(emptyTimeoutS, maxListeners));
+    }
+
+    private void assertEndsAfter(int seconds) {
+        show.runFor(seconds * SECOND - 100 * MS);
+        assertThat(isOpen(LOUNGE)).as("open just before its timeout").isTrue();
+        show.runFor(3 * SECOND);
+        assertThat(isOpen(LOUNGE)).as("open after its timeout").isFalse();
+    }
+
+    private boolean isOpen(String room) {
+        return cluster.ok(new Read.ListRooms("", 10)).rooms().stream().anyMatch(each -> each.name().equals(room));
+    }
+
+    private RoomTotals totalsOf(String room) {
+        return cluster.ok(new Read.ListEvents(room, 0, 100)).events().getLast().totals();
+    }
+
+    private Node registryLeader() {
+        return cluster.node(cluster.ok(new Read.GetCluster()).leader()).node();
+    }
+
+    private static List<Show.Fan> seated(List<Show.Fan> fans) {
+        return fans.stream().filter(fan -> fan.machine.state() == ListenerState.LISTENING).toList();
+    }
+}
