@@ -9,6 +9,7 @@ import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.assembly.Assembly;
 import com.stagecast.relay.recorder.piece.Pieces;
 import com.stagecast.relay.recorder.spool.Errands;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Jobs {
     /** Frames are still on their way at the stop, and the feed must be seen alive well past it. */
-    private static final long RUN_ON_MS = 1500;
+    private static final long RUN_ON_NS = 1500 * Timing.MS;
     /** Each may hold 8 MiB of a file. */
     private static final int ERRANDS_AT_ONCE = 8;
     /** Well within what the registry takes from one link. */
@@ -65,6 +66,7 @@ final class Jobs {
 
         RecorderMessage.@Nullable Assembled assembled;
         boolean isBusy;
+        long runsUntilNs = Long.MAX_VALUE;
         long retryAtNs;
         long repeatAtNs;
 
@@ -126,7 +128,7 @@ final class Jobs {
             // A restore can bring back, as running, one that had stopped.
             job.step = listed.isStopped() || job.isBusy ? job.step : Step.RECORDING;
         } else if (!job.recording.isStopped() && catalog.hasCaughtUp() && job.recording.id() <= catalog.version()) {
-            job.recording = job.recording.stoppedAt(mesh.clock().nowMs());
+            job.recording = job.recording.stoppedAt(mesh.clock().nowMs(), false);
         }
         if (job.step == Step.RECORDING) {
             record(job);
@@ -137,7 +139,9 @@ final class Jobs {
     }
 
     private void record(Job job) {
-        if (job.recording.isStopped() && mesh.clock().nowMs() >= job.recording.stoppedAtMs() + RUN_ON_MS) {
+        job.runsUntilNs =
+                job.recording.isStopped() ? Math.min(job.runsUntilNs, env.nowNs() + RUN_ON_NS) : Long.MAX_VALUE;
+        if (env.nowNs() >= job.runsUntilNs) {
             if (job.tape != null) {
                 tapes.stop(job.tape);
                 job.tape = null;

@@ -3,7 +3,9 @@ package com.stagecast.relay.recorder;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.spool.Spool;
@@ -14,6 +16,9 @@ final class Tape {
     private static final long LONGEST_BLINK_MS = 500;
 
     private static final long NOTE_WATCH_EVERY_MS = 400;
+    /** The most by which two paths may date one moment differently. */
+    private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
+
     private static final long NEVER = 0;
 
     private final Spool spool;
@@ -25,6 +30,8 @@ final class Tape {
     private long notedGrant;
     private long watchedSinceMs = NEVER;
     private long watchedUntilMs;
+    private Mark take = Mark.NONE;
+    private long takeCapturedNs;
     private long grant;
     private long highest;
     /** Bit n is set if the frame n before the highest is noted. */
@@ -39,7 +46,7 @@ final class Tape {
 
     /** Frames are noted as they come, late ones too. Only the assembly puts them in order, so none is given up for lost. */
     void onFrame(FrameBuffer frame, long capturedAtUs) {
-        if (!isSecondCopy(frame)) {
+        if (!isOfReplacedSource(frame) && !isSecondCopy(frame)) {
             add(Note.writeAudio(note.clear(), frame, capturedAtUs));
         }
     }
@@ -65,6 +72,10 @@ final class Tape {
         }
     }
 
+    void onClockSetBack(long byMs) {
+        add(Note.writeSetback(note.clear(), byMs));
+    }
+
     void noteWatch() {
         if (watchedSinceMs != NEVER && add(Note.writeWatch(note.clear(), watchedSinceMs, watchedUntilMs))) {
             watchedSinceMs = watchedUntilMs;
@@ -76,6 +87,18 @@ final class Tape {
         boolean isKept = spool.add(recording, written);
         watchedSinceMs = isKept ? watchedSinceMs : NEVER;
         return isKept;
+    }
+
+    /** Two sources that each reach one broker are both on the lanes. Listeners hear the later, and the file must not have that time twice. */
+    private boolean isOfReplacedSource(FrameBuffer frame) {
+        if (!frame.isAfter(take.grant(), take.sequence())) {
+            return frame.captureNs() > takeCapturedNs + DATING_ERROR_NS;
+        }
+        if (frame.startsTake()) {
+            take = Mark.of(frame);
+            takeCapturedNs = frame.captureNs();
+        }
+        return false;
     }
 
     /** It only saves space, so it says no when in doubt. */

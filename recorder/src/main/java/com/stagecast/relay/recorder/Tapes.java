@@ -18,6 +18,8 @@ import java.util.Objects;
 /** The {@link Tape}s that are running, and the feeds of their rooms. A room has two for a moment if it is stopped and started again. */
 final class Tapes implements FrameSink {
     private static final long LOOK_EVERY_NS = 100 * Timing.MS;
+    /** A bridge's answer that has waited puts the cluster's clock back by less. */
+    private static final long CLOCK_JITTER_MS = 1000;
 
     private final Env env;
     private final Mesh mesh;
@@ -42,12 +44,12 @@ final class Tapes implements FrameSink {
     }
 
     Tape start(Recording recording, Room room) {
+        setClock();
         if (byRoom.putIfAbsent(room.id(), new ArrayList<>()) == null) {
             feed.want(room.id());
         }
         Tape tape = new Tape(spool, recording, room);
         tapesOf(room.id()).add(tape);
-        setClock();
         return tape;
     }
 
@@ -101,7 +103,12 @@ final class Tapes implements FrameSink {
     }
 
     private void setClock() {
+        long beforeUs = clockOffsetUs;
         clockOffsetUs = 1000 * (mesh.clock().nowMs() - env.nowNs() / Timing.MS);
+        long setbackMs = (beforeUs - clockOffsetUs) / 1000;
+        if (setbackMs > CLOCK_JITTER_MS) {
+            byRoom.values().forEach(tapes -> tapes.forEach(tape -> tape.onClockSetBack(setbackMs)));
+        }
     }
 
     private List<Tape> tapesOf(long room) {

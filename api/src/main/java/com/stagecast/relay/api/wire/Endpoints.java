@@ -30,7 +30,11 @@ public final class Endpoints {
                             "tier",
                             "standard",
                             "record",
-                            false, "empty_timeout_s", 0, "max_listeners", 0)),
+                            false,
+                            "empty_timeout_s",
+                            0,
+                            "max_listeners",
+                            0)),
             Endpoint.of("GET /v1/rooms", Read.ListRooms.class, Read.RoomPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}", Read.GetRoom.class, RoomInfo.class),

@@ -1,6 +1,5 @@
 package com.stagecast.relay.api.wire;
 
-import com.stagecast.relay.control.ops.RoomTotals;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -25,6 +24,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.env.Address;
@@ -56,7 +56,7 @@ public final class Json {
             .withConfigOverride(
                     CanaryState.class, type -> type.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET)))
             .withConfigOverride(RecordingInfo.class, Json::mayBeLeftOut)
-.withConfigOverride(RoomTotals.class, Json::mayBeLeftOut)
+            .withConfigOverride(RoomTotals.class, Json::mayBeLeftOut)
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, new AddressWriter())
                     .addDeserializer(Address.class, new AddressReader())

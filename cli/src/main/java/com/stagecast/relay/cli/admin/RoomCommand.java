@@ -50,11 +50,28 @@ public final class RoomCommand {
                                     "standard (the default), or main to protect it from other rooms' load from the start.")
                     Tier tier,
             @Option(names = "--record", description = "Record it from the start.") boolean record,
- @Option(names = "--empty-timeout-s", defaultValue = "0", paramLabel = "S", description = "End it when it has had no listener and no speaker for this long.") int emptyTimeoutS,
- @Option(names = "--max-listeners", defaultValue = "0", paramLabel = "N", description = "Refuse listeners beyond this many.") int maxListeners)
+            @Option(
+                            names = "--empty-timeout-s",
+                            defaultValue = "0",
+                            paramLabel = "S",
+                            description = "End it when it has had no listener and no speaker for this long.")
+                    int emptyTimeoutS,
+            @Option(
+                            names = "--max-listeners",
+                            defaultValue = "0",
+                            paramLabel = "N",
+                            description = "Refuse listeners beyond this many.")
+                    int maxListeners)
             throws IOException {
         api.run(new Write.CreateRoom(
-                room, Objects.requireNonNullElse(cells, List.of()), handoff, region, tier, record, emptyTimeoutS, maxListeners));
+                room,
+                Objects.requireNonNullElse(cells, List.of()),
+                handoff,
+                region,
+                tier,
+                record,
+                emptyTimeoutS,
+                maxListeners));
     }
 
     @Command(description = "List every room.")

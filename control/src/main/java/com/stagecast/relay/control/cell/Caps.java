@@ -1,13 +1,13 @@
 package com.stagecast.relay.control.cell;
 
-import com.stagecast.relay.core.directory.Seat;
-import com.stagecast.relay.control.seating.CellSeats;
 import com.stagecast.relay.control.counts.CountCopy;
 import com.stagecast.relay.control.counts.CountMessage;
-import com.stagecast.relay.core.directory.Generations;
+import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.core.catalog.Room;
+
 /** Keeps rooms within their {@code max_listeners}. This cell's count is exact, and the registry says, a moment later, what all cells have. */
 final class Caps {
     private final Mesh mesh;
@@ -25,7 +25,11 @@ final class Caps {
     boolean refuses(Seat.Report report) {
         long room = report.seat().room();
         int cap = capOf(room);
-        if (cap == 0 || report.joining() == 0 || report.seated() != 0 || report.covered() != 0 || table.listed(report.seat()) != null) {
+        if (cap == 0
+                || report.joining() == 0
+                || report.seated() != 0
+                || report.covered() != 0
+                || table.listed(report.seat()) != null) {
             return false;
         }
         return table.listedCount(room) >= cap

@@ -39,7 +39,7 @@ final class Desk {
     private final Committer committer;
     private final Lookout lookout;
     private final BooleanSupplier isFull;
- private final Caps caps;
+    private final Caps caps;
     private final Map<String, Account> accounts = new HashMap<>();
     private final Set<String> opening = new HashSet<>();
     private final Writer out = new Writer();
@@ -71,8 +71,15 @@ final class Desk {
         }
     }
 
-    Desk(Env env, Directory directory, CellSeats table, Committer committer, Lookout lookout, Caps caps, BooleanSupplier isFull) {
- this.caps = caps;
+    Desk(
+            Env env,
+            Directory directory,
+            CellSeats table,
+            Committer committer,
+            Lookout lookout,
+            Caps caps,
+            BooleanSupplier isFull) {
+        this.caps = caps;
         this.env = env;
         this.directory = directory;
         this.table = table;

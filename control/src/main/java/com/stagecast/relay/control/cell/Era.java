@@ -25,8 +25,8 @@ final class Era implements CellSeats.Watcher {
 
     final long id;
     final CellSeats table;
- final CountLog counts;
- final Caps caps;
+    final CountLog counts;
+    final Caps caps;
     final PresenceLog presence = new PresenceLog();
 
     private final Mesh mesh;
@@ -53,15 +53,15 @@ final class Era implements CellSeats.Watcher {
         id = directory.era();
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
- caps = new Caps(mesh, table, context.env().nowNs());
- desk = new Desk(
+        caps = new Caps(mesh, table, context.env().nowNs());
+        desk = new Desk(
                 context.env(),
                 directory,
                 table,
                 committer,
                 lookout,
                 caps,
- () -> Headroom.isFull(context, mesh.catalog(), stewardship, directory));
+                () -> Headroom.isFull(context, mesh.catalog(), stewardship, directory));
         upkeep = new Upkeep(
                 context.env().counters(),
                 directory,
@@ -83,7 +83,7 @@ final class Era implements CellSeats.Watcher {
     void onRound(boolean leads, boolean isCurrent, long nowNs) {
         upkeep.onRound(leads, nowNs);
         desk.onRound();
- caps.setKnowsAllSeats(isCurrent);
+        caps.setKnowsAllSeats(isCurrent);
         table.onRound();
         formerHolders
                 .onRound(nowNs, leads && isCurrent)
@@ -106,7 +106,7 @@ final class Era implements CellSeats.Watcher {
             contested.flush();
         }
         long countsNs = Math.min(counts.onTick(nowNs), caps.onTick(nowNs));
- return Math.min(Math.min(upkeep.onTick(nowNs), countsNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
+        return Math.min(Math.min(upkeep.onTick(nowNs), countsNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
     }
 
     @Override

@@ -2,7 +2,6 @@ package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.counts.CountLog;
 import com.stagecast.relay.control.counts.CountMessage;
-import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Duty;
@@ -14,6 +13,7 @@ import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
@@ -74,7 +74,7 @@ public final class RoomServer implements Machine, CellRecords {
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         mesh.on(Topic.DIRECTORY, this::onMessage);
         mesh.on(Topic.COUNTS, this::onCounts);
- mesh.histories().claim(log::historyStart);
+        mesh.histories().claim(log::historyStart);
         mesh.on(Topic.FOUNDING, (from, in) -> {
             if (from.role() == Role.REGISTRY) {
                 log.letFound(in.varint());

@@ -1,15 +1,16 @@
 package com.stagecast.relay.control.counts;
 
-import java.util.Arrays;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.mesh.Link;
-import java.util.List;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
-import com.stagecast.relay.protocol.wire.Timing;
+
 /** Follows a {@link CountLog} of another node. A copy that has not caught up for a while lapses: it empties itself, and starts over. */
 public final class CountCopy {
     /** Outlasts the election of a new leader, and the reports that it waits for. */
@@ -66,7 +67,8 @@ public final class CountCopy {
             }
             askedNs = nowNs;
             askAtNs = nowNs + ASK_EVERY_NS;
-            sources.get().forEach(link -> link.send(new CountMessage.Ask(epoch, since, nowNs, stands, confirms).write()));
+            sources.get()
+                    .forEach(link -> link.send(new CountMessage.Ask(epoch, since, nowNs, stands, confirms).write()));
         }
         return askAtNs;
     }
@@ -76,7 +78,9 @@ public final class CountCopy {
         if (page.epoch() != epoch && page.from() == 0) {
             startOver(page.epoch(), page.newest());
         }
-        if (page.epoch() != epoch || page.from() > since || page.to() < since
+        if (page.epoch() != epoch
+                || page.from() > since
+                || page.to() < since
                 || page.counts().stream().anyMatch(count -> count.room() > catalog.version())) {
             return;
         }

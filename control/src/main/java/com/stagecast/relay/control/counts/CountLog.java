@@ -1,20 +1,21 @@
 package com.stagecast.relay.control.counts;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import com.stagecast.relay.core.mesh.Link;
-import java.util.LinkedHashMap;
-import java.util.List;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.TreeMap;
+
 /** Each room's count, in the order of their last changes. {@link CountCopy} follows it from another node. */
 public final class CountLog {
     /** With so many names, a page of the longest ids still fits a datagram. */
@@ -54,7 +55,12 @@ public final class CountLog {
     /** The caller has done what the question's {@code confirms} asks for. */
     public void answer(Link to, CountMessage.Ask ask, List<String> unaccounted, long nowNs) {
         number(nowNs);
-        long sentTo = send(to, ask.epoch() == epoch ? Math.min(ask.since(), newest) : 0, ask.askedNs(), ask.confirms(), unaccounted);
+        long sentTo = send(
+                to,
+                ask.epoch() == epoch ? Math.min(ask.since(), newest) : 0,
+                ask.askedNs(),
+                ask.confirms(),
+                unaccounted);
         if (ask.stands()) {
             standing.put(to, new Standing(sentTo, nowNs + CountCopy.LAPSES_AFTER_NS));
         }
@@ -69,7 +75,8 @@ public final class CountLog {
             isUrgent = false;
             pushAtNs = nowNs + LEAST_INTERVAL_NS;
             number(nowNs);
-            standing.replaceAll((link, each) -> new Standing(send(link, each.sentTo, 0, false, List.of()), each.untilNs));
+            standing.replaceAll(
+                    (link, each) -> new Standing(send(link, each.sentTo, 0, false, List.of()), each.untilNs));
         } else if (unnumbered.size() > ROWS_PER_PAGE) {
             number(nowNs); // or with nobody asking, ended rooms would never be forgotten
         }
@@ -77,7 +84,8 @@ public final class CountLog {
     }
 
     private long send(Link to, long since, long askedNs, boolean isConfirmed, List<String> unaccounted) {
-        Iterator<Map.Entry<Long, CountMessage.Count>> rest = bySerial.tailMap(since, false).entrySet().iterator();
+        Iterator<Map.Entry<Long, CountMessage.Count>> rest =
+                bySerial.tailMap(since, false).entrySet().iterator();
         long last = since;
         for (int page = 0; page == 0 || (page < PAGES_AT_ONCE && rest.hasNext()); page++) {
             long from = last;
@@ -88,7 +96,9 @@ public final class CountLog {
                 last = row.getKey();
             }
             last = rest.hasNext() ? last : newest;
-            to.send(new CountMessage.Page(epoch, from, last, newest, forgotten, askedNs, isConfirmed, unaccounted, counts).write());
+            to.send(new CountMessage.Page(
+                            epoch, from, last, newest, forgotten, askedNs, isConfirmed, unaccounted, counts)
+                    .write());
         }
         return last;
     }

@@ -1,10 +1,11 @@
 package com.stagecast.relay.control.counts;
 
-import java.util.List;
+import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
 /** The messages of {@link Topic#COUNTS}. An epoch names one {@link CountLog}, whose changes have rising serial numbers. */
 public sealed interface CountMessage {
     /**
@@ -22,19 +23,37 @@ public sealed interface CountMessage {
      * @param askedNs as in the question, or 0 if it is sent unasked
      * @param unaccounted in a confirmed answer, the servers that must be dead for it to be true
      */
-    record Page(long epoch, long from, long to, long newest, long forgotten, long askedNs, boolean isConfirmed,
-            List<String> unaccounted, List<Count> counts) implements CountMessage {}
+    record Page(
+            long epoch,
+            long from,
+            long to,
+            long newest,
+            long forgotten,
+            long askedNs,
+            boolean isConfirmed,
+            List<String> unaccounted,
+            List<Count> counts)
+            implements CountMessage {}
 
     record Count(long room, int listeners) {}
 
     default Writer write() {
         Writer out = new Writer().choice(Topic.COUNTS);
         return switch (this) {
-            case Ask ask -> out.u8(1).varint(ask.epoch).varint(ask.since).varint(ask.askedNs).bool(ask.stands).bool(ask.confirms);
+            case Ask ask ->
+                out.u8(1)
+                        .varint(ask.epoch)
+                        .varint(ask.since)
+                        .varint(ask.askedNs)
+                        .bool(ask.stands)
+                        .bool(ask.confirms);
             case Page page -> {
                 out.u8(2).varint(page.epoch).varint(page.from).varint(page.to).varint(page.newest);
                 out.varint(page.forgotten).varint(page.askedNs).bool(page.isConfirmed);
-                yield out.list(page.unaccounted, Writer::text).list(page.counts, (row, count) -> row.varint(count.room).varint(count.listeners));
+                yield out.list(page.unaccounted, Writer::text)
+                        .list(
+                                page.counts,
+                                (row, count) -> row.varint(count.room).varint(count.listeners));
             }
         };
     }
@@ -42,8 +61,17 @@ public sealed interface CountMessage {
     static CountMessage read(Reader in) {
         return switch (in.u8()) {
             case 1 -> new Ask(in.varint(), in.varint(), in.varint(), in.bool(), in.bool());
-            case 2 -> new Page(in.varint(), in.varint(), in.varint(), in.varint(), in.varint(), in.varint(), in.bool(),
-                    in.list(Reader::text), in.list(row -> new Count(row.varint(), row.count())));
+            case 2 ->
+                new Page(
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.bool(),
+                        in.list(Reader::text),
+                        in.list(row -> new Count(row.varint(), row.count())));
             default -> throw new MalformedException("unknown message about counts");
         };
     }

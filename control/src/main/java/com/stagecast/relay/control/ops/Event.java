@@ -19,7 +19,8 @@ public record Event(
         long roomId,
         String participant,
         long grant,
-        @Nullable RecordingInfo recording, @Nullable RoomTotals totals) {
+        @Nullable RecordingInfo recording,
+        @Nullable RoomTotals totals) {
     public Event(long id, Type type, long atMs, String room, long roomId, String participant, long grant) {
         this(id, type, atMs, room, roomId, participant, grant, null, null);
     }

@@ -25,8 +25,8 @@ public final class RequestChecks {
     private static final int MAX_OVERVIEW_PAGE = 50;
 
     private static final int MAX_EMPTY_TIMEOUT_S = (int) Duration.ofDays(30).toSeconds();
- private static final int MAX_LISTENERS = 100_000_000;
- private static final int MAX_OFFSET = 10_000;
+    private static final int MAX_LISTENERS = 100_000_000;
+    private static final int MAX_OFFSET = 10_000;
     private static final int MAX_URL_LENGTH = 512;
     private static final long MAX_DRAIN_MS = Duration.ofDays(1).toMillis();
     private static final Pattern REQUEST_ID = Pattern.compile("[ -~]{0,128}");
@@ -94,7 +94,9 @@ public final class RequestChecks {
                         w.handoff(),
                         Places.region(w.region()),
                         w.tier(),
-                        w.record(), upTo(MAX_EMPTY_TIMEOUT_S, w.emptyTimeoutS(), "empty_timeout_s"), upTo(MAX_LISTENERS, w.maxListeners(), "max_listeners"));
+                        w.record(),
+                        upTo(MAX_EMPTY_TIMEOUT_S, w.emptyTimeoutS(), "empty_timeout_s"),
+                        upTo(MAX_LISTENERS, w.maxListeners(), "max_listeners"));
             case Write.EndRoom w -> {
                 require(w.expectedId() >= Write.EndRoom.ANY_ID, "a room's id cannot be negative");
                 yield new Write.EndRoom(Names.room(w.room()), w.expectedId());

@@ -14,7 +14,9 @@ public record RoomInfo(
         Tier tier,
         Floor floor,
         long cueAtMs,
-        long recording, int emptyTimeoutS, int maxListeners,
+        long recording,
+        int emptyTimeoutS,
+        int maxListeners,
         List<Integer> slots,
         List<StageVoice> stage) {
     /** Whether a new speaker waits until the last one's frames have expired everywhere. */
@@ -32,7 +34,9 @@ public record RoomInfo(
                 room.tier(),
                 room.floor(),
                 room.notice().cueAtMs(),
-                room.options().recording(), room.options().emptyTimeoutS(), room.options().maxListeners(),
+                room.options().recording(),
+                room.options().emptyTimeoutS(),
+                room.options().maxListeners(),
                 List.of(room.slotA(), room.slotB()),
                 room.stageWithFloor().voices().stream()
                         .map(voice -> new StageVoice(voice.participant(), voice.gainDb(), voice.muted()))

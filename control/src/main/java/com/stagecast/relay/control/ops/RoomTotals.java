@@ -2,6 +2,7 @@ package com.stagecast.relay.control.ops;
 
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+
 /**
  * What a room's life came to.
  *
@@ -12,8 +13,12 @@ import com.stagecast.relay.protocol.wire.Writer;
 public record RoomTotals(long peakListeners, long listenerSeconds, long bytes, boolean complete, boolean timedOut) {
     public static final RoomTotals UNSEEN = new RoomTotals(0, 0, 0, false, false);
 
- public Writer write(Writer out) {
-        return out.varint(peakListeners).varint(listenerSeconds).varint(bytes).bool(complete).bool(timedOut);
+    public Writer write(Writer out) {
+        return out.varint(peakListeners)
+                .varint(listenerSeconds)
+                .varint(bytes)
+                .bool(complete)
+                .bool(timedOut);
     }
 
     public static RoomTotals read(Reader in) {

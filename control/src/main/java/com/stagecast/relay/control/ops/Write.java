@@ -26,7 +26,15 @@ public sealed interface Write<A> extends Request<A> {
      * @param region where its speakers are, or empty
      */
     record CreateRoom(
-            String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier, boolean record, int emptyTimeoutS, int maxListeners) implements OfRoom {
+            String room,
+            List<String> cells,
+            RoomInfo.Handoff handoff,
+            String region,
+            Tier tier,
+            boolean record,
+            int emptyTimeoutS,
+            int maxListeners)
+            implements OfRoom {
         public CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier) {
             this(room, cells, handoff, region, tier, false, 0, 0);
         }

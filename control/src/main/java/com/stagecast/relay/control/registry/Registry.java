@@ -1,7 +1,5 @@
 package com.stagecast.relay.control.registry;
 
-import com.stagecast.relay.control.registry.audience.EmptyRooms;
-import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.lead.Duty;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.ops.Answer;
@@ -12,6 +10,8 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.audience.EmptyRooms;
+import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.registry.calls.Admissions;
 import com.stagecast.relay.control.registry.calls.Calls;
 import com.stagecast.relay.control.registry.calls.Decisions;
@@ -98,8 +98,8 @@ public final class Registry implements Machine, Operations {
     private final LostRemovals lostRemovals;
     private final Warden warden;
     private final Producer producer;
- private final Turnout turnout;
- private final EmptyRooms emptyRooms;
+    private final Turnout turnout;
+    private final EmptyRooms emptyRooms;
     private final CellSurvey survey;
     private final Rolls rolls;
     private final Diagnoses diagnoses;
@@ -125,14 +125,16 @@ public final class Registry implements Machine, Operations {
         lineage = new Lineage(context, mesh);
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         rolls = new Rolls(env, mesh.clock(), mesh.catalog(), state.speakers());
- turnout = new Turnout(env, mesh, rolls);
- proposer = new Proposer(
-                env, log, new Decisions(context, mesh.catalog(), log, new Placer(mesh.catalog(), state.placement()), turnout));
+        turnout = new Turnout(env, mesh, rolls);
+        proposer = new Proposer(
+                env,
+                log,
+                new Decisions(context, mesh.catalog(), log, new Placer(mesh.catalog(), state.placement()), turnout));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
         voters = new Voters(env, state, brokers);
- emptyRooms = new EmptyRooms(env, mesh, state, turnout, rolls.speakers, proposer);
- coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
+        emptyRooms = new EmptyRooms(env, mesh, state, turnout, rolls.speakers, proposer);
+        coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
         franchise = new Franchise(state, voters, brokers, rolls);
         warden = new Warden(env, mesh.clock(), state, brokers, voters, coverage, rolls, proposer);
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
@@ -187,7 +189,7 @@ public final class Registry implements Machine, Operations {
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
         mesh.on(Topic.CHECKPOINTS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
         mesh.on(Topic.COUNTS, (from, in) -> turnout.onMessage(from, in, leading));
- mesh.on(Topic.RECORDING, recorders::onMessage);
+        mesh.on(Topic.RECORDING, recorders::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
         mesh.on(Topic.LARGE_ROOM, new Promotions(state, proposer)::onMessage);
@@ -279,7 +281,7 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, enrolment.onTick(now));
         next = Math.min(next, reads.onTick(now));
         next = Math.min(next, survey.onTick(now));
- next = Math.min(next, turnout.onTick(now, leading, emptyRooms.awaitsProof(now)));
+        next = Math.min(next, turnout.onTick(now, leading, emptyRooms.awaitsProof(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
         if (leading) {
@@ -313,7 +315,7 @@ public final class Registry implements Machine, Operations {
             lapses.tend(now, leading, proposer);
             if (leading) {
                 producer.tend(now);
- emptyRooms.tend(now);
+                emptyRooms.tend(now);
                 franchise.tend(proposer);
                 foundings.tend(proposer);
                 denials.tend(now, proposer);
@@ -329,7 +331,7 @@ public final class Registry implements Machine, Operations {
             mesh.feed().setLeads(leading);
             leader = named;
             barrier.reset(leading);
- emptyRooms.reset(leading);
+            emptyRooms.reset(leading);
             toLeader.onNewLeader(leader, leading);
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);

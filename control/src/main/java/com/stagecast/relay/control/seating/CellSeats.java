@@ -227,7 +227,7 @@ public final class CellSeats {
             remove(row);
         }
         listedByRoom.remove(roomId);
- watcher.onCount(roomId, 0);
+        watcher.onCount(roomId, 0);
         inOrder.remove(roomId);
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param id the catalog version that started it
  * @param fromCreation whether it started with its room, so that nothing was said before it
+ * @param toEnd whether it stopped with its room, so that nothing was said after it
  * @param stoppedAtMs 0 while it runs
  * @param recorders every node that has been asked to record it
  * @param handedIn those of them whose whole copy is in the store
@@ -20,6 +21,7 @@ public record Recording(
         long room,
         String roomName,
         boolean fromCreation,
+        boolean toEnd,
         long startedAtMs,
         long stoppedAtMs,
         List<String> recorders,
@@ -34,12 +36,13 @@ public record Recording(
         return stoppedAtMs != 0;
     }
 
-    public Recording stoppedAt(long atMs) {
+    public Recording stoppedAt(long atMs, boolean roomEnds) {
         return new Recording(
                 id,
                 room,
                 roomName,
                 fromCreation,
+                roomEnds,
                 startedAtMs,
                 Math.max(atMs, startedAtMs),
                 recorders,
@@ -50,12 +53,32 @@ public record Recording(
 
     public Recording withRecorders(List<String> all, List<String> thoseHandedIn) {
         return new Recording(
-                id, room, roomName, fromCreation, startedAtMs, stoppedAtMs, all, thoseHandedIn, assembler, edition);
+                id,
+                room,
+                roomName,
+                fromCreation,
+                toEnd,
+                startedAtMs,
+                stoppedAtMs,
+                all,
+                thoseHandedIn,
+                assembler,
+                edition);
     }
 
     public Recording withAssembler(String recorder, long newEdition) {
         return new Recording(
-                id, room, roomName, fromCreation, startedAtMs, stoppedAtMs, recorders, handedIn, recorder, newEdition);
+                id,
+                room,
+                roomName,
+                fromCreation,
+                toEnd,
+                startedAtMs,
+                stoppedAtMs,
+                recorders,
+                handedIn,
+                recorder,
+                newEdition);
     }
 
     public Writer write(Writer out) {
@@ -63,6 +86,7 @@ public record Recording(
                 .varint(room)
                 .text(roomName)
                 .bool(fromCreation)
+                .bool(toEnd)
                 .varint(startedAtMs)
                 .varint(stoppedAtMs);
         return out.list(recorders, Writer::text)
@@ -76,6 +100,7 @@ public record Recording(
                 in.varint(),
                 in.varint(),
                 in.text(),
+                in.bool(),
                 in.bool(),
                 in.varint(),
                 in.varint(),

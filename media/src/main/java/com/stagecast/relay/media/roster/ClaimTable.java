@@ -32,10 +32,10 @@ final class ClaimTable {
         long seated = 0;
         long covered = 0;
         long joining = 0;
- boolean rejoins = false;
+        boolean rejoins = false;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
             rejoins |= claim.kind == Claim.Kind.REJOIN;
- switch (claim.kind) {
+            switch (claim.kind) {
                 case SEATED -> seated = Math.max(seated, claim.generation);
                 case COVERED -> covered = Math.max(covered, claim.generation);
                 case FIRST_JOIN, REJOIN -> joining = Math.max(joining, claim.generation);

@@ -1,9 +1,9 @@
 package com.stagecast.relay.media.roster;
 
-import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
@@ -344,7 +344,10 @@ public final class Roster {
     private void judge(Claim join, Seat.Report report, Verdict verdict) {
         if (!verdict.hasRoom()) {
             Room room = catalog.room(join.seat().room());
-            refuse(join, Reason.OVERLOADED, room != null && room.options().maxListeners() != 0 ? "room_full" : "directory_full");
+            refuse(
+                    join,
+                    Reason.OVERLOADED,
+                    room != null && room.options().maxListeners() != 0 ? "room_full" : "directory_full");
         } else if (join.needsEarlierSeat && !verdict.hasEarlierSeat()) {
             refuse(join, Reason.OVERLOADED, "seat_lost");
         } else if (join.generation < report.joining()) {

@@ -34,6 +34,9 @@ public final class Assembly {
             new TreeMap<>(Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence));
     private final Gaps gaps;
     private final Speech speech = new Speech();
+    /** A room that goes on is not recorded past the stop, of which a recorder hears a little later. */
+    private long cutAtNs;
+
     private long bytes;
     private long durationMs;
 
@@ -41,6 +44,7 @@ public final class Assembly {
         this.recording = recording;
         this.pieces = pieces;
         gaps = new Gaps(recording);
+        cutAtNs = recording.toEnd() ? Long.MAX_VALUE : recording.stoppedAtMs() * Timing.MS;
     }
 
     /** The index is written last. So if it is there, an earlier run has made this edition, and the pieces may have gone since. */
@@ -78,6 +82,10 @@ public final class Assembly {
                     case Note.Audio(Frame frame) -> waiting.putIfAbsent(Mark.of(frame), frame);
                     case Note.Holder holder -> speech.onHolder(holder);
                     case Note.Watch watch -> gaps.onWatch(watch);
+                    case Note.Setback setback -> {
+                        gaps.onSetback(setback);
+                        cutAtNs = Long.MAX_VALUE;
+                    }
                 }
             }
         }
@@ -91,8 +99,7 @@ public final class Assembly {
         Map<Mark, Frame> due = waiting.headMap(mark);
         for (Frame frame : due.values()) {
             gaps.onFrame(frame);
-            if (frame.captureNs()
-                    < recording.stoppedAtMs() * Timing.MS) { // a recorder hears of the stop a little later
+            if (frame.captureNs() < cutAtNs) {
                 write(frame, track, ogg);
             }
         }

@@ -33,6 +33,7 @@ final class Gaps {
     private final List<RecordingIndex.Hole> holes = new ArrayList<>();
     private @Nullable Frame last;
     private long unbrokenSinceMs;
+    private long setbackMs;
 
     /** A set of moments, in milliseconds from the recording's start. */
     private static final class Spans {
@@ -62,6 +63,11 @@ final class Gaps {
 
     void onWatch(Note.Watch watch) {
         watched.add(watch.fromMs() - recording.startedAtMs(), watch.toMs() - recording.startedAtMs());
+    }
+
+    /** A time that came twice may have been watched only once. */
+    void onSetback(Note.Setback setback) {
+        setbackMs = Math.max(setbackMs, setback.byMs());
     }
 
     /** Frames come in their order, with those just after the stop. */
@@ -108,6 +114,9 @@ final class Gaps {
                 unknown.add(new RecordingIndex.Span(atMs, span.getKey()));
             }
             atMs = Math.max(atMs, span.getValue());
+        }
+        if (setbackMs > 0) {
+            unknown.add(new RecordingIndex.Span(lengthMs, lengthMs + setbackMs));
         }
         return unknown;
     }

@@ -18,6 +18,9 @@ public sealed interface Note {
     /** The room's feed was alive for this time, and every frame that came in it is noted earlier. */
     record Watch(long fromMs, long toMs) implements Note {}
 
+    /** The cluster's clock has gone back, so times no longer say what came before the stop. */
+    record Setback(long byMs) implements Note {}
+
     /** Writes an {@link Audio} without making one. */
     static Writer writeAudio(Writer out, FrameBuffer frame, long capturedAtUs) {
         out.u8(1).varint(frame.grant()).varint(frame.sequence()).bool(frame.startsTake());
@@ -32,6 +35,10 @@ public sealed interface Note {
 
     static Writer writeWatch(Writer out, long fromMs, long toMs) {
         return out.u8(3).varint(fromMs).varint(toMs);
+    }
+
+    static Writer writeSetback(Writer out, long byMs) {
+        return out.u8(4).varint(byMs);
     }
 
     static Note read(Reader in) {
@@ -49,6 +56,7 @@ public sealed interface Note {
                         in.bytes()));
             case 2 -> new Holder(in.varint(), in.text());
             case 3 -> new Watch(in.varint(), in.varint());
+            case 4 -> new Setback(in.varint());
             default -> throw new MalformedException("unknown note");
         };
     }

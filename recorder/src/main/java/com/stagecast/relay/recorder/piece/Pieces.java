@@ -40,6 +40,7 @@ public final class Pieces {
             switch (Note.read(in)) {
                 case Note.Audio(Frame frame) -> lowest = lowest.isAfter(Mark.of(frame)) ? Mark.of(frame) : lowest;
                 case Note.Watch watch -> watchedToMs = watch.toMs();
+                case Note.Setback _ -> lowest = Mark.NONE;
                 case Note.Holder _ -> {}
             }
         }

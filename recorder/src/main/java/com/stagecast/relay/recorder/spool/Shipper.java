@@ -46,6 +46,9 @@ public final class Shipper {
 
     /** {@code awaited} is the furthest {@linkplain Spool#end place} that a file is waiting for. */
     public void onTick(long now, long awaited) {
+        if (spool.openForNs() >= SHIP_EVERY_NS) {
+            spool.cut(); // also while the store is down, since a piece is merged in memory
+        }
         if (now < retryAtNs) {
             return;
         }
@@ -60,9 +63,9 @@ public final class Shipper {
             spool.onShipped();
         }
         boolean hurries = spool.isRefused() || !spool.isShippedUpTo(awaited);
-        long everyNs =
-                hurries ? Math.clamp(piecesInLast * HURRIED_NS_PER_PIECE, HURRIED_NS, SHIP_EVERY_NS) : SHIP_EVERY_NS;
-        if (spool.oldest() == null && spool.openForNs() >= everyNs) {
+        if (hurries
+                && spool.oldest() == null
+                && spool.openForNs() >= Math.max(HURRIED_NS, piecesInLast * HURRIED_NS_PER_PIECE)) {
             spool.cut();
         }
         Segment oldest = spool.oldest();

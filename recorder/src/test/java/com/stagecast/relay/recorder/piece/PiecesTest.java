@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PiecesTest {
     private static final Recording RECORDING =
-            new Recording(5, 4, "final", true, 1000, 2000, List.of("a", "b"), List.of("a", "b"), "a", 9);
+            new Recording(5, 4, "final", true, true, 1000, 2000, List.of("a", "b"), List.of("a", "b"), "a", 9);
 
     @TempDir
     Path folder;

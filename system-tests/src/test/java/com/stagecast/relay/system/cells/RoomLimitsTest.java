@@ -1,27 +1,28 @@
 package com.stagecast.relay.system.cells;
 
-import java.util.ArrayList;
-import com.stagecast.relay.core.token.Claims;
-import java.util.List;
-import com.stagecast.relay.sdk.listen.ListenerState;
-import com.stagecast.relay.core.catalog.Node;
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.RoomTotals;
+import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
-import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.sim.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import com.stagecast.relay.control.ops.Write;
-import static org.assertj.core.api.Assertions.assertThat;
-import static com.stagecast.relay.protocol.wire.Timing.MS;
-import static com.stagecast.relay.protocol.wire.Timing.SECOND;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 class RoomLimitsTest {
     private static final String LOUNGE = "lounge";
@@ -42,7 +43,8 @@ class RoomLimitsTest {
         brief.leave();
 
         assertEndsAfter(10);
-        assertThat(totalsOf(LOUNGE)).matches(totals -> totals.timedOut() && totals.complete() && totals.peakListeners() == 1);
+        assertThat(totalsOf(LOUNGE))
+                .matches(totals -> totals.timedOut() && totals.complete() && totals.peakListeners() == 1);
         assertThat(isOpen(Show.ROOM)).isTrue();
     }
 
@@ -50,7 +52,12 @@ class RoomLimitsTest {
     void aConnectedSpeakerKeepsARoomOpen() {
         create(5, 0);
         SimProcess desk = cluster.client();
-        desk.run(new SpeakerMachine(desk, cluster.relay(), cluster.token("ann", LOUNGE, Claims.Access.SPEAKER), SpeakerOptions.DEFAULT, new SpeakerEvents() {}));
+        desk.run(new SpeakerMachine(
+                desk,
+                cluster.relay(),
+                cluster.token("ann", LOUNGE, Claims.Access.SPEAKER),
+                SpeakerOptions.DEFAULT,
+                new SpeakerEvents() {}));
         show.runFor(20 * SECOND);
         desk.kill();
         show.runFor(2 * SECOND);
@@ -170,8 +177,12 @@ class RoomLimitsTest {
 
     @Test
     void aLimitOutOfRangeIsRefusedByName() {
-        assertThat(cluster.call(new Write.CreateRoom(LOUNGE).withLimits(-1, 0))).asString().contains("INVALID", "empty_timeout_s");
-        assertThat(cluster.call(new Write.CreateRoom(LOUNGE).withLimits(0, -1))).asString().contains("INVALID", "max_listeners");
+        assertThat(cluster.call(new Write.CreateRoom(LOUNGE).withLimits(-1, 0)))
+                .asString()
+                .contains("INVALID", "empty_timeout_s");
+        assertThat(cluster.call(new Write.CreateRoom(LOUNGE).withLimits(0, -1)))
+                .asString()
+                .contains("INVALID", "max_listeners");
         assertThat(isOpen(LOUNGE)).isFalse();
     }
 
@@ -184,7 +195,9 @@ class RoomLimitsTest {
         cluster.fleet().kill(show.leaders("cell-1").getFirst());
         show.runFor(15 * SECOND);
 
-        assertThat(cluster.ok(new Read.ListRooms("room", 1000)).rooms()).hasSize(200).allMatch(room -> Integer.parseInt(room.name().substring(5)) % 3 == 0);
+        assertThat(cluster.ok(new Read.ListRooms("room", 1000)).rooms())
+                .hasSize(200)
+                .allMatch(room -> Integer.parseInt(room.name().substring(5)) % 3 == 0);
     }
 
     private void create(int emptyTimeoutS, int maxListeners) {
@@ -199,7 +212,8 @@ class RoomLimitsTest {
     }
 
     private boolean isOpen(String room) {
-        return cluster.ok(new Read.ListRooms("", 10)).rooms().stream().anyMatch(each -> each.name().equals(room));
+        return cluster.ok(new Read.ListRooms("", 10)).rooms().stream()
+                .anyMatch(each -> each.name().equals(room));
     }
 
     private RoomTotals totalsOf(String room) {
@@ -211,6 +225,8 @@ class RoomLimitsTest {
     }
 
     private static List<Show.Fan> seated(List<Show.Fan> fans) {
-        return fans.stream().filter(fan -> fan.machine.state() == ListenerState.LISTENING).toList();
+        return fans.stream()
+                .filter(fan -> fan.machine.state() == ListenerState.LISTENING)
+                .toList();
     }
 }

@@ -1,10 +1,10 @@
 package com.stagecast.relay.system.hostile;
 
-import com.stagecast.relay.core.catalog.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -30,8 +30,8 @@ class HostileNodeTest {
             cluster.ok(new Write.CreateRoom("final"));
             if (role == Role.RECORDER) {
                 Node recorder = cluster.layout().addRecorder("cell-1");
- cluster.ok(new Write.PutNode(recorder));
- cluster.fleet().start(recorder);
+                cluster.ok(new Write.PutNode(recorder));
+                cluster.fleet().start(recorder);
             }
             cluster.ok(new Write.GrantFloor("final", "caster"));
             Mesh mesh = replace(cluster, cluster.nodes(role).getFirst(), role);

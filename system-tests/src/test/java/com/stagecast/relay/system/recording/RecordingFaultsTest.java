@@ -2,8 +2,11 @@ package com.stagecast.relay.system.recording;
 
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.recording.Taping.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
@@ -14,6 +17,7 @@ import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.Slow;
 import java.io.ByteArrayInputStream;
@@ -21,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,6 +261,74 @@ class RecordingFaultsTest {
         taping.end(ann);
 
         taping.assertWhole();
+    }
+
+    @Test
+    void aLongOutageOfTheStoreMakesNoLargerPieces() {
+        Taping taping = new Taping(15, 2);
+        taping.open();
+        taping.storage.setDown(true);
+        taping.run(100 * SECOND);
+        taping.storage.setDown(false);
+        taping.run(5 * SECOND);
+
+        assertThat(taping.storage.objects().values()).hasSize(6).allMatch(piece -> piece.length < 170_000);
+    }
+
+    @Test
+    void clocksThatAreSetBackBeforeTheStopCostNoFrame() throws IOException {
+        Taping taping = new Taping(16, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(35 * SECOND);
+        ann.talking = false;
+        taping.cluster
+                .layout()
+                .nodes()
+                .forEach(node -> taping.cluster.node(node.name()).process().stepWallClock(-30_000));
+        taping.run(3 * SECOND);
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+
+        assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
+    }
+
+    @Test
+    void whatIsSaidWhileARoomsEndWaitsForALeaderIsInTheFile() throws IOException {
+        Taping taping = new Taping(17, 2);
+        taping.open();
+        taping.run(2 * SECOND);
+        SimCluster cluster = taping.cluster;
+        cluster.fleet()
+                .pause(cluster.node(cluster.ok(new Read.GetCluster()).leader()).node());
+        cluster.ok(new Write.EndRoom(ROOM));
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(taping.captures(info))
+                .hasSize((int) cluster.nodes(Role.RECORDER).getFirst().counter("frames_received_total:a"));
+        assertThat(info.file().durationMs()).isGreaterThan(info.stoppedAtMs() - info.startedAtMs() + 100);
+    }
+
+    @Test
+    void twoSourcesThatEachReachOneBrokerDoNotDoubleTheFile() {
+        Taping taping = new Taping(18, 2);
+        SimCluster cluster = taping.cluster;
+        Taping.Caster first = taping.open();
+        taping.run(2 * SECOND);
+        Taping.Caster second = taping.new Caster(ROOM, "ann");
+        Map<Address, Address> lost = Map.of(
+                first.device.address(), cluster.node("broker-b1").node().addressOf(Role.BROKER),
+                second.device.address(), cluster.node("broker-a1").node().addressOf(Role.BROKER));
+        cluster.world().setNetwork((from, to, _, arrive) -> {
+            if (!to.equals(lost.get(from))) {
+                arrive.accept(MS / 10);
+            }
+        });
+        taping.run(10 * SECOND);
+        cluster.ok(new Write.EndRoom(ROOM));
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(500L));
     }
 
     @Test

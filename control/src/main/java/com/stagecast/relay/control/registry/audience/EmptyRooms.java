@@ -1,23 +1,24 @@
 package com.stagecast.relay.control.registry.audience;
 
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.watch.Attendance;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.ClusterClock;
-import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
-import java.util.Iterator;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import com.stagecast.relay.core.mesh.Mesh;
+import java.util.Iterator;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import com.stagecast.relay.control.registry.log.Proposer;
-import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.control.registry.state.RegistryState;
-import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * At the leader: ends each room that has had no listener, no speaker and no event for its {@code empty_timeout_s}. Only time that this
  * leader has seen counts, and every cell must prove its counts after the time is up.
@@ -50,7 +51,8 @@ public final class EmptyRooms {
     private long seenSinceNs;
     private long tendAtNs;
 
-    public EmptyRooms(Env env, Mesh mesh, RegistryState state, Turnout turnout, Attendance speakers, Proposer proposer) {
+    public EmptyRooms(
+            Env env, Mesh mesh, RegistryState state, Turnout turnout, Attendance speakers, Proposer proposer) {
         this.env = env;
         this.clock = mesh.clock();
         this.state = state;
@@ -84,7 +86,12 @@ public final class EmptyRooms {
         scan();
         long provenNs = turnout.confirmedNs();
         int ended = 0;
-        for (int looks = 0; looks < LOOKS_AT_ONCE && ended < ENDED_AT_ONCE && awaitsProof(provenNs) && now - provenNs < PROOF_LASTS_NS; looks++) {
+        for (int looks = 0;
+                looks < LOOKS_AT_ONCE
+                        && ended < ENDED_AT_ONCE
+                        && awaitsProof(provenNs)
+                        && now - provenNs < PROOF_LASTS_NS;
+                looks++) {
             LongArrayList first = agenda.firstEntry().getValue();
             long id = first.popLong();
             if (first.isEmpty()) {
@@ -144,7 +151,8 @@ public final class EmptyRooms {
 
     private void schedule(long room, long atNs) {
         if (dueNs.put(room, atNs) == 0) {
-            agenda.computeIfAbsent(Math.ceilDiv(atNs, TEND_EVERY_NS) * TEND_EVERY_NS, _ -> new LongArrayList()).add(room);
+            agenda.computeIfAbsent(Math.ceilDiv(atNs, TEND_EVERY_NS) * TEND_EVERY_NS, _ -> new LongArrayList())
+                    .add(room);
         }
     }
 

@@ -1,29 +1,30 @@
 package com.stagecast.relay.control.registry.audience;
 
-import com.stagecast.relay.core.Allowance;
-import java.util.HashMap;
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.control.counts.CountCopy;
 import com.stagecast.relay.control.counts.CountLog;
 import com.stagecast.relay.control.counts.CountMessage;
+import com.stagecast.relay.control.ops.RoomTotals;
+import com.stagecast.relay.control.registry.watch.Rolls;
+import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
-import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
-import java.util.List;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.function.LongConsumer;
-import com.stagecast.relay.protocol.wire.MalformedException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.control.registry.watch.Rolls;
-import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.control.ops.RoomTotals;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
 /** Each room's listeners in all cells, now and so far. Every member follows the cells, so a new leader has the totals at hand. */
 public final class Turnout {
     /** Rooms whose counts stand still have their bitrates looked at in turn. */
@@ -37,7 +38,7 @@ public final class Turnout {
     private final Rolls rolls;
     private final Map<String, CountCopy> byCell = new TreeMap<>();
     private final Map<String, Allowance> questions = new HashMap<>();
- private final Long2ObjectMap<Sum> byRoom = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Sum> byRoom = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Sum> attended = new Long2ObjectLinkedOpenHashMap<>();
     /** The sums of the rooms that have a cap, for the cells. */
     private final CountLog capped;
@@ -85,8 +86,10 @@ public final class Turnout {
         }
         CountCopy copy = byCell.get(from.cell());
         switch (CountMessage.read(in)) {
-            case CountMessage.Ask ask when leading && mayAsk(from.cell()) -> capped.answer(from, ask, List.of(), env.nowNs());
-            case CountMessage.Page page when copy != null && page.unaccounted().stream().noneMatch(rolls::mayBeFed) -> {
+            case CountMessage.Ask ask
+            when leading && mayAsk(from.cell()) -> capped.answer(from, ask, List.of(), env.nowNs());
+            case CountMessage.Page page
+            when copy != null && page.unaccounted().stream().noneMatch(rolls::mayBeFed) -> {
                 copy.onPage(page);
                 askAtNs = 0;
             }
@@ -98,7 +101,8 @@ public final class Turnout {
     public long onTick(long now, boolean leading, boolean confirms) {
         if (cellsChanged) {
             cellsChanged = false;
-            catalog.cells().forEach(cell -> byCell.computeIfAbsent(cell.name(), _ -> new CountCopy(catalog, now, this::add)));
+            catalog.cells()
+                    .forEach(cell -> byCell.computeIfAbsent(cell.name(), _ -> new CountCopy(catalog, now, this::add)));
             askAtNs = 0;
         }
         if (now >= askAtNs) {
@@ -119,7 +123,12 @@ public final class Turnout {
     public RoomTotals totalsOf(Room room, boolean timedOut) {
         Sum sum = byRoom.getOrDefault(room.id(), new Sum());
         meter(room.id(), sum, 0);
-        return new RoomTotals(sum.peak, Math.round(sum.seconds), Math.round(sum.bytes), room.id() > unseenUpTo && !missesACell(), timedOut);
+        return new RoomTotals(
+                sum.peak,
+                Math.round(sum.seconds),
+                Math.round(sum.bytes),
+                room.id() > unseenUpTo && !missesACell(),
+                timedOut);
     }
 
     boolean hasListeners(long room) {
@@ -141,7 +150,8 @@ public final class Turnout {
 
     private void ask(long now, boolean leading, boolean confirms) {
         askAtNs = Long.MAX_VALUE;
-        byCell.forEach((cell, copy) -> askAtNs = Math.min(askAtNs, copy.onTick(now, () -> directoryOf(cell), leading, confirms)));
+        byCell.forEach((cell, copy) ->
+                askAtNs = Math.min(askAtNs, copy.onTick(now, () -> directoryOf(cell), leading, confirms)));
         byCell.entrySet().removeIf(each -> each.getValue().hasLapsed() && catalog.cell(each.getKey()) == null);
         if (unseenUpTo != Long.MAX_VALUE && missesACell()) {
             unseenUpTo = catalog.version();
@@ -150,11 +160,15 @@ public final class Turnout {
 
     /** A faulty cell must not keep the leader writing pages. */
     private boolean mayAsk(String cell) {
-        return questions.computeIfAbsent(cell, _ -> new Allowance(CountLog.LEAST_INTERVAL_NS, Timing.SECOND)).trySpend(env.nowNs());
+        return questions
+                .computeIfAbsent(cell, _ -> new Allowance(CountLog.LEAST_INTERVAL_NS, Timing.SECOND))
+                .trySpend(env.nowNs());
     }
 
     private List<Link> directoryOf(String cell) {
-        return mesh.links(Role.DIRECTORY).stream().filter(link -> link.cell().equals(cell)).toList();
+        return mesh.links(Role.DIRECTORY).stream()
+                .filter(link -> link.cell().equals(cell))
+                .toList();
     }
 
     private void add(long id, int change) {

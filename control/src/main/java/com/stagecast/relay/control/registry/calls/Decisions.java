@@ -1,9 +1,9 @@
 package com.stagecast.relay.control.registry.calls;
 
-import com.stagecast.relay.control.ops.RoomTotals;
-import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.registry.drain.RemovalRules;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.placement.Placer;
@@ -28,10 +28,10 @@ public final class Decisions implements Proposer.Decider {
     private final ReplicatedLog log;
     private final Rations rations;
     private final Placer placer;
- private final Turnout turnout;
+    private final Turnout turnout;
 
     public Decisions(NodeContext context, Catalog catalog, ReplicatedLog log, Placer placer, Turnout turnout) {
- this.turnout = turnout;
+        this.turnout = turnout;
         this.context = context;
         this.catalog = catalog;
         this.log = log;
@@ -59,7 +59,9 @@ public final class Decisions implements Proposer.Decider {
             case Write.SetStage _ -> new Command.Staged(call, MOST_STAGES_PER_SLOT);
             case Write.EndRoom end -> {
                 Room room = catalog.room(end.room());
-                yield room == null ? new Command.Totalled(call, 0, RoomTotals.UNSEEN) : new Command.Totalled(call, room.id(), turnout.totalsOf(room, false));
+                yield room == null
+                        ? new Command.Totalled(call, 0, RoomTotals.UNSEEN)
+                        : new Command.Totalled(call, room.id(), turnout.totalsOf(room, false));
             }
             case Write.PutNode _ -> new Command.ChangeNodes(call, false);
             case Write.RemoveNode(String name) ->

@@ -1,7 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Denial;
@@ -255,7 +255,8 @@ public sealed interface Command {
                 write(out.u8(154), call);
                 totals.write(out.varint(room));
             }
-            case EndEmpty(long room, long atMs, RoomTotals totals) -> totals.write(out.u8(155).varint(room).varint(atMs));
+            case EndEmpty(long room, long atMs, RoomTotals totals) ->
+                totals.write(out.u8(155).varint(room).varint(atMs));
             case AddRecorder(long recording, String recorder) ->
                 out.u8(150).varint(recording).text(recorder);
             case HandIn(String recorder, Recording recording) ->

@@ -1,11 +1,9 @@
 package com.stagecast.relay.control.registry.state;
 
-import org.jspecify.annotations.Nullable;
-import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
@@ -13,9 +11,11 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies each command of the log, by handing it to the part of the state that it changes. */
 final class CommandRules {
@@ -152,8 +152,7 @@ final class CommandRules {
             return switch (call.write()) {
                 case Write.CreateRoom w ->
                     new Result.RoomIs(state.rooms.create(w, form instanceof Command.Place place ? place : null, atMs));
-                case Write.EndRoom w ->
-                    new Result.RoomIs(end(w, atMs, totalsFor(w, form)));
+                case Write.EndRoom w -> new Result.RoomIs(end(w, atMs, totalsFor(w, form)));
                 case Write.StartRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), true, atMs));
                 case Write.StopRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), false, atMs));
                 case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));

@@ -1,10 +1,10 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -59,8 +59,9 @@ public final class ConnectedSpeakers {
     }
 
     /** A stage's mixers do not count. */
- public boolean hasAnyIn(Room room) {
- return page(room.id(), "", 2).stream().anyMatch(each -> !each.getKey().participant().equals(Names.STAGE));
+    public boolean hasAnyIn(Room room) {
+        return page(room.id(), "", 2).stream()
+                .anyMatch(each -> !each.getKey().participant().equals(Names.STAGE));
     }
 
     public boolean has(Speaker speaker) {

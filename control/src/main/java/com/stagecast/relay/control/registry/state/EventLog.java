@@ -1,10 +1,9 @@
 package com.stagecast.relay.control.registry.state;
 
-import org.jspecify.annotations.Nullable;
-import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -16,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The last events of rooms, floors and speakers. An event's id is at least the catalog version that it describes. */
 public final class EventLog {
@@ -105,11 +105,14 @@ public final class EventLog {
                 recording.room(),
                 recording.roomId(),
                 "",
-                0, recording, null));
+                0,
+                recording,
+                null));
     }
 
     void addEnd(long version, long atMs, Room room, @Nullable RoomTotals totals) {
-        add(new Event(lastId(version - 1) + 1, Event.Type.ROOM_ENDED, atMs, room.name(), room.id(), "", 0, null, totals));
+        add(new Event(
+                lastId(version - 1) + 1, Event.Type.ROOM_ENDED, atMs, room.name(), room.id(), "", 0, null, totals));
     }
 
     void add(Event event) {
@@ -154,9 +157,9 @@ public final class EventLog {
         out.varint(event.id()).choice(event.type()).varint(event.atMs()).text(event.room());
         out.varint(event.roomId()).text(event.participant()).varint(event.grant());
         if (event.totals() != null) {
- event.totals().write(out);
- }
- if (event.recording() != null) {
+            event.totals().write(out);
+        }
+        if (event.recording() != null) {
             RecordingInfo.write(out, event.recording());
         }
     }
@@ -173,6 +176,6 @@ public final class EventLog {
                 in.text(),
                 in.varint(),
                 type == Event.Type.RECORDING_FINISHED ? RecordingInfo.read(in) : null,
- type == Event.Type.ROOM_ENDED && in.remaining() > 0 ? RoomTotals.read(in) : null);
+                type == Event.Type.ROOM_ENDED && in.remaining() > 0 ? RoomTotals.read(in) : null);
     }
 }

@@ -97,15 +97,16 @@ public final class RecordingRules {
     /** Returns the room as it is to be published. */
     Room start(Room room, List<String> recorders, boolean fromCreation, long atMs) {
         long id = catalog.version() + 1;
-        feed.publish(new Recording(id, room.id(), room.name(), fromCreation, atMs, 0, recorders, List.of(), "", 0));
+        feed.publish(
+                new Recording(id, room.id(), room.name(), fromCreation, false, atMs, 0, recorders, List.of(), "", 0));
         return room.with(room.options().withRecording(id));
     }
 
     /** Returns the room as it is to be published. */
-    Room stop(Room room, long atMs) {
+    Room stop(Room room, boolean roomEnds, long atMs) {
         Recording running = catalog.recording(room.options().recording());
         if (running != null) {
-            feed.publish(running.stoppedAt(atMs));
+            feed.publish(running.stoppedAt(atMs, roomEnds));
         }
         return room.with(room.options().withRecording(0));
     }

@@ -1,11 +1,10 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.core.catalog.RoomOptions;
-import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
@@ -13,6 +12,7 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.RoomOptions;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.core.catalog.Tier;
@@ -80,7 +80,9 @@ public final class RoomRules {
                         .pickAsOldLogsDid(Lane.B, write.region(), catalog.slot(a))
                         .id();
         boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
-        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE).with(write.tier()).with(new RoomOptions(0, write.emptyTimeoutS(), write.maxListeners()));
+        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE)
+                .with(write.tier())
+                .with(new RoomOptions(0, write.emptyTimeoutS(), write.maxListeners()));
         List<String> recorders = write.record() ? recordings.recordersFor(room) : List.of();
         placement.count(room, 1);
         feed.publish(room);
@@ -97,8 +99,9 @@ public final class RoomRules {
         if (records == (old.options().recording() != 0)) {
             return old;
         }
-        Room room =
-                records ? recordings.start(old, recordings.recordersFor(old), false, atMs) : recordings.stop(old, atMs);
+        Room room = records
+                ? recordings.start(old, recordings.recordersFor(old), false, atMs)
+                : recordings.stop(old, false, atMs);
         feed.publish(room);
         return room;
     }
@@ -115,11 +118,11 @@ public final class RoomRules {
         }
         placement.count(room, -1);
         assignedAt.remove(room.id());
-        room = recordings.stop(room, atMs);
+        room = recordings.stop(room, true, atMs);
         catalog.removedParticipants(room.id()).forEach(removed -> strays.keep(name, removed));
         feed.publish(new Entry.Removal(Entry.Removal.Kind.ROOM, name));
         events.addEnd(catalog.version(), atMs, room, totals);
- return room.with(Floor.FREE);
+        return room.with(Floor.FREE);
     }
 
     Room assign(String name, List<String> cells, long atMs) {

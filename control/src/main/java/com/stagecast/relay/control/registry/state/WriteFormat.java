@@ -18,7 +18,12 @@ final class WriteFormat {
     static void write(Writer out, Write<?> write) {
         switch (write) {
             case Write.CreateRoom w ->
-                (w.hasOptions() ? out.u8(150).bool(w.record()).varint(w.emptyTimeoutS()).varint(w.maxListeners()) : out)
+                (w.hasOptions()
+                                ? out.u8(150)
+                                        .bool(w.record())
+                                        .varint(w.emptyTimeoutS())
+                                        .varint(w.maxListeners())
+                                : out)
                         .u8(w.tier() == Tier.MAIN ? 120 : 1)
                         .text(w.room())
                         .list(w.cells(), Writer::text)
@@ -102,9 +107,11 @@ final class WriteFormat {
 
     private static Write.CreateRoom readCreationWithOptions(Reader in) {
         boolean record = in.bool();
- int emptyTimeoutS = in.count();
- int maxListeners = in.count();
-        return readCreation(in, in.u8() == 120 ? Tier.MAIN : Tier.STANDARD).withRecording(record).withLimits(emptyTimeoutS, maxListeners);
+        int emptyTimeoutS = in.count();
+        int maxListeners = in.count();
+        return readCreation(in, in.u8() == 120 ? Tier.MAIN : Tier.STANDARD)
+                .withRecording(record)
+                .withLimits(emptyTimeoutS, maxListeners);
     }
 
     private static Write.CreateRoom readCreation(Reader in, Tier tier) {

@@ -1,0 +1,51 @@
+package com.stagecast.relay.system.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimStorage;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.recorder.assembly.RecordingIndex;
+import org.junit.jupiter.api.Test;
+
+class RecordedStageTest {
+    @Test
+    void aStagesRecordingIsWholeThroughTheLossOfAMixerAndARecorderAndNamesItsVoices() throws Exception {
+        Booth booth = new Booth(1);
+        SimCluster cluster = booth.cluster;
+        SimStorage storage = new SimStorage();
+        for (int i = 0; i < 2; i++) {
+            Node recorder = cluster.layout().addRecorder("cell-1");
+            cluster.node(recorder.name()).setStorage(storage);
+            cluster.ok(new Write.PutNode(recorder));
+            cluster.fleet().start(recorder);
+        }
+        booth.run(1000);
+        cluster.ok(new Write.StartRecording(Booth.ROOM));
+        booth.stage("ann", "bo");
+        booth.new Caster("ann", 400);
+        booth.run(2000);
+        booth.new Caster("bo", 1000);
+        booth.run(2000);
+        cluster.fleet().kill(booth.liveMixer().node());
+        cluster.fleet().kill(cluster.nodes(Role.RECORDER).getFirst().node());
+        booth.run(6000);
+        cluster.ok(new Write.EndRoom(Booth.ROOM));
+        booth.run(5000);
+
+        RecordingInfo info =
+                cluster.ok(new Read.ListRecordings("", 0, 1)).recordings().getFirst();
+        RecordingIndex index =
+                RecordingIndex.parse(storage.objects().get(info.file().index()));
+
+        assertThat(index).matches(each -> each.file().whole());
+        assertThat(index.speech()).extracting(RecordingIndex.Turn::speaker).containsExactly("ann", "bo");
+        assertThat(index.speech().getLast().startMs()).isCloseTo(2000, within(300L));
+        assertThat(index.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+    }
+}
