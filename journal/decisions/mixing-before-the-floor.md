@@ -37,3 +37,17 @@ A mix is as old as its oldest voice, so one voice that is 300 ms late would make
 ## What went wrong
 
 The first version opened a forwarder's flow for a voice as for any admitted speaker. The first voices share the floor's grant, so their packets went straight to listeners, in place of the mix. Six of eleven tests of the sound still passed, since each tone was there on average. Those that judge every frame found it.
+
+Random changes of the stage under random faults then failed for 16 seeds of 30, in three ways:
+
+- A voice that was taken off was cut at once. When a whole cast was replaced while a broker died, the room was silent for up to 2.1 s. Voices that make way for others now talk on, as a speaker does in a hand-off.
+- With the two brokers' machines cut from each other, each mixer is live in its own lane. The second began with the 20 ms that the first had just played. It now begins with 40 ms of silence, which shuts the first out, and then plays only what has come since.
+  A shared timeline, as RTP twins have, would cover lanes of any distance. It was not built: it ties takeover to two wall clocks, and a drift of a second would be a second's gap.
+- The same happened when a mixer that was already live got a higher base.
+
+A silent microphone was first told by Opus's flag for voice activity. Packets from libopus showed that loud, steady noise has none either, so the first gain is read too.
+
+## Which mixer is live
+
+At first, whichever connected first. With brokers 150 ms apart, the far one adds that whole round trip. Each broker now tells the mixers how old the voices are when they come, and the farther one gives way.
+A mixer is given up after 150 ms, and not the 300 of an encoder. That took the gap from 347 ms to about 200, which leaves time for a far mixer to take over within 500.

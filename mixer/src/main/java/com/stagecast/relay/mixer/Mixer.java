@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.Origin;
+import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -18,6 +19,8 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sdk.speak.StageEvents;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     /** A thread that has stood still for longer leaves that sound out, and does not send it late. */
     private static final long LONGEST_CATCH_UP_NS = 200 * Timing.MS;
+
+    /**
+     * A mixer that is only cut off from the other broker is still heard, until its successor's first frame arrives. So the
+     * successor begins with silence, and then with sound that has come since.
+     */
+    private static final int LEAD_IN_BLOCKS = 2;
+
+    private static final byte[] SILENCE = Talking.add(new byte[] {(byte) 0xf8, (byte) 0xff, (byte) 0xfe}, List.of());
 
     private final Env env;
     private final Node self;
@@ -40,7 +51,8 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private @Nullable SpeakerMachine speaker;
     private long dueNs;
     private long count;
-    private boolean wasLive;
+    private long base;
+    private int leadInLeft;
 
     Mixer(Env env, Node self, Relay relay, Supplier<String> tokens) {
         this.env = env;
@@ -97,11 +109,13 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
 
     private void mixBlock() {
         long grant = speaker().grant();
-        if (grant == 0 || !wasLive) {
+        leadInLeft = grant == 0 || speaker().base() != base ? LEAD_IN_BLOCKS : leadInLeft;
+        base = speaker().base();
+        if (leadInLeft > 0) {
             mix.skip(); // the other mixer may have played it
         }
-        wasLive = grant != 0;
-        Mix.Block block = grant == 0 ? null : mix.next(grant, dueNs);
+        Mix.Block block =
+                grant == 0 ? null : leadInLeft > 0 ? new Mix.Block(SILENCE, dueNs, Map.of()) : mix.next(grant, dueNs);
         if (block == null) {
             speaker().skipSilence();
             return;
@@ -110,6 +124,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
                 .send(++count, (dueNs - startedNs) / 1000, block.packet(), Encoder.PACKET_US, block.captureNs());
         if (sent != null) {
             mixed.increment();
+            leadInLeft = Math.max(0, leadInLeft - 1);
             block.othersByVoice().forEach((voice, packet) -> speaker().sendTo(voice, sent.withPayload(packet)));
         }
     }

@@ -72,9 +72,9 @@ public record Room(
         return new Room(id, name, cells, slotA, slotB, fastHandoff, floor, notice, tier, newStage, options);
     }
 
-    /** The stage, unless the floor is leaving it. */
+    /** The voices that have the floor once any hand-off is done. */
     public Stage stageWithFloor() {
-        return floor.speaker().equals(Names.STAGE) ? stage : Stage.NONE;
+        return floor.speaker().equals(Names.STAGE) ? stage.withoutLeavers() : Stage.NONE;
     }
 
     /** Whether the participant holds the floor, alone or as a voice of the stage. */

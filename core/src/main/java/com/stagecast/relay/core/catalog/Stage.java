@@ -19,8 +19,23 @@ public record Stage(List<Voice> voices) {
      * @param id tells it from every other stay in this room
      * @param grant the floor's grant when it began. The voice speaks under that one throughout, though the floor gets a new
      *     grant whenever another voice is taken off
+     * @param endGrant {@link #STAYS}, or the floor's grant that it has no part in. It talks on until that hand-off can finish
      */
-    public record Voice(long id, long grant, String participant, int gainDb, boolean muted) {}
+    public record Voice(long id, long grant, long endGrant, String participant, int gainDb, boolean muted) {
+        public static final long STAYS = Long.MAX_VALUE;
+
+        public Voice endingBy(long floorGrant) {
+            return new Voice(id, grant, Math.min(endGrant, floorGrant), participant, gainDb, muted);
+        }
+    }
+
+    public Stage withoutLeavers() {
+        return isEmpty()
+                ? this
+                : new Stage(voices.stream()
+                        .filter(voice -> voice.endGrant() == Voice.STAYS)
+                        .toList());
+    }
 
     public boolean isEmpty() {
         return voices.isEmpty();
@@ -40,13 +55,14 @@ public record Stage(List<Voice> voices) {
                 voices,
                 (to, voice) -> to.varint(voice.id())
                         .varint(voice.grant())
+                        .varint(voice.endGrant())
                         .text(voice.participant())
                         .u8(voice.gainDb() & 0xff)
                         .bool(voice.muted()));
     }
 
     static Stage read(Reader in) {
-        return new Stage(
-                in.list(from -> new Voice(from.varint(), from.varint(), from.text(), (byte) from.u8(), from.bool())));
+        return new Stage(in.list(from ->
+                new Voice(from.varint(), from.varint(), from.varint(), from.text(), (byte) from.u8(), from.bool())));
     }
 }

@@ -111,7 +111,7 @@ final class Airtime {
     /** The grant under which this voice is mixed now, or 0. A newcomer waits for any hand-off that brought it on. */
     long floorGrantFor(Room room, Stage.Voice voice) {
         long grant = holderStanding(room, Names.STAGE).grant();
-        return grant >= voice.grant() ? grant : 0;
+        return grant >= voice.grant() && grant < voice.endGrant() ? grant : 0;
     }
 
     private Standing holderStanding(Room room, String speaker) {

@@ -117,6 +117,11 @@ public final class SpeakerMachine implements Machine {
         pointAt(lane == Lane.A ? broker : null, lane == Lane.B ? broker : null);
     }
 
+    /** Where its sequences start. It rises whenever this source is put ahead of another. */
+    public long base() {
+        return place.base();
+    }
+
     /** For a mixer: whether the other should take over if it can. */
     public void giveWay(boolean should) {
         givesWay = should;

@@ -93,7 +93,7 @@ class StageRulesTest {
                 .toList();
         cells.forEach(cell -> cluster.ok(new Write.PutCell(cell, 1)));
         cluster.ok(new Write.CreateRoom(room));
-        cluster.ok(new Write.AssignCells(room, cells.subList(0, 3)));
+        cluster.ok(new Write.AssignCells(room, cells.subList(0, 2)));
 
         assertThat(cluster.ok(new Write.SetStage(room, longest)).stage()).isEqualTo(longest);
         cluster.world().runFor(2 * Timing.SECOND);
@@ -103,6 +103,7 @@ class StageRulesTest {
                         .sources())
                 .hasSize(2);
         assertThat(cluster.call(new Write.AssignCells(room, cells))).asString().contains("too long together");
+        cluster.ok(new Write.SetStage(room, voices(room)));
         cluster.ok(new Write.GrantFloor(room, room));
     }
 

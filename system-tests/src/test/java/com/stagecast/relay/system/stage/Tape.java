@@ -14,6 +14,8 @@ final class Tape {
     /** Against the usual tone's 6,000. */
     private static final double HEARD_LEVEL = 1200;
 
+    private static final int SILENCE_BYTES = 16;
+
     final List<Piece> pieces = new ArrayList<>();
     private final OpusDecoder decoder = new OpusDecoder(48_000, 1);
     private final World world;
@@ -80,8 +82,9 @@ final class Tape {
 
     /** The frames that follow a jump in the sequence, and were not captured after the one before. */
     List<Piece> repeats() {
-        List<Piece> sounding =
-                pieces.stream().filter(piece -> piece.peak() > HEARD_LEVEL).toList();
+        List<Piece> sounding = pieces.stream()
+                .filter(piece -> piece.peak() > HEARD_LEVEL && piece.frame.payload().length > SILENCE_BYTES)
+                .toList();
         return IntStream.range(1, sounding.size())
                 .filter(i -> sounding.get(i).frame.sequence()
                         != sounding.get(i - 1).frame.sequence() + 1)

@@ -191,10 +191,12 @@ public final class RoomRules {
         Room old = require(write.room(), write.expectedGrant());
         boolean keepsGrant = StageRules.keepsGrant(old.stageWithFloor(), write.voices());
         // Until a hand-off has its deadline, as during a cue, the stage that it would end is still on air.
-        Stage onAir = old.notice().isGiven() && !old.notice().isScheduled() ? old.stage() : old.stageWithFloor();
-        Stage stage =
-                StageRules.next(onAir, write.voices(), keepsGrant ? old.floor().grant() : nextVersion(), nextVersion());
-        if (keepsGrant && stage.equals(old.stage())) {
+        Stage onAir = old.notice().isGiven() && !old.notice().isScheduled()
+                ? old.stage().withoutLeavers()
+                : old.stageWithFloor();
+        long grant = keepsGrant ? old.floor().grant() : nextVersion();
+        Stage stage = StageRules.next(onAir, write.voices(), grant, nextVersion());
+        if (keepsGrant && stage.equals(onAir)) {
             return old;
         }
         StageRules.requireFit(stage, old.cells());
@@ -204,7 +206,7 @@ public final class RoomRules {
                     "a broker of this room mixes " + mostPerSlot
                             + " stages already. End one by revoking its floor, or add brokers and create the room again");
         }
-        Room room = counted(old, stage);
+        Room room = counted(old, StageRules.withLeavers(stage, old, grant));
         if (keepsGrant) {
             feed.publish(room);
         } else {

@@ -4,15 +4,17 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Stage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a room's stage becomes. */
 final class StageRules {
     /** What a voice takes in a catalog entry, beside its name. */
-    private static final int VOICE_BYTES = 23;
+    private static final int VOICE_BYTES = 32;
 
     private StageRules() {}
 
@@ -33,11 +35,27 @@ final class StageRules {
             voices.add(new Stage.Voice(
                     stays != null ? stays.id() : version * Stage.MAX_VOICES + voices.size(),
                     stays != null ? stays.grant() : grant,
+                    Stage.Voice.STAYS,
                     voice.participant(),
                     voice.gainDb(),
                     voice.muted()));
         }
         return new Stage(List.copyOf(voices));
+    }
+
+    /**
+     * Voices that make way for newcomers talk on until those can start, as a speaker does in a hand-off. One that is only
+     * taken off is cut at once, and so are those for whom the room's entry has no space.
+     */
+    static Stage withLeavers(Stage next, Room old, long grant) {
+        if (next.voices().stream().noneMatch(voice -> voice.grant() == grant)) {
+            return next;
+        }
+        Stream<Stage.Voice> leavers = old.stage().voices().stream()
+                .filter(voice -> next.voice(voice.participant()) == null)
+                .map(voice -> voice.endingBy(grant));
+        Stage both = new Stage(Stream.concat(next.voices().stream(), leavers).toList());
+        return fits(both, old.cells()) ? both : next;
     }
 
     static Stage without(Stage old, String participant) {
@@ -47,12 +65,16 @@ final class StageRules {
     }
 
     /** A room's entry must fit one datagram, so its voices share the space of its cells. */
-    static void requireFit(Stage stage, List<String> cells) {
+    private static boolean fits(Stage stage, List<String> cells) {
         int bytes = stage.voices().stream()
                         .mapToInt(voice -> VOICE_BYTES + voice.participant().getBytes(StandardCharsets.UTF_8).length)
                         .sum()
                 + cells.stream().mapToInt(cell -> cell.length() + 1).sum();
-        if (!stage.isEmpty() && bytes > RequestChecks.MAX_CELL_LIST_BYTES) {
+        return stage.isEmpty() || bytes <= RequestChecks.MAX_CELL_LIST_BYTES;
+    }
+
+    static void requireFit(Stage stage, List<String> cells) {
+        if (!fits(stage, cells)) {
             throw new RefusedException(
                     Problem.LIMIT_REACHED,
                     "the names of the room's voices and cells are too long together; assign it to fewer cells, or to none to allow all");
