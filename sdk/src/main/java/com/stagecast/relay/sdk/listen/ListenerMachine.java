@@ -219,7 +219,7 @@ public final class ListenerMachine implements Machine {
         status.tellOfSpeaker();
         gate.repeats.setUse(events.frameUse());
         playback.play(nowNs);
-        dueNs = navigator.isUsual(line, nowNs) ? Math.min(dueNs, line.heard.dueNs(nowNs)) : 0;
+        dueNs = navigator.dueAfterAudioNs(line, dueNs, nowNs);
     }
 
     private void onSleep() {

@@ -16,6 +16,9 @@ final class Navigator {
     private static final long MOVE_FOR_NS = 5 * Timing.SECOND;
     private static final long LOOK_AGAIN_NS = 50 * Timing.MS;
 
+    /** Bounds the delay of work that sets no timer, such as renewing a receipt. */
+    private static final long LONGEST_CALM_NS = 500 * Timing.MS;
+
     private final Gate gate;
     private final Lines lines;
     private final Search search;
@@ -25,6 +28,7 @@ final class Navigator {
     private final Failover failover;
     private long silentSinceNs;
     private long moveUntilNs;
+    private long calmUntilNs; // till then, only the server's silence needs a look
     private boolean leavingCell;
 
     Navigator(Gate gate, Lines lines, Search search, Status status) {
@@ -40,8 +44,21 @@ final class Navigator {
         return silentSinceNs != 0;
     }
 
-    /** Whether this line's audio changes nothing, so that no look is needed before its next is due. */
-    boolean isUsual(Line line, long nowNs) {
+    /**
+     * When the next look is needed, now that this line's audio has come. A promise that was kept needs none, so a calm
+     * listener does not wake between its datagrams.
+     */
+    long dueAfterAudioNs(Line line, long dueNs, long nowNs) {
+        if (dueNs == 0 || !isUsual(line, nowNs)) {
+            return 0;
+        }
+        long silenceNs = Math.min(line.heard.knockAtNs(), line.heard.lastChanceNs());
+        long calmNs = gate.handoffSilentSinceNs() == Long.MAX_VALUE ? Math.min(calmUntilNs, silenceNs) : 0;
+        return Math.min(Math.max(dueNs, calmNs), line.heard.dueNs(nowNs));
+    }
+
+    /** Whether this line's audio changes nothing. */
+    private boolean isUsual(Line line, long nowNs) {
         return line == lines.server()
                 && silentSinceNs == 0
                 && failover.state() == Failover.State.TRUSTING
@@ -112,12 +129,15 @@ final class Navigator {
     }
 
     private long look(long nowNs) {
+        calmUntilNs = 0;
         boolean moving = nowNs < moveUntilNs;
         long quietUntilNs = lines.server() == null || moving ? 0 : gate.jam.settling.quietUntilNs(lines.server());
         if (nowNs < quietUntilNs) {
             return Math.min(quietUntilNs, settle(nowNs));
         }
-        long nextNs = Math.min(tendBackups(nowNs), lines.onTick(nowNs));
+        long spareNs = tendBackups(nowNs);
+        long pingNs = lines.onTick(nowNs);
+        long nextNs = Math.min(spareNs, pingNs);
         Line lapsed = lines.takeLapsed();
         if (lapsed != null
                 && dial(new Reply.Neighbour(lapsed.server(), lapsed.address, Voucher.none()), false, nowNs)) {
@@ -140,9 +160,22 @@ final class Navigator {
 
         boolean hears = hears(server, nowNs) || hears(standby, nowNs);
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
-        nextNs = Math.min(nextNs, tendSearch(server, standby, moving, nowNs));
+        long searchNs = tendSearch(server, standby, moving, nowNs);
+        nextNs = Math.min(nextNs, searchNs);
         report(server, hears, nowNs);
+        if (hears && !moving && standby != null && isAtRest(standby, nowNs)) {
+            calmUntilNs = Math.min(nowNs + LONGEST_CALM_NS, Math.min(pingNs, searchNs));
+        }
         return seating != null && (moving || !hears) ? Math.min(nextNs, nowNs + LOOK_AGAIN_NS) : nextNs;
+    }
+
+    /** Whether nothing is awaited from the standby or about to replace it, and it is too near to need warnings. */
+    private boolean isAtRest(Line standby, long nowNs) {
+        return !standby.owesAnswer(nowNs)
+                && standby.heard.dueNs(nowNs) == Long.MAX_VALUE
+                && !Warnings.isFar(standby)
+                && lines.backups.next() == null
+                && deferred.dueNs(lines.server()) == Long.MAX_VALUE;
     }
 
     /** Only keeps the sessions that there are. */

@@ -19,13 +19,17 @@ final class Warnings {
 
     private long warnedNs;
 
+    static boolean isFar(Line standby) {
+        return standby.clock.bestRttNs() > LEAST_RTT_NS;
+    }
+
     /** Returns when to call again. */
     long step(Line server, Line standby, Gate gate, long nowNs) {
         if (standby.keys() == null || !server.heard.isPlaying(nowNs) || gate.isJammed()) {
             return NEVER;
         }
         long rttNs = standby.clock.bestRttNs();
-        long lateNs = rttNs > LEAST_RTT_NS && !server.heard.isBusy(nowNs) ? server.heard.lateNs() : NEVER;
+        long lateNs = isFar(standby) && !server.heard.isBusy(nowNs) ? server.heard.lateNs() : NEVER;
         long lastChanceNs = lastChanceNs(gate, rttNs, nowNs);
         return Math.min(warnAt(lateNs, standby, gate, nowNs), warnAt(lastChanceNs, standby, gate, nowNs));
     }
