@@ -51,6 +51,12 @@ What this and the earlier bundling gain was not measured apart, since the simula
 `bench joins --rates 6000,6000,6000,6000` overloads a cold server on two cores. With the queue of 2 s it never recovered: it completed 2,000 to 2,900 joins a second, where 0.3.0 came back to 5,900.
 Its listeners give up after 5 s, so by the profile over half of the turns went to those who had left. A queue that has stood for 3 s therefore serves its newest joins first.
 
+## A rush that outgrows its first cell
+
+In `RushTest`, 102 listeners came at once to three cells of 40 seats. They filled the cells one after another, and each took half a second to be known as full, so the last heard after 1.7 s and had been told `OVERLOADED` on the way.
+A server now reports at once when it fills, and a listener who was sent on asks for a fresh order of cells. For its first 900 ms it also takes no single server's word for the cluster's, as it already did with doors. That last change alone was not enough.
+Reporting at once when a new server opens was tried too. It gained nothing in `FullCellTest`, and the server gave newcomers the seats that it did not yet know to be owed to the reserve (`ReserveTest`).
+
 ## What it costs
 
 - For the first 3 s of a flood, joins that have been abandoned are still worked on. After that, some wait 3 s in vain while later ones pass them.

@@ -251,7 +251,7 @@ public final class Peers {
                 || reports.values().stream().anyMatch(report -> report.load().seatsTaken() > 0);
     }
 
-    /** The doors offer no server that passes this test, which tells of a death sooner than its silence does. */
+    /** The doors stop offering a server that passes this test as soon as it has missed one report. */
     void setSuspects(Predicate<String> test) {
         isSuspect = test;
     }
@@ -314,7 +314,7 @@ public final class Peers {
             reportAtNs = now + REPORT_NS; // After a stall there is a full socket to read, before any newcomer.
             stale = true;
         }
-        if (now >= reportAtNs || (busy && seatsTaken > 0 && hasTime(self.name()))) {
+        if (now >= reportAtNs || hasJustFilled() || (busy && seatsTaken > 0 && hasTime(self.name()))) {
             reportAtNs = now + REPORT_NS;
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
             takeStock();
@@ -346,6 +346,12 @@ public final class Peers {
     private int offer(int free) {
         int most = Math.min(free - queue.waiting(), Math.max(JOINS_A_SECOND, seats / 4));
         return free <= 0 ? 0 : Math.max(1, (int) (most * queue.room()));
+    }
+
+    /** The doors are told at once, or they would go on sending a rush here. */
+    private boolean hasJustFilled() {
+        Report last = seatsTaken < seatsForNewcomers() ? null : reports.get(self.name());
+        return last != null && last.load().forJoins() > 0;
     }
 
     private int inUse() {
@@ -399,6 +405,7 @@ public final class Peers {
     private void note(String node, Report report) {
         Report before = reports.put(node, report);
         stale |= before == null
+                || (before.load().forJoins() > 0 && report.load().forJoins() == 0)
                 || before.load().serving() != report.load().serving()
                 || before.load().committing() != report.load().committing();
     }
@@ -431,7 +438,7 @@ public final class Peers {
             if (node != null
                     && node.drainByMs() == 0
                     && isLive(name)
-                    && (name.equals(self.name()) || !isSuspect.test(name))) {
+                    && (env.nowNs() - report.atNs() <= REPORT_NS || !isSuspect.test(name))) {
                 serving.add(new Placement.Server(node, report.load().forTickets()));
                 if (report.load().committing()) {
                     committing.add(new Placement.Server(node, report.load().forJoins()));

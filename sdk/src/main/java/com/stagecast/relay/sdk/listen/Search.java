@@ -54,11 +54,14 @@ final class Search implements Locator.Events, Race.Owner {
     private long answerNs;
     private long askAtNs = Long.MAX_VALUE;
     private long askedNs;
-    private long begunNs;
+    private long firstAskedNs;
+    private long begunNs; // of the time by which pauses grow
+
     private long offerWaitNs;
     private long unknownRoomSinceNs;
     private int failures;
     private boolean askedEarly;
+    private boolean foundFull;
     private boolean offerTaken; // it serves only the first server that is dialled after it
     private boolean tokenDoubted;
     private boolean ticketDoubted;
@@ -259,7 +262,11 @@ final class Search implements Locator.Events, Race.Owner {
             case OVERLOADED, DRAINING -> {
                 excuseWait(line);
                 race.bar(line.address, nowNs + retryNs);
-                onSetback.accept(Cause.of(reason), false);
+                if (reason == Reason.OVERLOADED) {
+                    onOverloaded();
+                } else {
+                    onSetback.accept(Cause.of(reason), false);
+                }
                 pauseIfOver(0);
             }
         }
@@ -334,7 +341,10 @@ final class Search implements Locator.Events, Race.Owner {
 
     @Override
     public void onOverloaded() {
-        onSetback.accept(Cause.OVERLOADED, false);
+        foundFull = true;
+        if (env.nowNs() - firstAskedNs >= Locator.VERDICT_AFTER_NS) {
+            onSetback.accept(Cause.OVERLOADED, false); // Until then, the next door may well know of a seat.
+        }
     }
 
     @Override
@@ -355,6 +365,8 @@ final class Search implements Locator.Events, Race.Owner {
     private void ask(long nowNs) {
         askAtNs = Long.MAX_VALUE;
         askedNs = race.isOver() ? nowNs : askedNs;
+        foundFull &= failures > 0;
+        firstAskedNs = failures == 0 ? nowNs : firstAskedNs;
         begunNs = failures == 0 ? nowNs : begunNs;
         if (!known.isEmpty()) {
             List<Address> servers = known;
@@ -375,7 +387,11 @@ final class Search implements Locator.Events, Race.Owner {
         if (!cell.isEmpty() && (goal == Goal.ANOTHER_CELL || hasTicket())) {
             locator.avoid(cell);
         }
-        locator.findServers(preferredCell);
+        if (foundFull) {
+            locator.findOtherServers(preferredCell);
+        } else {
+            locator.findServers(preferredCell);
+        }
     }
 
     /** The listener's own cell and the others take turns. */

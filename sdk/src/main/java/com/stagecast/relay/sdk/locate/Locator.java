@@ -39,7 +39,7 @@ public final class Locator {
     private static final long LONGEST_DOOR_ROUND_NS = 500 * Timing.MS;
 
     /** For this long, another door may know better than one that refuses, and silence is no news. */
-    private static final long VERDICT_AFTER_NS = 900 * Timing.MS;
+    public static final long VERDICT_AFTER_NS = 900 * Timing.MS;
 
     private static final long SHORTEST_ROUND_NS = 60 * Timing.MS;
     private static final long LONGEST_ROUND_NS = 400 * Timing.MS;
@@ -163,6 +163,12 @@ public final class Locator {
     /** Looks for a seat: in the preferred cell, unless that is empty or has none. */
     public void findServers(String preferredCell) {
         start(Locate.Purpose.JOIN, preferredCell);
+    }
+
+    /** The same, for a listener whom the last servers would not have. Its room may have outgrown its first cell. */
+    public void findOtherServers(String preferredCell) {
+        findServers(preferredCell);
+        hasFailed = true;
     }
 
     /** Looks for a server that takes a cell's ticket, even with its directory down. Failing that, for any other. */

@@ -6,7 +6,6 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,11 +42,10 @@ class RushTest {
     }
 
     @Test
-    @KnownIssue("refused with seats free")
     void isNotRefusedThoughItOutgrowsItsFirstCell() {
         Show show = new Show(Scale.of(3, 2, 20), 1);
         List<Phone> crowd = rush(show, 102, ListenerOptions.DEFAULT);
-        show.run(4000);
+        show.run(2000);
 
         assertThat(crowd).allMatch(phone -> phone.played > 0);
         assertThat(crowd).as("refused with seats free").noneMatch(RushTest::wasRefused);

@@ -29,6 +29,7 @@ import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
+import com.stagecast.relay.server.node.BoringSsl;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -86,6 +87,7 @@ public final class DirectoryBench implements Callable<Integer> {
         if (listeners < 2 || listeners > 1_000_000 || serverCount < 1 || serverCount > 64) {
             throw new IllegalArgumentException("--listeners must be 2 to 1000000, and --servers 1 to 64");
         }
+        BoringSsl.install(); // Real voice servers sign their receipts with it.
         Stream.generate(() -> UUID.randomUUID().toString()).limit(listeners).forEach(participants::add);
         Path folder = Files.createTempDirectory("stagecast-bench");
         try (LocalCluster cluster = new LocalCluster(ClusterDir.create(folder, layOut()))) {
