@@ -243,10 +243,10 @@ class ReleasedRecordsTest {
                         answer(fixture, "fan", JsonNode.class).get("generation").asLong());
     }
 
-    /** The releases that gave these answers had no tiers, so their rooms must open as standard ones. */
+    /** The releases that gave these answers had none of these fields, so their rooms must open with the defaults. */
     private static RoomInfo[] rooms(Path fixture) throws IOException {
         JsonNode rooms = answer(fixture, "rooms", JsonNode.class);
-        rooms.forEach(room -> ((ObjectNode) room).put("tier", "standard"));
+        rooms.forEach(room -> ((ObjectNode) room).put("tier", "standard").put("cue_at_ms", 0).put("recording", 0).put("empty_timeout_s", 0).put("max_listeners", 0).putArray("stage"));
         return Json.MAPPER.treeToValue(rooms, RoomInfo[].class);
     }
 
