@@ -246,7 +246,13 @@ class ReleasedRecordsTest {
     /** The releases that gave these answers had none of these fields, so their rooms must open with the defaults. */
     private static RoomInfo[] rooms(Path fixture) throws IOException {
         JsonNode rooms = answer(fixture, "rooms", JsonNode.class);
-        rooms.forEach(room -> ((ObjectNode) room).put("tier", "standard").put("cue_at_ms", 0).put("recording", 0).put("empty_timeout_s", 0).put("max_listeners", 0).putArray("stage"));
+        rooms.forEach(room -> ((ObjectNode) room)
+                .put("tier", "standard")
+                .put("cue_at_ms", 0)
+                .put("recording", 0)
+                .put("empty_timeout_s", 0)
+                .put("max_listeners", 0)
+                .putArray("stage"));
         return Json.MAPPER.treeToValue(rooms, RoomInfo[].class);
     }
 

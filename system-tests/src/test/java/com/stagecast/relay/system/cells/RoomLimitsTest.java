@@ -158,6 +158,20 @@ class RoomLimitsTest {
     }
 
     @Test
+    void aNewLeaderThatCannotHearTheSeatedListenersServerAdmitsNoMore() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of("cell-1"), RoomInfo.Handoff.BARRIER, "").withLimits(0, 1));
+        List<Show.Fan> crowd = show.join(10, LOUNGE, "");
+        show.runFor(4 * SECOND);
+        List<Show.Fan> first = seated(crowd);
+
+        show.cut(show.serverOf(first.getFirst()), show.nodes(Role.DIRECTORY, "cell-1"));
+        cluster.fleet().kill(show.leaders("cell-1").getFirst());
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(crowd)).hasSize(1).isEqualTo(first);
+    }
+
+    @Test
     void theCapHoldsAcrossCellsAndLetsTheListenersOfADeadCellMove() {
         create(0, 5);
         show.runFor(SECOND);
