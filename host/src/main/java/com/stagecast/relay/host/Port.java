@@ -90,7 +90,7 @@ public final class Port implements Env, AutoCloseable {
         } else if (open) {
             loop.advance();
             sentBytes.add(length);
-            outlet.send(socket, to, datagram, 0, length);
+            outlet.send(socket, Hairpin.route(to), datagram, 0, length);
         }
     }
 

@@ -1,5 +1,7 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.raft.net.Member;
+import org.apache.ratis.protocol.RaftPeer;
 import com.stagecast.relay.raft.net.Impairment;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -72,9 +74,15 @@ final class Transport implements ServerFactory {
         services = (GrpcServicesImpl) grpc.newRaftServerRpc(inbound);
         return proxy(
                 RaftServerRpc.class,
-                (method, arguments) -> method.getName().equals("requestVote")
-                        ? askForVote((RequestVoteRequestProto) arguments[0])
-                        : method.invoke(services(), arguments));
+                (method, arguments) -> switch (method.getName()) {
+                    case "requestVote" -> askForVote((RequestVoteRequestProto) arguments[0]);
+                    case "addRaftPeers" -> {
+                        Collection<?> peers = arguments[0] instanceof RaftPeer[] array ? List.of(array) : (Collection<?>) arguments[0];
+                        services().addRaftPeers(peers.stream().map(peer -> Member.of((RaftPeer) peer).routedBy(impairment).toPeer()).toList());
+                        yield null;
+                    }
+                    default -> method.invoke(services(), arguments);
+                });
     }
 
     /** Ratis backs over entries that conflict one at a time, with a pause for each. This skips all that a leader can leave. */

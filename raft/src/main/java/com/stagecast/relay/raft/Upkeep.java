@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.raft.gate.Census;
 import com.stagecast.relay.raft.gate.CensusTaker;
@@ -34,7 +35,8 @@ final class Upkeep {
     private final Engine engine;
     private final Replica replica;
     private final DataDirectory directory;
-    private final Awaited awaited;
+    private final NodeGauges awaited;
+    private final NodeGauges silent;
     private final long startNs = System.nanoTime();
     private long followersHadIndex = -1;
     private long hadIndex = -1;
@@ -47,7 +49,8 @@ final class Upkeep {
         this.engine = engine;
         this.replica = replica;
         this.directory = directory;
-        awaited = new Awaited(setup.counters());
+        awaited = new NodeGauges(setup.counters(), "log_waits_for:");
+        silent = new NodeGauges(setup.counters(), NodeGauges.UNREACHABLE_BY_TCP);
     }
 
     /** Returns when the engine has a fault, is no longer wanted, or must make way for another history. */
@@ -56,6 +59,7 @@ final class Upkeep {
             catchUp(engine.census, wanted);
         } finally {
             awaited.set(List.of());
+            silent.set(List.of());
         }
         if (!engine.gate.isCaughtUp()) {
             return;
@@ -101,6 +105,7 @@ final class Upkeep {
                 return;
             }
             awaited.set(engine.gate.awaited());
+            silent.set(answers.silent());
             if (uptime.compareTo(remindAt) > 0) {
                 LOG.warn(
                         "{} of {} is waiting for {}{}",
@@ -108,7 +113,7 @@ final class Upkeep {
                         setup.group().name(),
                         engine.gate.waitingFor()
                                 + (engine.turnover.news().isEmpty() ? "" : " (" + engine.turnover.news() + ")"),
-                        awaited.members().isEmpty()
+                        awaited.nodes().isEmpty()
                                 ? ""
                                 : ". If that cannot come, run `" + GroupAdmin.stopWaitingCommand(setup.group()) + "`");
                 remindAt = uptime.plus(REMIND_EVERY);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server;
 
+import com.stagecast.relay.server.config.HostNames;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -78,6 +79,18 @@ public record ClusterDir(Path path) {
         RelayUrl url =
                 new RelayUrl(doors(file), used.publicKey(), secrets.history().revokedUnder(used));
         SafeFiles.writePublic(relayUrlFile(), url + "\n");
+    }
+
+    /** Records the present addresses of the cluster file's DNS names, which all that reads the file then goes by. */
+    public void recordAddresses() throws IOException {
+        String addresses = ClusterFile.lookUpNames(clusterFile());
+        if (!addresses.isEmpty() || Files.exists(addressesFile())) {
+            SafeFiles.writePublic(addressesFile(), addresses);
+        }
+    }
+
+    public Path addressesFile() {
+        return HostNames.fileBeside(clusterFile());
     }
 
     /** Throws if a node could not start with its TLS files, which may have come from another authority. */

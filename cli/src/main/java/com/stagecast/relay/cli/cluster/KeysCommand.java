@@ -38,6 +38,7 @@ public final class KeysCommand {
             throws IOException {
         ClusterDir dir = cluster.dir();
         try (Closeable _ = alone(dir)) {
+            dir.recordAddresses();
             dir.read().requireRedundancy();
             dir.read().requireCatalogBudget();
             dir.issueKeys(renewTls);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -58,6 +59,7 @@ public final class Mesh implements Machine {
     private final ClusterClock clock;
     private final WallClocks wallClocks;
     private final Histories histories;
+    private final NodeGauges unreachable;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
     private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
     private final Map<Peer, Link> links = new LinkedHashMap<>();
@@ -101,6 +103,7 @@ public final class Mesh implements Machine {
         on(Topic.PING, this::onPing);
         on(Topic.PONG, this::onPong);
         on(Topic.CATALOG, feed::onMessage);
+        unreachable = new NodeGauges(env.counters(), NodeGauges.UNREACHABLE_BY_UDP);
         vetting = new Vetting(context);
         feed.watch(change -> vetting.onChange(change, feed.catalog()));
         on(Topic.KEYS, vetting::onMessage);
@@ -357,6 +360,10 @@ public final class Mesh implements Machine {
         env.counters()
                 .get("links_up")
                 .set(links.values().stream().filter(Link::isUp).count());
+        unreachable.set(links.values().stream()
+                .filter(link -> link.role() != Role.VOICE && link.isDialed() && !link.isUp())
+                .map(Link::node)
+                .toList());
     }
 
     /**

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.host.Hairpin;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.env.Address;
@@ -82,7 +83,7 @@ final class Tunnel extends SocketHandler {
                 .group(client.eventLoop())
                 .channel(HttpServer.datagramsBeside(client))
                 .handler(new Downstream(client))
-                .connect(address.toSocketAddress());
+                .connect(Hairpin.route(address).toSocketAddress());
         client.closeFuture().addListener(_ -> opening.channel().close());
         opening.addListener(opened -> {
             if (opened.isSuccess()) {

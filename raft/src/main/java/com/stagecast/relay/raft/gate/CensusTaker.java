@@ -76,7 +76,7 @@ public final class CensusTaker {
         } catch (IOException cut) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return caller.call(member, call, asker.getBytes(UTF_8), limit)
+        return caller.call(member.routedBy(impairment), call, asker.getBytes(UTF_8), limit)
                 .thenApply(Optional::of)
                 .exceptionally(silent -> Optional.empty());
     }

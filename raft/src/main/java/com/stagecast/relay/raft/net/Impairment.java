@@ -1,8 +1,9 @@
 package com.stagecast.relay.raft.net;
 
+import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
 
-/** Where a drill or a test stands between a member and its disk and network. A node runs with {@link #NONE}. */
+/** Where a drill or a test stands between a member and its disk and network. A node impairs nothing. */
 public interface Impairment {
     Impairment NONE = new Impairment() {};
 
@@ -14,4 +15,9 @@ public interface Impairment {
 
     /** Called before a request goes to this member or is taken from it. It may sleep, or throw to cut the link. */
     default void beforeExchange(String member) throws IOException {}
+
+    /** Where to connect in order to reach a member's address. */
+    default Address route(Address member) {
+        return member;
+    }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.raft.net;
 
+import com.stagecast.relay.protocol.env.Address;
+import org.apache.ratis.util.NetUtils;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -14,6 +16,13 @@ public record Member(String name, String address) {
 
     public static Member of(RaftPeer peer) {
         return new Member(peer.getId().toString(), peer.getAddress());
+    }
+
+    /** The same member, at the address to which this process connects for it. */
+    public Member routedBy(Impairment network) {
+        Address listed = Address.of(NetUtils.createSocketAddr(address));
+        Address routed = network.route(listed);
+        return routed.equals(listed) ? this : new Member(name, routed.toString());
     }
 
     public RaftPeer toPeer() {

@@ -60,9 +60,20 @@ public record ClusterFile(
     }
 
     public static ClusterFile read(Path file) throws IOException {
+        return read(file, HostNames.recordedBeside(file));
+    }
+
+    /** Looks up the DNS names of a file afresh, and returns what is to be {@linkplain HostNames recorded} of them. */
+    public static String lookUpNames(Path file) throws IOException {
+        HostNames names = new HostNames();
+        read(file, names);
+        return names.record();
+    }
+
+    private static ClusterFile read(Path file, HostNames names) throws IOException {
         String toml = Table.load(file);
         try {
-            return parse(toml);
+            return parse(toml, names);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }
@@ -70,10 +81,14 @@ public record ClusterFile(
 
     /** Throws {@link IllegalArgumentException}, with the place and the cause, for a file that is not right. */
     public static ClusterFile parse(String toml) {
+        return parse(toml, new HostNames());
+    }
+
+    private static ClusterFile parse(String toml, HostNames names) {
         ClusterFile file = Table.parse(toml, top -> {
             top.allow(List.of("development", "catalog_mib", "recordings", "node"));
             return new ClusterFile(
-                    top.tables("node", NodeTable::read),
+                    top.tables("node", in -> NodeTable.read(in, names)),
                     top.flag("development"),
                     top.has("catalog_mib")
                             ? OptionalInt.of(top.whole("catalog_mib", 0, (int) (Capacity.LEAST / MIB), MAX_CATALOG_MIB))

@@ -54,7 +54,7 @@ public record NodeConfig(
 
     /** From the keys of a {@code [[node]]} table. Throws {@link BadFileException}, whose message begins with the key at fault. */
     public static NodeConfig of(Map<String, Object> settings) {
-        return Table.of(settings, NodeTable::read);
+        return Table.of(settings, in -> NodeTable.read(in, new HostNames()));
     }
 
     /** Its own address, or with one in each family, all that its host has. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.config;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.core.catalog.Node;
@@ -38,12 +39,15 @@ final class NodeTable {
             "demo_backend");
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+    /** Its last label begins with a letter, which tells it from every form of an IP address. */
+    private static final Pattern ADDRESS_NAME = Pattern.compile("([A-Za-z0-9][A-Za-z0-9.-]{0,188}\\.)?[A-Za-z][A-Za-z0-9-]{0,62}");
+
     private static final Pattern IP_AND_PORT = Pattern.compile("(\\[.*]|[^:]*):([0-9]{1,5})");
     private static final Pattern IP = Pattern.compile(".*:.*|((0|[1-9][0-9]{0,2})\\.){3}(0|[1-9][0-9]{0,2})");
 
     private NodeTable() {}
 
-    static NodeConfig read(Table in) {
+    static NodeConfig read(Table in, HostNames names) {
         in.allow(KEYS);
         List<Role> roles = in.texts("roles").stream()
                 .map(role -> in.choice("roles", role, Role.class))
@@ -60,7 +64,7 @@ final class NodeTable {
         onlyFor(in, roles, List.of("spare"), Role.BROKER);
         onlyFor(in, roles, List.of("seats", "frames_per_datagram", "send_threads", "xdp_interface"), Role.VOICE);
         onlyFor(in, roles, List.of("public_url", "rtp_from", "demo_backend"), Role.VOICE);
-        Address address = address(in, "address", 0x10000 - NodeConfig.PORTS);
+        Address address = address(in, names, "address", 0x10000 - NodeConfig.PORTS);
         InetAddress ip = address.toSocketAddress().getAddress();
         Node node = new Node(
                         name(in, "name"),
@@ -74,7 +78,7 @@ final class NodeTable {
                         roles.contains(Role.VOICE) ? in.whole("seats", ClusterFile.DEFAULT_SEATS, 1, 1_000_000) : 0,
                         0)
                 .withOtherAddresses(in.texts("other_addresses").stream()
-                        .map(text -> address(in, "other_addresses", text, 0xffff))
+                        .map(text -> address(in, names, "other_addresses", text, 0xffff, !address.isIpv4()))
                         .toList());
         if (!node.hasSoundAddresses()) {
             throw in.bad("other_addresses", "takes one address, in the other IP family and with the same port");
@@ -93,7 +97,7 @@ final class NodeTable {
                 hostNames(in),
                 tuning,
                 EdgeSettings.read(in),
-                in.has("metrics_address") ? address(in, "metrics_address", 0xffff) : null);
+                in.has("metrics_address") ? address(in, names, "metrics_address", 0xffff) : null);
     }
 
     /** Leaves out what is at its default. */
@@ -169,26 +173,38 @@ final class NodeTable {
                 throw in.bad("host_names", "must be DNS names, not \"" + name + "\"");
             }
         }
-        return in.texts("host_names");
+        Stream<String> ofAddress = Stream.of(in.text("address").replaceFirst(":[0-9]+$", "")).filter(ADDRESS_NAME.asMatchPredicate());
+        return Stream.concat(in.texts("host_names").stream(), ofAddress).distinct().toList();
     }
 
-    private static Address address(Table in, String key, int highestPort) {
-        return address(in, key, in.text(key), highestPort);
+    private static Address address(Table in, HostNames names, String key, int highestPort) {
+        return address(in, names, key, in.text(key), highestPort, true);
     }
 
-    private static Address address(Table in, String key, String text, int highestPort) {
+    private static Address address(Table in, HostNames names, String key, String text, int highestPort, boolean prefersIpv4) {
         Matcher parts = IP_AND_PORT.matcher(text);
         int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
         if (port < 1 || port > highestPort) {
             throw in.bad(
                     key,
-                    "must be IP:PORT or [IPV6]:PORT with a port from 1 to " + highestPort + ", not \"" + text + "\"");
+                    "must be IP:PORT, [IPV6]:PORT or NAME:PORT with a port from 1 to " + highestPort + ", not \"" + text + "\"");
         }
-        InetAddress ip = ip(in, key, parts.group(1));
+        String host = parts.group(1);
+        InetAddress ip = ADDRESS_NAME.matcher(host).matches() ? lookUp(in, key, host, names, prefersIpv4) : ip(in, key, host);
         if (ip.isAnyLocalAddress()) {
             throw in.bad(key, "is what others send to, so it cannot be " + parts.group(1) + "; bind can");
         }
         return Address.of(new InetSocketAddress(ip, port));
+    }
+
+    private static InetAddress lookUp(Table in, String key, String name, HostNames names, boolean prefersIpv4) {
+        List<InetAddress> ips = names.addressesOf(name);
+        if (ips.isEmpty()) {
+            throw in.bad(key, "has the name \"" + name + "\", which does not resolve");
+        } else if (ips.stream().map(Object::getClass).distinct().count() < ips.size()) {
+            throw in.bad(key, "needs a name for this node's host alone, and \"" + name + "\" has several addresses of one IP family");
+        }
+        return prefersIpv4 ? ips.getFirst() : ips.getLast();
     }
 
     /** Refuses the short and octal forms of IPv4, which different programs read differently. */
@@ -196,7 +212,7 @@ final class NodeTable {
         try {
             return InetAddress.ofLiteral(IP.matcher(text).matches() ? text : "");
         } catch (IllegalArgumentException e) {
-            throw in.bad(key, "needs an IP address, not \"" + text + "\"; DNS names go in host_names");
+            throw in.bad(key, "needs an IP address" + (key.equals("bind") ? "" : " or a DNS name") + ", not \"" + text + "\"");
         }
     }
 

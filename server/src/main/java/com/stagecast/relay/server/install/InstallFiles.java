@@ -104,6 +104,9 @@ public final class InstallFiles {
                 folder(dir).resolve(SERVICE),
                 folder(dir).resolve(SCRIPT),
                 target));
+        if (Files.exists(dir.addressesFile())) {
+            files.add(dir.addressesFile());
+        }
         for (NodeConfig node : nodes) {
             var keys = dir.keys(node.name());
             files.addAll(List.of(keys.identityFile(), keys.certificateFile(), keys.tlsKeyFile()));

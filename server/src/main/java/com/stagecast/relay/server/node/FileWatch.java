@@ -35,9 +35,9 @@ final class FileWatch implements AutoCloseable {
 
     private void follow() {
         try {
-            String toml = Files.readString(dir.clusterFile());
-            if (!toml.equals(seen)) {
-                seen = toml;
+            String texts = Files.readString(dir.clusterFile()) + (Files.exists(dir.addressesFile()) ? Files.readString(dir.addressesFile()) : "");
+            if (!texts.equals(seen)) {
+                seen = texts;
                 onChange.accept(dir.read());
             }
         } catch (IOException | IllegalArgumentException e) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.core.Build;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.Response;
@@ -69,10 +70,29 @@ final class Health {
         return problems;
     }
 
+    /** Nobody here can tell a node that is stopped from one to which the network does not lead. */
+    private List<String> withCauses(List<String> problems) {
+        List<String> lines = new ArrayList<>(problems);
+        if (!problems.isEmpty()) {
+            counters.forEach((role, its) -> {
+                addUnreachable(lines, role, "UDP", NodeGauges.shownIn(its, NodeGauges.UNREACHABLE_BY_UDP));
+                addUnreachable(lines, role, "TCP", NodeGauges.shownIn(its, NodeGauges.UNREACHABLE_BY_TCP));
+            });
+        }
+        return lines;
+    }
+
+    private static void addUnreachable(List<String> lines, String role, String protocol, List<String> nodes) {
+        if (!nodes.isEmpty()) {
+            lines.add("%s finds %s unreachable by %s. For each that is running, check its address, and any firewall or NAT on the way"
+                    .formatted(role, String.join(", ", nodes), protocol));
+        }
+    }
+
     Routes routes(NodeConfig config) {
         return new Routes()
                 .add("GET", "/livez", request -> verdict(failing(liveness)).now())
-                .add("GET", "/readyz", request -> verdict(whyNotReady()).now())
+                .add("GET", "/readyz", request -> verdict(withCauses(whyNotReady())).now())
                 .add("GET", "/metrics", request -> metrics(config).now());
     }
 

@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.host.Hairpin;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -27,7 +29,12 @@ public interface Hooks {
     }
 
     default Impairment impairment(Role role) {
-        return Impairment.NONE;
+        return new Impairment() {
+            @Override
+            public Address route(Address member) {
+                return Hairpin.route(member);
+            }
+        };
     }
 
     default ReplicatedLog.Opener log(Role role, ReplicatedLog.Opener real) {

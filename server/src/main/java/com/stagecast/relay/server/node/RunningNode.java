@@ -212,6 +212,7 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void startRoles() throws IOException {
+        Housemates.reachDirectlyIfNeeded(config, clusterFile);
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
             Sending sending = role == Role.VOICE

@@ -74,9 +74,9 @@ class ClusterFileTest {
             ['[::ffff:203.0.113.8]:7400']                | ::      | other_addresses
             ['[2001:db8::1]:7500']                       | ::      | with the same port
             ['[2001:db8::1]:7400', '[2001:db8::2]:7400'] | ::      | takes one address
-            ['2001:db8::1']                              | ::      | other_addresses must be IP:PORT or [IPV6]:PORT
+            ['2001:db8::1']                              | ::      | other_addresses must be IP:PORT, [IPV6]:PORT or NAME:PORT
             ['[::]:7400']                                | ::      | other_addresses
-            ['relay.example:7400']                       | ::      | DNS names go in host_names
+            ['relay_example:7400']                       | ::      | needs an IP address or a DNS name
             '[2001:db8::1]:7400'                         | ::      | other_addresses must be a list
             ['[2001:db8::1]:7400']                       | 0.0.0.0 | bind must be "::"
             ['[2001:db8::7]:7400']                       | ::      | overlap
@@ -105,7 +105,7 @@ class ClusterFileTest {
             "voice",           | "vocie",            | node["one"].roles must be one of voice, bridge, broker, registry, directory, recorder, not "vocie"
             203.0.113.7:7400   | 203.0.113.7         | address must be IP:PORT
             203.0.113.7:7400   | 203.0.113.7:65535   | address must be IP:PORT
-            203.0.113.7:7400   | relay.example:7400  | DNS names go in host_names
+            203.0.113.7:7400   | relay_example:7400  | needs an IP address or a DNS name
             203.0.113.7:7400   | 203.0.113.010:7400  | needs an IP address
             203.0.113.7:7400   | 0.0.0.0:7400        | bind can
             [2001:db8::7]:7400 | 203.0.113.7:7407    | overlap

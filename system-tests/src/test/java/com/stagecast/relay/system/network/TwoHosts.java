@@ -1,5 +1,8 @@
 package com.stagecast.relay.system.network;
 
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.keys.SafeFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,7 +117,31 @@ final class TwoHosts implements AutoCloseable {
         // Nodes that serve both families bind all addresses, so hosts that share a namespace need ports of their own.
         Path file = new ClusterDir(Path.of(dir())).clusterFile();
         Files.writeString(file, Files.readString(file).replaceAll("([123])(]?):74", "$1$2:7$1"));
-        assertThat(java(cloud, hostsFile, Main.class, "keys", "issue", "--dir", dir())
+        issueKeysAndStart(hostsFile, hostsFile);
+    }
+
+    /**
+     * Runs a whole cluster on {@code a.test}, which its file names by that name. The host is 198.19.0.1 to the phone and to the
+     * operator, by a NAT that has no hairpin. Its own DNS gives it its private address.
+     */
+    void startClusterBehindNat(String bind) throws Exception {
+        inCloud("""
+                nft add table ip nat; nft 'add chain ip nat in { type nat hook prerouting priority -100; }'
+                nft add rule ip nat in iifname uplink ip daddr 198.19.0.1 dnat to 198.18.0.1
+                nft 'add chain inet way early { type filter hook prerouting priority -300; }'
+                nft add rule inet way early iifname uplink ip daddr 198.18.0.1 drop
+                ip route add default via 198.18.0.9
+                """);
+        onPhone("ip addr add 198.18.0.9/24 dev radio; ip route add 198.19.0.1 via 198.18.0.1");
+        String toml = ClusterFile.of(Layout.compact(1, 3, 100, 7400)).toToml()
+                .replaceAll("address = .127.0.0.1:(\\d+).", "address = 'a.test:$1'\nbind = '" + bind + "'");
+        SafeFiles.writePublic(new ClusterDir(Path.of(dir())).clusterFile(), toml);
+        assertThat(java(cloud, "", Main.class, "keys", "issue", "--dir", dir()).waitFor()).as("with a name that does not resolve").isEqualTo(2);
+        issueKeysAndStart(names("198.19.0.N"), names("198.18.0.N"));
+    }
+
+    private void issueKeysAndStart(String operatorsHostsFile, String hostsFile) throws Exception {
+        assertThat(java(cloud, operatorsHostsFile, Main.class, "keys", "issue", "--dir", dir())
                         .waitFor())
                 .isZero();
     }

@@ -78,7 +78,7 @@ public final class Lineage {
             return "lacks records that other nodes have had: use `stagecast records restore` or `recover`, or stop it if that has been done on other hosts";
         }
         return catalog.version() == 0
-                ? "has no records. For a new cluster, run `stagecast cluster found`. Otherwise start the other members, or restore a backup"
+                ? "has no records. For a new cluster, run `stagecast cluster found`. Otherwise it must reach the other members, or you must restore a backup"
                 : "";
     }
 
