@@ -39,7 +39,7 @@ public final class Hairpin {
         }
     }
 
-    /** @param byPort where on this host each port of the public IP is bound */
+    /** From now on, what is sent to a port of the public IP goes to where that port is bound. */
     public static void emulate(Address publicIp, IntFunction<Address> byPort) {
         rule = new Rule(publicIp, byPort);
     }
