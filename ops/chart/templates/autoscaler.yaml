@@ -18,7 +18,9 @@ spec:
             matchLabels: { cell: {{ .Values.cell | quote }} }
         target: { type: AverageValue, averageValue: "1" }
   behavior:
+    # A busy server counts as full, and one that has just started is busy for some seconds.
     scaleUp:
+      stabilizationWindowSeconds: 30
       policies: [{ type: Pods, value: {{ int .Values.autoscaling.maxReplicas }}, periodSeconds: 15 }]
     # An audience that leaves for a break comes back.
     scaleDown:

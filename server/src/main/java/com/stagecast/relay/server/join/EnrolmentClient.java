@@ -62,6 +62,7 @@ final class EnrolmentClient implements AutoCloseable {
         }
         List<String> failures = new ArrayList<>();
         for (URI member : List.copyOf(members)) {
+            members.addLast(member);
             try {
                 Enrolment.Grant grant = ask(member, enrolment);
                 members.addFirst(member);

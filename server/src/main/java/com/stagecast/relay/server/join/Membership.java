@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.join;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.stagecast.relay.api.wire.Enrolment;
@@ -54,6 +55,7 @@ public final class Membership implements KeySource, AutoCloseable {
     private final Thread renewer =
             Thread.ofPlatform().name("membership").daemon().unstarted(this::keepRenewing);
     private volatile Supplier<Joiners.Phase> phase = () -> Joiners.Phase.STARTING;
+    private volatile BooleanSupplier isInCell = () -> false;
     private volatile Joiners.Phase known = Joiners.Phase.STARTING;
     private volatile Enrolment.Grant grant;
 
@@ -86,9 +88,14 @@ public final class Membership implements KeySource, AutoCloseable {
         return asked.with(asked.node().withPlace(grant.region(), grant.machine()));
     }
 
-    /** From now on it renews, and tells the registry of each new phase at once. */
-    public void follow(Supplier<Joiners.Phase> current) {
+    /**
+     * From now on it renews, and tells the registry of each new phase at once.
+     *
+     * @param hasLinks whether any node of its cell still talks to it
+     */
+    public void follow(Supplier<Joiners.Phase> current, BooleanSupplier hasLinks) {
         phase = current;
+        isInCell = hasLinks;
         renewer.start();
     }
 
@@ -163,12 +170,15 @@ public final class Membership implements KeySource, AutoCloseable {
                 long restedNs = System.nanoTime();
                 do {
                     Thread.sleep(wasAnswered ? LOOK_EVERY : RETRY_AFTER);
-                } while (phase.get() == known && System.nanoTime() - restedNs < RENEW_EVERY.toNanos());
+                } while (wasAnswered && phase.get() == known && System.nanoTime() - restedNs < RENEW_EVERY.toNanos());
                 try {
                     renew(phase.get());
                     wasAnswered = true;
-                } catch (IOException e) {
-                    if (wasAnswered) {
+                } catch (IOException | RefusedException e) {
+                    // A member that has been replaced, or runs another build, must not stop a server that is at work.
+                    if (e instanceof RefusedException refusal && !isInCell.getAsBoolean()) {
+                        throw refusal;
+                    } else if (wasAnswered) {
                         LOG.warn("cannot renew its identity, and goes on with the one that it has: {}", e.getMessage());
                     }
                     wasAnswered = false;

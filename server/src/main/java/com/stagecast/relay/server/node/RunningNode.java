@@ -64,6 +64,7 @@ import org.slf4j.event.Level;
 /** One node at work: a thread for each of its roles, and the services around them. */
 public final class RunningNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+    private static final String NOT_YET_OFFERED = "the registry has yet to hear that it is ready";
     private static final long LOOK_EVERY_MS = 100;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -125,20 +126,22 @@ public final class RunningNode implements AutoCloseable {
             RunningNode node = new RunningNode(member.dir(), member.dir().read(), member.config(), member, hooks);
             node.parts.addLast(member);
             var _ = member.failure().thenAccept(node.failure::complete);
-            String unknown = "the registry has yet to hear that it is ready";
-            node.health.readyWhen(unknown, () -> member.knownPhase() != Joiners.Phase.STARTING);
+            node.health.readyWhen(NOT_YET_OFFERED, () -> member.knownPhase() != Joiners.Phase.STARTING);
             start(node);
-            member.follow(() -> {
-                if (node.toldToLeave.isDone()) {
-                    return Joiners.Phase.LEAVING;
-                }
-                return List.of(unknown).containsAll(node.whyNotReady()) ? Joiners.Phase.SERVING : member.knownPhase();
-            });
+            Counter links = node.health.counters(label(Role.VOICE)).get("links_up");
+            member.follow(() -> node.phaseAfter(member.knownPhase()), () -> links.value() > 0);
             return node;
         } catch (IOException | RuntimeException e) {
             member.close();
             throw e;
         }
+    }
+
+    private Joiners.Phase phaseAfter(Joiners.Phase known) {
+        if (toldToLeave.isDone()) {
+            return Joiners.Phase.LEAVING;
+        }
+        return whyNotReady().stream().allMatch(NOT_YET_OFFERED::equals) ? Joiners.Phase.SERVING : known;
     }
 
     private static RunningNode start(RunningNode node) throws IOException {
