@@ -33,7 +33,9 @@ public final class NodeGauges {
     public void set(List<String> now) {
         List<String> before = nodes;
         nodes = now;
-        before.stream().filter(node -> !now.contains(node)).forEach(node -> counters.get(prefix + node).set(0));
+        before.stream()
+                .filter(node -> !now.contains(node))
+                .forEach(node -> counters.get(prefix + node).set(0));
         now.forEach(node -> counters.get(prefix + node).set(1));
     }
 }

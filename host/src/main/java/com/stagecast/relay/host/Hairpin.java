@@ -1,15 +1,16 @@
 package com.stagecast.relay.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.protocol.env.Address;
-import java.util.Arrays;
+import com.stagecast.relay.protocol.wire.Timing;
+import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
-import java.io.IOException;
+import java.util.Arrays;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import com.stagecast.relay.protocol.wire.Timing;
-import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Does for this process what a NAT with no hairpin leaves undone: what it sends to its host's public IP goes to the host's own.
@@ -47,7 +48,11 @@ public final class Hairpin {
     /** Where to send what is meant for an address. */
     public static Address route(Address to) {
         Rule now = rule;
-        return now == null || to.low() != now.publicIp().low() || to.high() != now.publicIp().high() ? to : now.byPort().apply(to.port());
+        return now == null
+                        || to.low() != now.publicIp().low()
+                        || to.high() != now.publicIp().high()
+                ? to
+                : now.byPort().apply(to.port());
     }
 
     /** Other nodes and clients may be sending to the port meanwhile. */

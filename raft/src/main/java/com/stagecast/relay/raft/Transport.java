@@ -1,8 +1,7 @@
 package com.stagecast.relay.raft;
 
-import com.stagecast.relay.raft.net.Member;
-import org.apache.ratis.protocol.RaftPeer;
 import com.stagecast.relay.raft.net.Impairment;
+import com.stagecast.relay.raft.net.Member;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -25,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -72,17 +72,21 @@ final class Transport implements ServerFactory {
             default -> method.invoke(server, arguments);
         });
         services = (GrpcServicesImpl) grpc.newRaftServerRpc(inbound);
-        return proxy(
-                RaftServerRpc.class,
-                (method, arguments) -> switch (method.getName()) {
-                    case "requestVote" -> askForVote((RequestVoteRequestProto) arguments[0]);
-                    case "addRaftPeers" -> {
-                        Collection<?> peers = arguments[0] instanceof RaftPeer[] array ? List.of(array) : (Collection<?>) arguments[0];
-                        services().addRaftPeers(peers.stream().map(peer -> Member.of((RaftPeer) peer).routedBy(impairment).toPeer()).toList());
-                        yield null;
-                    }
-                    default -> method.invoke(services(), arguments);
-                });
+        return proxy(RaftServerRpc.class, (method, arguments) -> switch (method.getName()) {
+            case "requestVote" -> askForVote((RequestVoteRequestProto) arguments[0]);
+            case "addRaftPeers" -> {
+                Collection<?> peers =
+                        arguments[0] instanceof RaftPeer[] array ? List.of(array) : (Collection<?>) arguments[0];
+                services()
+                        .addRaftPeers(peers.stream()
+                                .map(peer -> Member.of((RaftPeer) peer)
+                                        .routedBy(impairment)
+                                        .toPeer())
+                                .toList());
+                yield null;
+            }
+            default -> method.invoke(services(), arguments);
+        });
     }
 
     /** Ratis backs over entries that conflict one at a time, with a pause for each. This skips all that a leader can leave. */

@@ -1,6 +1,5 @@
 package com.stagecast.relay.server;
 
-import com.stagecast.relay.server.config.HostNames;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,6 +8,7 @@ import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.HostNames;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.NodeKeys;

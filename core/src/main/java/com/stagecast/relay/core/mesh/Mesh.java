@@ -1,8 +1,8 @@
 package com.stagecast.relay.core.mesh;
 
-import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;

@@ -1,12 +1,12 @@
 package com.stagecast.relay.raft.net;
 
-import com.stagecast.relay.protocol.env.Address;
-import org.apache.ratis.util.NetUtils;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.util.NetUtils;
 
 /** A member of a replica group, and the {@code host:port} at which the others reach it. */
 public record Member(String name, String address) {

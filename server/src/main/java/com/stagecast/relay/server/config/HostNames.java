@@ -1,18 +1,19 @@
 package com.stagecast.relay.server.config;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.nio.file.Files;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import java.net.UnknownHostException;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.stream.Stream;
 
 /**
  * The addresses of the DNS names in a cluster file. They are looked up when keys are issued, and recorded beside that file. So all
@@ -35,7 +36,9 @@ public final class HostNames {
             int space = line.indexOf(' ');
             try {
                 InetAddress ip = InetAddress.ofLiteral(line.substring(0, Math.max(0, space)));
-                names.known.computeIfAbsent(line.substring(space + 1), _ -> new ArrayList<>()).add(ip);
+                names.known
+                        .computeIfAbsent(line.substring(space + 1), _ -> new ArrayList<>())
+                        .add(ip);
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException(file + " is damaged. Delete it, and run 'stagecast keys issue'", e);
             }
@@ -57,7 +60,10 @@ public final class HostNames {
 
     private static List<InetAddress> lookUp(String name) {
         try {
-            return Stream.of(InetAddress.getAllByName(name)).distinct().sorted(Comparator.comparing(ip -> ip instanceof Inet6Address)).toList();
+            return Stream.of(InetAddress.getAllByName(name))
+                    .distinct()
+                    .sorted(Comparator.comparing(ip -> ip instanceof Inet6Address))
+                    .toList();
         } catch (UnknownHostException e) {
             return List.of();
         }

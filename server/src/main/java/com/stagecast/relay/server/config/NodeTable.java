@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.config;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.core.catalog.Node;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads and writes one {@code [[node]]} table. */
 final class NodeTable {
@@ -40,7 +40,8 @@ final class NodeTable {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
     /** Its last label begins with a letter, which tells it from every form of an IP address. */
-    private static final Pattern ADDRESS_NAME = Pattern.compile("([A-Za-z0-9][A-Za-z0-9.-]{0,188}\\.)?[A-Za-z][A-Za-z0-9-]{0,62}");
+    private static final Pattern ADDRESS_NAME =
+            Pattern.compile("([A-Za-z0-9][A-Za-z0-9.-]{0,188}\\.)?[A-Za-z][A-Za-z0-9-]{0,62}");
 
     private static final Pattern IP_AND_PORT = Pattern.compile("(\\[.*]|[^:]*):([0-9]{1,5})");
     private static final Pattern IP = Pattern.compile(".*:.*|((0|[1-9][0-9]{0,2})\\.){3}(0|[1-9][0-9]{0,2})");
@@ -173,24 +174,30 @@ final class NodeTable {
                 throw in.bad("host_names", "must be DNS names, not \"" + name + "\"");
             }
         }
-        Stream<String> ofAddress = Stream.of(in.text("address").replaceFirst(":[0-9]+$", "")).filter(ADDRESS_NAME.asMatchPredicate());
-        return Stream.concat(in.texts("host_names").stream(), ofAddress).distinct().toList();
+        Stream<String> ofAddress =
+                Stream.of(in.text("address").replaceFirst(":[0-9]+$", "")).filter(ADDRESS_NAME.asMatchPredicate());
+        return Stream.concat(in.texts("host_names").stream(), ofAddress)
+                .distinct()
+                .toList();
     }
 
     private static Address address(Table in, HostNames names, String key, int highestPort) {
         return address(in, names, key, in.text(key), highestPort, true);
     }
 
-    private static Address address(Table in, HostNames names, String key, String text, int highestPort, boolean prefersIpv4) {
+    private static Address address(
+            Table in, HostNames names, String key, String text, int highestPort, boolean prefersIpv4) {
         Matcher parts = IP_AND_PORT.matcher(text);
         int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
         if (port < 1 || port > highestPort) {
             throw in.bad(
                     key,
-                    "must be IP:PORT, [IPV6]:PORT or NAME:PORT with a port from 1 to " + highestPort + ", not \"" + text + "\"");
+                    "must be IP:PORT, [IPV6]:PORT or NAME:PORT with a port from 1 to " + highestPort + ", not \"" + text
+                            + "\"");
         }
         String host = parts.group(1);
-        InetAddress ip = ADDRESS_NAME.matcher(host).matches() ? lookUp(in, key, host, names, prefersIpv4) : ip(in, key, host);
+        InetAddress ip =
+                ADDRESS_NAME.matcher(host).matches() ? lookUp(in, key, host, names, prefersIpv4) : ip(in, key, host);
         if (ip.isAnyLocalAddress()) {
             throw in.bad(key, "is what others send to, so it cannot be " + parts.group(1) + "; bind can");
         }
@@ -202,7 +209,10 @@ final class NodeTable {
         if (ips.isEmpty()) {
             throw in.bad(key, "has the name \"" + name + "\", which does not resolve");
         } else if (ips.stream().map(Object::getClass).distinct().count() < ips.size()) {
-            throw in.bad(key, "needs a name for this node's host alone, and \"" + name + "\" has several addresses of one IP family");
+            throw in.bad(
+                    key,
+                    "needs a name for this node's host alone, and \"" + name
+                            + "\" has several addresses of one IP family");
         }
         return prefersIpv4 ? ips.getFirst() : ips.getLast();
     }
@@ -212,7 +222,9 @@ final class NodeTable {
         try {
             return InetAddress.ofLiteral(IP.matcher(text).matches() ? text : "");
         } catch (IllegalArgumentException e) {
-            throw in.bad(key, "needs an IP address" + (key.equals("bind") ? "" : " or a DNS name") + ", not \"" + text + "\"");
+            throw in.bad(
+                    key,
+                    "needs an IP address" + (key.equals("bind") ? "" : " or a DNS name") + ", not \"" + text + "\"");
         }
     }
 

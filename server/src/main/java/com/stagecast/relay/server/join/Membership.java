@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.join;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.stagecast.relay.api.wire.Enrolment;
@@ -27,6 +26,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.server.node;
 
-import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.core.Build;
+import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.host.http.Routes;
@@ -84,15 +84,19 @@ final class Health {
 
     private static void addUnreachable(List<String> lines, String role, String protocol, List<String> nodes) {
         if (!nodes.isEmpty()) {
-            lines.add("%s finds %s unreachable by %s. For each that is running, check its address, and any firewall or NAT on the way"
-                    .formatted(role, String.join(", ", nodes), protocol));
+            lines.add(
+                    "%s finds %s unreachable by %s. For each that is running, check its address, and any firewall or NAT on the way"
+                            .formatted(role, String.join(", ", nodes), protocol));
         }
     }
 
     Routes routes(NodeConfig config) {
         return new Routes()
                 .add("GET", "/livez", request -> verdict(failing(liveness)).now())
-                .add("GET", "/readyz", request -> verdict(withCauses(whyNotReady())).now())
+                .add(
+                        "GET",
+                        "/readyz",
+                        request -> verdict(withCauses(whyNotReady())).now())
                 .add("GET", "/metrics", request -> metrics(config).now());
     }
 

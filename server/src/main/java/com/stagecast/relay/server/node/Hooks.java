@@ -1,8 +1,8 @@
 package com.stagecast.relay.server.node;
 
-import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.host.Hairpin;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.host.Hairpin;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;

@@ -1,15 +1,16 @@
 package com.stagecast.relay.server.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
-import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.config.Layout;
+import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.LocalCluster;
-import java.nio.file.Path;
 import com.stagecast.relay.testing.RealTime;
-import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 @RealTime
 class UnreachableTest {

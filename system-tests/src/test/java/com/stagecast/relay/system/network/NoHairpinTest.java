@@ -1,18 +1,19 @@
 package com.stagecast.relay.system.network;
 
-import org.junit.jupiter.api.Assumptions;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import com.stagecast.relay.testing.RealTime;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A host whose own traffic to its public address goes nowhere. */
 @RealTime
 class NoHairpinTest {
     @ParameterizedTest
     @CsvSource({"0.0.0.0, tcp", "198.18.0.1, udp"})
-    void itsNodesBecomeReadyAndCarryAudioByUdpAndByTunnels(String bind, String blocked, @TempDir Path folder) throws Exception {
+    void itsNodesBecomeReadyAndCarryAudioByUdpAndByTunnels(String bind, String blocked, @TempDir Path folder)
+            throws Exception {
         Process tools = new ProcessBuilder("unshare", "-rn", "nft", "list", "tables").start();
         Assumptions.assumeTrue(tools.waitFor() == 0 || System.getenv("CI") != null, "needs namespaces and nftables");
         try (TwoHosts hosts = new TwoHosts(folder)) {

@@ -1,8 +1,5 @@
 package com.stagecast.relay.system.network;
 
-import com.stagecast.relay.server.config.ClusterFile;
-import com.stagecast.relay.server.config.Layout;
-import com.stagecast.relay.server.keys.SafeFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +7,10 @@ import com.stagecast.relay.cli.Main;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.config.ClusterFile;
+import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,7 +117,7 @@ final class TwoHosts implements AutoCloseable {
         // Nodes that serve both families bind all addresses, so hosts that share a namespace need ports of their own.
         Path file = new ClusterDir(Path.of(dir())).clusterFile();
         Files.writeString(file, Files.readString(file).replaceAll("([123])(]?):74", "$1$2:7$1"));
-        issueKeysAndStart(hostsFile, hostsFile);
+        issueKeys(hostsFile);
     }
 
     /**
@@ -133,15 +133,20 @@ final class TwoHosts implements AutoCloseable {
                 ip route add default via 198.18.0.9
                 """);
         onPhone("ip addr add 198.18.0.9/24 dev radio; ip route add 198.19.0.1 via 198.18.0.1");
-        String toml = ClusterFile.of(Layout.compact(1, 3, 100, 7400)).toToml()
+        String toml = ClusterFile.of(Layout.compact(1, 3, 100, 7400))
+                .toToml()
                 .replaceAll("address = .127.0.0.1:(\\d+).", "address = 'a.test:$1'\nbind = '" + bind + "'");
         SafeFiles.writePublic(new ClusterDir(Path.of(dir())).clusterFile(), toml);
-        assertThat(java(cloud, "", Main.class, "keys", "issue", "--dir", dir()).waitFor()).as("with a name that does not resolve").isEqualTo(2);
-        issueKeysAndStart(names("198.19.0.N"), names("198.18.0.N"));
+        assertThat(java(cloud, "", Main.class, "keys", "issue", "--dir", dir()).waitFor())
+                .as("with a name that does not resolve")
+                .isEqualTo(2);
+        issueKeys(names("198.19.0.N"));
+        clusterHosts = names("198.18.0.N");
+        startOtherNodes();
     }
 
-    private void issueKeysAndStart(String operatorsHostsFile, String hostsFile) throws Exception {
-        assertThat(java(cloud, operatorsHostsFile, Main.class, "keys", "issue", "--dir", dir())
+    private void issueKeys(String hostsFile) throws Exception {
+        assertThat(java(cloud, hostsFile, Main.class, "keys", "issue", "--dir", dir())
                         .waitFor())
                 .isZero();
     }

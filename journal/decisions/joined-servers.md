@@ -1,0 +1,34 @@
+# A joined server's identity lasts while the catalog lists it
+
+## The problem
+
+Adding 200 voice servers for a final and removing them took about 1,200 commands and 200 tables in `cluster.toml`. Each removal left a row on every node's deny-list for good, and each revocation added 8 characters to the clients' URL.
+
+Four things limit the design. A client of 0.3.0 accepts only a certificate that the cluster key has signed directly, in a format with no dates. Clients' clocks cannot be trusted. Audio must outlive any outage of the registry. And one cell's secrets must open no other cell.
+
+## Who signs
+
+Only the last option was built. The others were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| An intermediate key for each cell | Clients of 0.3.0 would refuse every joined server |
+| One certificate that all of a token's servers share | Clients and nodes tell servers apart by the name in the certificate |
+| A token that carries certificates signed in advance | The cluster key stays offline, but 1,000 starts make a token of 86 kB, a crash loop uses it up, and running servers cannot follow a change of the cluster key |
+| A token that carries the cluster key, sealed for the registry's members | No file needs copying, but the registry sees the key all the same, and every change of keys needs a new token at every running server |
+| **The registry's members get the cluster key with the first join token** | Chosen. A cluster that mints no token is as it was. The theft of a member's host already called for a new cluster key |
+
+The join token is signed by the cluster key and not by the token key, which the application's backend has. The cluster's TLS authority signs nothing for joined servers, since a token's bearer chooses its own address and could name the registry's.
+
+## How an identity ends
+
+A date in the certificate would end audio during a long outage of the registry, and clients could not check it. So the identity is a lease that only the registry can end. Nodes link to a joined server only while the catalog lists it, and the registry drops it when the cell's own bridges have not heard it for 30 s.
+The keys are never written to a disk, so a server that has gone leaves nothing for clients to refuse. What remains is the theft of a running server's memory, which needs a new cluster key, as the theft of any voice server's cell key does.
+
+The name is a digest of a secret that the process draws. That proves a renewal with no state at the registry, so a running server does not depend on its token. The catalog gained one optional field, the URL for browsers, and the log one command.
+
+## What was changed on the way
+
+- A server is listed as drained until it says that it is ready. Otherwise 200 servers that are starting would be 200 of a cell's 203 doors, all silent.
+- At first any final refusal of a renewal ended the process. One member of a replaced registry could then have stopped every joined server. Now the server ends only if its cell has dropped its links too.
+- Joined servers never vote as a bridge's seconds, since they may all leave at once.
