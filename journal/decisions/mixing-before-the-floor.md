@@ -43,7 +43,7 @@ Random changes of the stage under random faults then failed for 16 seeds of 30, 
 - A voice that was taken off was cut at once. When a whole cast was replaced while a broker died, the room was silent for up to 2.1 s. Voices that make way for others now talk on, as a speaker does in a hand-off.
 - With the two brokers' machines cut from each other, each mixer is live in its own lane. The second began with the 20 ms that the first had just played. It now begins with 40 ms of silence, which shuts the first out, and then plays only what has come since.
   A shared timeline, as RTP twins have, would cover lanes of any distance. It was not built: it ties takeover to two wall clocks, and a drift of a second would be a second's gap.
-- The same happened when a mixer that was already live got a higher base.
+- The same happened when a mixer that was already live got a higher base, and when both began a new grant. The silence now comes in those cases too.
 
 A silent microphone was first told by Opus's flag for voice activity. Packets from libopus showed that loud, steady noise has none either, so the first gain is read too.
 

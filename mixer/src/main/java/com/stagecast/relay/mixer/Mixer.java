@@ -34,7 +34,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
 
     /**
      * A mixer that is only cut off from the other broker is still heard, until its successor's first frame arrives. So the
-     * successor begins with silence, and then with sound that has come since.
+     * successor begins with silence, and then with sound that has come since. Under each new grant either may come first.
      */
     private static final int LEAD_IN_BLOCKS = 2;
 
@@ -51,7 +51,8 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private @Nullable SpeakerMachine speaker;
     private long dueNs;
     private long count;
-    private long base;
+    private long lastGrant;
+    private long lastBase;
     private int leadInLeft;
 
     Mixer(Env env, Node self, Relay relay, Supplier<String> tokens) {
@@ -109,9 +110,10 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
 
     private void mixBlock() {
         long grant = speaker().grant();
-        leadInLeft = grant == 0 || speaker().base() != base ? LEAD_IN_BLOCKS : leadInLeft;
-        base = speaker().base();
-        if (leadInLeft > 0) {
+        leadInLeft = grant != lastGrant || speaker().base() != lastBase ? LEAD_IN_BLOCKS : leadInLeft;
+        lastGrant = grant;
+        lastBase = speaker().base();
+        if (grant == 0 || leadInLeft > 0) {
             mix.skip(); // the other mixer may have played it
         }
         Mix.Block block =

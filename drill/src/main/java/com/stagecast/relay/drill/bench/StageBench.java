@@ -52,6 +52,7 @@ import java.util.function.Function;
 
 /** Runs stages of four voices on real processes, beside a room with one speaker, and compares what their listeners get. */
 public final class StageBench {
+    private static final int SILENCE_BYTES = 16;
     private static final String PLAIN = "plain";
     private static final List<String> VOICES = List.of("ann", "bo", "cy", "game");
     private static final List<String> BROKERS = List.of("broker-1", "broker-2");
@@ -224,6 +225,9 @@ public final class StageBench {
 
         @Override
         public synchronized void onFrame(Frame frame) {
+            if (frame.payload().length <= SILENCE_BYTES) { // a new mixer's first frames do not end a gap
+                return;
+            }
             long nowNs = System.nanoTime();
             agesMs.add((nowNs - frame.captureNs()) / Timing.MS);
             gapNs = Math.max(gapNs, nowNs - heardNs);

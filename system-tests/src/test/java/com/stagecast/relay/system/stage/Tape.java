@@ -32,6 +32,11 @@ final class Tape {
             return 2 * Math.hypot(sine, cosine) / sound.length;
         }
 
+        /** A mixer begins with frames of silence. */
+        boolean isMixed() {
+            return frame.payload().length > SILENCE_BYTES;
+        }
+
         boolean has(int hz) {
             return level(hz) > HEARD_LEVEL;
         }
@@ -55,6 +60,9 @@ final class Tape {
 
     void add(Frame frame, long deviceNs) {
         short[] sound = new short[960];
+        if (frame.startsTake()) {
+            decoder.resetState(); // as the player does, or the last take would ring on into this one
+        }
         try {
             decoder.decode(frame.payload(), 0, frame.payload().length, sound, 0, sound.length, false);
         } catch (OpusException e) {
@@ -83,7 +91,7 @@ final class Tape {
     /** The frames that follow a jump in the sequence, and were not captured after the one before. */
     List<Piece> repeats() {
         List<Piece> sounding = pieces.stream()
-                .filter(piece -> piece.peak() > HEARD_LEVEL && piece.frame.payload().length > SILENCE_BYTES)
+                .filter(piece -> piece.peak() > HEARD_LEVEL && piece.isMixed())
                 .toList();
         return IntStream.range(1, sounding.size())
                 .filter(i -> sounding.get(i).frame.sequence()
@@ -98,7 +106,7 @@ final class Tape {
     long longestGapMs(long sinceNs) {
         long lastNs = sinceNs;
         long longestNs = 0;
-        for (Piece piece : since(sinceNs)) {
+        for (Piece piece : since(sinceNs).stream().filter(Piece::isMixed).toList()) {
             longestNs = Math.max(longestNs, piece.playedNs - lastNs);
             lastNs = piece.playedNs;
         }
