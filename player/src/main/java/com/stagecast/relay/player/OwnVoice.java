@@ -56,7 +56,7 @@ public final class OwnVoice {
     }
 
     public synchronized void onNamed(long grant, String speaker) {
-        isInMix = false;
+        isInMix = speaker.equals(Names.STAGE); // until a frame says who is talking
         namedGrant = grant;
         mayBeOwn = speaker.isEmpty() || speaker.equals(participant);
         for (Arrival each : unnamed) {
