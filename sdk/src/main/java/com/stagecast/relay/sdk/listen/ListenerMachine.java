@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ListenerMachine implements Machine {
     private final Env env;
     private final ListenerEvents events;
+    private final Relay relay;
     private final Gate gate;
     private final Lines lines;
     private final Status status;
@@ -41,6 +43,7 @@ public final class ListenerMachine implements Machine {
     private final QualityMeter meter;
     private final @Nullable SpeakerNames names;
     private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
+    private List<Address> doors = List.of();
     private long dueNs;
 
     /** Throws {@link IllegalArgumentException}, with the cause, if the token is no JWT for a room or is too long. */
@@ -57,6 +60,7 @@ public final class ListenerMachine implements Machine {
             ListenerEvents events,
             Consumer<Runnable> aside) {
         this.env = env;
+        this.relay = relay;
         this.events = events;
         gate = new Gate(env);
         lines = new Lines(gate);
@@ -173,7 +177,12 @@ public final class ListenerMachine implements Machine {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // a relay keeps its list until that changes
     public long onTick() {
+        if (doors != relay.doors()) { // a search may be waiting for the names that have just resolved
+            doors = relay.doors();
+            dueNs = 0;
+        }
         long nowNs = env.nowNs();
         if (nowNs >= dueNs && !status.hasEnded()) {
             dueNs = Long.MAX_VALUE;
