@@ -3,7 +3,7 @@ project(stagecast LANGUAGES C)
 
 option(BUILD_SHARED_LIBS "Build a shared library, not a static one" ON)
 if(NOT CMAKE_BUILD_TYPE AND CMAKE_SOURCE_DIR STREQUAL PROJECT_SOURCE_DIR)
-  set(CMAKE_BUILD_TYPE MinSizeRel)
+  set(CMAKE_BUILD_TYPE Release)
 endif()
 if(NOT EXISTS "${PROJECT_SOURCE_DIR}/translated/enums.h")
   message(FATAL_ERROR "The translated core is missing. Build the folder c/ of a release, or the one that tools/clib/run makes.")
@@ -18,9 +18,10 @@ find_library(OPUS opus REQUIRED)
 find_path(OPUS_HEADERS opus.h PATH_SUFFIXES opus REQUIRED)
 
 # Java's integers wrap, its floating point fuses nothing, and TeaVM reads one object through several types.
+# With less than -O2 every check of an index is a call, and with more the library only grows.
 file(GLOB parts translated/parts/*.c)
 add_library(stagecast_core OBJECT ${parts})
-target_compile_options(stagecast_core PRIVATE -fwrapv -ffp-contract=off -fno-strict-aliasing
+target_compile_options(stagecast_core PRIVATE -O2 -fwrapv -ffp-contract=off -fno-strict-aliasing
   -ffunction-sections -fdata-sections -w -Wno-incompatible-pointer-types -Wno-int-conversion)
 target_include_directories(stagecast_core PUBLIC include src)
 target_link_libraries(stagecast_core PUBLIC OpenSSL::SSL Threads::Threads m)
@@ -30,7 +31,8 @@ else()
   find_library(UTF8PROC utf8proc REQUIRED)
   find_path(UTF8PROC_HEADERS utf8proc.h REQUIRED)
   target_include_directories(stagecast_core PUBLIC "${UTF8PROC_HEADERS}")
-  target_link_libraries(stagecast_core PUBLIC "${UTF8PROC}" -Wl,--gc-sections)
+  # A look-up of a name may outlive its client, so the library is never unloaded.
+  target_link_libraries(stagecast_core PUBLIC "${UTF8PROC}" -Wl,--gc-sections,-z,nodelete)
 endif()
 
 file(GLOB sources src/*.c)

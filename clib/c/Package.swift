@@ -24,7 +24,7 @@ let package = Package(
             // The core is wrong without these flags. CMakeLists.txt says why.
             cSettings: [
                 .headerSearchPath("src"),
-                .unsafeFlags(["-fwrapv", "-ffp-contract=off", "-fno-strict-aliasing", "-Wno-everything"]),
+                .unsafeFlags(["-O2", "-fwrapv", "-ffp-contract=off", "-fno-strict-aliasing", "-Wno-everything"]),
             ],
             linkerSettings: [.linkedFramework("CoreFoundation"), .linkedFramework("Security")]
         ),

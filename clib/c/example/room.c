@@ -87,6 +87,7 @@ int main(int count, char **words) {
         sigaction(signals[i], &action, NULL);
     }
 
+    if (prints_frames) fprintf(stderr, "start %" PRId64 "\n", stagecast_now_ns());
     options.role = strcmp(*words, "speak") ? STAGECAST_PLAYER : STAGECAST_SPEAKER;
     options.relay_url = words[1];
     stagecast_client *client = stagecast_open(&options);

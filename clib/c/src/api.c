@@ -5,6 +5,12 @@
 #include <string.h>
 #include <unistd.h>
 
+#ifdef __ENVIRONMENT_IPHONE_OS_VERSION_MIN_REQUIRED__
+#define PLATFORM SC_PLATFORM_IOS
+#else
+#define PLATFORM SC_PLATFORM_NATIVE
+#endif
+
 /* Far more than any URL, token, resumption or packet. It keeps a wild argument from filling the core's heap. */
 #define LONGEST_ARGUMENT 65536
 
@@ -67,6 +73,7 @@ stagecast_client *stagecast_open(const stagecast_options *options) {
         sc_fail("the options must give a role and a relay_url");
         return NULL;
     }
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, NULL); /* a process may exit while its clients run */
     SSL_CTX *tls = NULL;
     if (options->authority_file && !(tls = sc_new_tls(options->authority_file))) {
         sc_fail("cannot read PEM certificates from %s", options->authority_file);
@@ -80,7 +87,7 @@ stagecast_client *stagecast_open(const stagecast_options *options) {
                                  .udp = -1,
                                  .tls = tls};
     sc_request request = {.call = SC_CALL_OPEN,
-                          .numbers = {options->role},
+                          .numbers = {options->role, PLATFORM},
                           .bytes = options->relay_url,
                           .length = strnlen(options->relay_url, LONGEST_ARGUMENT)};
     sc_lock();

@@ -87,6 +87,7 @@ public final class StagecastClient {
     }
 
     private func join(with token: String) {
+        fetch = nil
         if !stagecast_join(handle.client, token, resumption) { fail(StagecastError.last) }
         resumption = "" // the library keeps a newer one
     }
@@ -94,6 +95,7 @@ public final class StagecastClient {
     private func take(_ event: StagecastEvent) {
         switch event {
         case .state(let state, let cause) where state == STAGECAST_ENDED && cause != STAGECAST_CAUSE_LEFT:
+            if fetch != nil { return } // the next room's token is on its way
             if cause == STAGECAST_CAUSE_TOKEN_EXPIRED && mayRenew && device != nil {
                 mayRenew = false
                 return join()
@@ -109,6 +111,7 @@ public final class StagecastClient {
     private func stop() {
         isInterrupted = false
         fetch?.cancel()
+        fetch = nil
         device = nil
     }
 

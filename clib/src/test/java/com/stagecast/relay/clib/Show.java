@@ -26,6 +26,7 @@ final class Show {
     final Trace trace = new Trace();
     final SimCluster cluster;
     final SimDevice caster;
+    List<SimDevice> humming;
     private final List<SimDevice> devices = new ArrayList<>();
     private long samples;
 
@@ -34,6 +35,7 @@ final class Show {
         cluster.ok(new Write.CreateRoom(ROOM));
         cluster.ok(new Write.GrantFloor(ROOM, "zoë"));
         caster = device(Role.SPEAKER, url(List.of()));
+        humming = List.of(caster);
         caster.join(cluster.token("zoë", ROOM, Claims.Access.SPEAKER), "");
     }
 
@@ -65,12 +67,13 @@ final class Show {
         return player;
     }
 
-    /** The caster hums for this long. Returns the player's longest silence, in milliseconds. */
+    /** The speakers hum for this long. Returns the player's longest silence, in milliseconds. */
     int humTo(SimDevice player, int ms) {
         int longestMs = 0;
         for (int atMs = 0, silentMs = 0; atMs < ms; atMs += 10) {
             if (atMs % 20 == 0) {
-                caster.call(Call.WRITE, hum());
+                byte[] block = hum();
+                humming.forEach(speaker -> speaker.call(Call.WRITE, block));
             }
             cluster.world().runFor(10 * Timing.MS);
             short[] sound = player.read();

@@ -14,6 +14,7 @@ import com.stagecast.relay.player.sound.Concentus;
 import com.stagecast.relay.player.sound.Opus;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -66,7 +67,7 @@ final class SimDevice implements Host, Machine {
     }
 
     boolean open(Role role, String url) {
-        boolean opened = call(Call.OPEN, url.getBytes(UTF_8), role.ordinal());
+        boolean opened = call(Call.OPEN, url.getBytes(UTF_8), role.ordinal(), QualityReport.Platform.IOS.ordinal());
         if (opened) {
             process.run(this);
         }

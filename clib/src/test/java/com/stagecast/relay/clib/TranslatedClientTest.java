@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.clib.core.Call;
 import com.stagecast.relay.clib.core.Role;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each test judges the core on a JVM in virtual time, and then has the C builds replay the trace, byte for byte. */
@@ -52,6 +55,17 @@ class TranslatedClientTest {
         assertThat(fan.server).isNotEqualTo(first);
         assertThat(fan.events).contains("SPEAKER_NAMED zoë");
         assertThat(fan.gateway.connections() > 0).as("it has tunnels").isEqualTo(link == SimDevice.Link.NO_UDP);
+    }
+
+    @Test
+    void aClientAsksTheWayAsSoonAsItsNamesHaveResolved() {
+        show = new Show(12);
+        show.cluster.world().runFor(Timing.SECOND);
+        SimDevice fan = show.player(show.token("fan"));
+
+        show.humTo(fan, 60);
+
+        assertThat(fan.frames).isNotEmpty();
     }
 
     @Test
@@ -140,6 +154,24 @@ class TranslatedClientTest {
     }
 
     @Test
+    void aPlayerOnAStageHearsTheOtherVoicesAndNotItsOwn() {
+        show = new Show(11);
+        show.cluster.ok(new Write.SetStage(
+                Show.ROOM, List.of(new StageVoice("zoë", 0, false), new StageVoice("bo", 0, false))));
+        String token = show.cluster.token("bo", Show.ROOM, Claims.Access.SPEAKER);
+        SimDevice microphone = show.device(Role.SPEAKER, show.url(List.of()));
+        microphone.join(token, "");
+        SimDevice player = show.player(token);
+        show.humming = List.of(microphone);
+        assertThat(show.humTo(player, 3000)).isEqualTo(3000);
+        assertThat(player.events).contains("TALKING bo");
+
+        show.humming = List.of(microphone, show.caster);
+
+        assertThat(show.humTo(player, 2000)).isLessThan(500);
+    }
+
+    @Test
     void aPlayerShowsItsTokenToNoNodeThatItsUrlRevokes() {
         show = new Show(9);
         List<byte[]> keys = show.cluster.nodes(com.stagecast.relay.protocol.wire.Role.VOICE).stream()
@@ -154,6 +186,21 @@ class TranslatedClientTest {
         assertThat(show.humTo(waryOfOthers, 3000)).isLessThan(1000);
         assertThat(wary.server).isEmpty();
         assertThat(wary.frames).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OPEN, IOS UDP", "NO_UDP, IOS TUNNEL"})
+    void aPlayersQualityReportsNameItsPlatformAndItsTransport(SimDevice.Link link, String named) {
+        show = new Show(13);
+        SimDevice fan = show.player(show.token("fan"));
+        fan.link = link;
+
+        show.humTo(fan, 3000);
+        show.cluster.world().runFor(30 * Timing.SECOND);
+
+        assertThat(show.cluster.ok(new Read.GetQuality(Show.ROOM)).clients())
+                .map(each -> each.platform() + " " + each.transport())
+                .containsExactly(named);
     }
 
     @Test

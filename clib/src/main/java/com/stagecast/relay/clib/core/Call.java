@@ -2,7 +2,7 @@ package com.stagecast.relay.clib.core;
 
 /** What the C half asks of the core, with the numbers and the bytes of each. The C half knows these as {@code SC_CALL_...}. */
 public enum Call {
-    /** The {@link Role}; the relay URL. */
+    /** The {@link Role}, and the platform that quality reports name; the relay URL. */
     OPEN,
     /** The token's length; the token and then the resumption. */
     JOIN,

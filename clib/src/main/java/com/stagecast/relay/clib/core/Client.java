@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One {@code stagecast_client}: a relay, the ways to it, and the stay in the present room, if there is one. */
 final class Client implements Env {
+    final QualityReport.Platform platform;
+
     private final Services host;
     private final Role role;
     private final Random random;
@@ -31,9 +34,10 @@ final class Client implements Env {
     private @Nullable Stay stay;
     private String resumption = "";
 
-    Client(Services host, Role role, String url) {
+    Client(Services host, Role role, QualityReport.Platform platform, String url) {
         this.host = host;
         this.role = role;
+        this.platform = platform;
         random = new HostRandom(host);
         network = new HostNetwork(host, random);
         relay = Relay.named(url, network.resolver);
@@ -59,6 +63,10 @@ final class Client implements Env {
             }
         }
         return 0;
+    }
+
+    boolean isTunnelled(Address server) {
+        return transport.isTunnelled(server, nowNs());
     }
 
     /** After a bug, nothing of the stay can be trusted, not even to say goodbye. */

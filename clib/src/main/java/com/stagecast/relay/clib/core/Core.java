@@ -2,6 +2,7 @@ package com.stagecast.relay.clib.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.protocol.listen.QualityReport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,13 @@ public final class Core {
         Client client = call == Call.CLOSE ? clients.remove(id) : clients.get(id);
         try {
             if (call == Call.OPEN) {
-                clients.put(id, new Client(host, Role.values()[(int) numbers[0]], new String(bytes, UTF_8)));
+                clients.put(
+                        id,
+                        new Client(
+                                host,
+                                Role.values()[(int) numbers[0]],
+                                QualityReport.Platform.values()[(int) numbers[1]],
+                                new String(bytes, UTF_8)));
                 return 0;
             }
             return Objects.requireNonNull(client).call(call, numbers, bytes);

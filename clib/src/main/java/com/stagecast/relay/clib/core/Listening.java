@@ -6,23 +6,29 @@ import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 
-/** A listener's or a player's stay. */
-final class Listening implements Stay, ListenerEvents {
+/** A listener's or a player's stay. On a stage, a speaker's player also connects to the brokers, to hear the mix without its own voice. */
+final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     private static final long SAVE_EVERY_NS = 60 * Timing.SECOND;
 
     private final Services host;
@@ -32,15 +38,19 @@ final class Listening implements Stay, ListenerEvents {
     private final ListenerMachine machine;
     private final short[] block = JitterBuffer.newBlock();
     private final byte[] blockBytes = new byte[block.length * Short.BYTES];
+    private final Supplier<SpeakerMachine> newMonitor;
+    private @Nullable SpeakerMachine monitor;
     private long saveAtNs = Long.MAX_VALUE;
     private boolean left;
 
-    Listening(Services host, Env env, Relay relay, String token, String resumption, boolean plays) {
+    Listening(Services host, Client env, Relay relay, String token, String resumption, boolean plays) {
         this.host = host;
         this.env = env;
         buffer = plays ? new JitterBuffer(new HostOpus(host)) : null;
         ownVoice = buffer == null ? null : OwnVoice.of(token, buffer::offer);
+        newMonitor = () -> new SpeakerMachine(env, relay, token, SpeakerOptions.MONITOR, this);
         machine = new ListenerMachine(env, relay, token, ListenerOptions.DEFAULT.restoring(resumption), this);
+        machine.setHost(env.platform, env::isTunnelled);
     }
 
     void read() {
@@ -58,6 +68,9 @@ final class Listening implements Stay, ListenerEvents {
     @Override
     public void onDatagram(Address from, Reader datagram) {
         machine.onDatagram(from, datagram);
+        if (monitor != null) { // each drops what is the other's
+            monitor.onDatagram(from, datagram.wrap(datagram.array(), datagram.limit()));
+        }
     }
 
     @Override
@@ -70,7 +83,7 @@ final class Listening implements Stay, ListenerEvents {
                 host.tell(Event.RESUMPTION, 0, resumption);
             }
         }
-        return Math.min(dueNs, saveAtNs);
+        return Math.min(Math.min(dueNs, saveAtNs), monitor == null ? Long.MAX_VALUE : monitor.onTick());
     }
 
     @Override
@@ -99,6 +112,7 @@ final class Listening implements Stay, ListenerEvents {
     public void onState(ListenerState state, Cause cause) {
         if (state == ListenerState.ENDED) {
             saveAtNs = Long.MAX_VALUE;
+            stopMonitor();
         }
         if (!left) {
             host.tell(state, cause);
@@ -122,6 +136,16 @@ final class Listening implements Stay, ListenerEvents {
     }
 
     @Override
+    public @Nullable SoundStats sound() {
+        return buffer == null ? null : buffer.stats();
+    }
+
+    @Override
+    public FrameUse frameUse() {
+        return buffer == null ? ListenerEvents.super.frameUse() : buffer.frameUse();
+    }
+
+    @Override
     public boolean wantsSpeakerNames() {
         return true;
     }
@@ -131,6 +155,23 @@ final class Listening implements Stay, ListenerEvents {
         if (ownVoice != null) {
             ownVoice.onNamed(grant, participant);
         }
+        if (!participant.equals(Names.STAGE)) {
+            stopMonitor();
+        } else if (ownVoice != null && monitor == null) {
+            monitor = newMonitor.get();
+        }
         host.tell(Event.SPEAKER_NAMED, grant, participant);
+    }
+
+    @Override
+    public void onOtherVoices(Frame frame) {
+        Objects.requireNonNull(ownVoice).onOtherVoices(frame, env.nowNs());
+    }
+
+    private void stopMonitor() {
+        if (monitor != null) {
+            monitor.close();
+            monitor = null;
+        }
     }
 }

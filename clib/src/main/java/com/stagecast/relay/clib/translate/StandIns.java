@@ -7,6 +7,7 @@ import org.teavm.extension.spi.substitution.SubstitutionSink;
 /** Names the classes that have stand-ins. TeaVM finds it as a service. */
 public final class StandIns implements SubstitutionPolicy {
     private static final List<String> REPLACED = List.of(
+            "com.stagecast.relay.clib.core.Samples",
             "com.stagecast.relay.protocol.secure.Curves",
             "com.stagecast.relay.protocol.secure.NativeAead",
             "com.stagecast.relay.protocol.secure.Sha256",

@@ -5,6 +5,7 @@ import com.stagecast.relay.clib.core.Call;
 import com.stagecast.relay.clib.core.Event;
 import com.stagecast.relay.clib.core.Role;
 import com.stagecast.relay.clib.core.Service;
+import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
@@ -73,9 +74,11 @@ public final class Translator {
                 .setStrict(true) // checks of bounds, nulls and casts
                 .build();
         vm.setOptimizationLevel(TeaVMOptimizationLevel.ADVANCED);
+        vm.add(new CheckedMemory());
         vm.installPlugins();
         vm.add(new DefinedArithmetic());
         vm.add(new NoMonitors());
+        vm.add(new HostNames());
         vm.setEntryPoint(main.getName());
         vm.setEntryPointName(nameInC);
         vm.build(new DirectoryBuildTarget(folder.toFile()), "main.c");
@@ -129,6 +132,7 @@ public final class Translator {
         return "#pragma once\n#include \"stagecast.h\"\n"
                 + lines(defined, "SC_CALL_", Call.values())
                 + lines(defined, "SC_SERVICE_", Service.values())
+                + lines(defined, "SC_PLATFORM_", QualityReport.Platform.values())
                 + lines(checked, "STAGECAST_", Role.values())
                 + lines(checked, "STAGECAST_EVENT_", Event.values())
                 + lines(checked, "STAGECAST_", ListenerState.values())

@@ -1,11 +1,15 @@
 package com.stagecast.relay.clib.translate;
 
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
-/** A program that TeaVM gets wrong by itself, in a different way on each line that it prints. */
+/** A program that TeaVM gets wrong by itself, or that would touch memory which is not its own if a check were missing. */
 public final class Quirks {
     private static final long[] EDGES = {0, -1, 7, Integer.MIN_VALUE, Long.MIN_VALUE};
     private static final double[] REALS = {Double.NaN, 1e30, -1e30, 3e9, -2.5};
@@ -42,7 +46,38 @@ public final class Quirks {
                 System.out.println("decode no base64");
             }
         }
+        System.out.println("host " + URI.create("https://relay.test.:443").getHost());
+        reachOutOfBounds();
         System.out.println("clone under a monitor " + new Quirks().churn());
+    }
+
+    private static void reachOutOfBounds() {
+        byte[] bytes = new byte[16];
+        List<IntConsumer> reaches = List.of(
+                n -> garbage = new byte[Math.min(n, 99)],
+                n -> garbage = Arrays.copyOf(bytes, Math.min(n, 99)),
+                n -> count = Arrays.copyOf(new String[1], Math.min(n, 99)).length,
+                n -> garbage = Arrays.copyOfRange(bytes, n, n + 2),
+                n -> System.arraycopy(bytes, n, bytes, 0, 2),
+                n -> System.arraycopy(bytes, 0, bytes, n, 2),
+                n -> System.arraycopy(bytes, 2, bytes, 2, n),
+                n -> Arrays.fill(bytes, 0, n, (byte) 1),
+                n -> count = (int) ByteBuffer.wrap(bytes).getLong(n),
+                n -> ByteBuffer.wrap(bytes).putInt(n, 1),
+                n -> ByteBuffer.allocate(99).put(bytes, n, 2),
+                n -> count = new String(bytes, n, 2, StandardCharsets.UTF_8).length());
+        for (IntConsumer reach : reaches) {
+            StringBuilder line = new StringBuilder("reach " + reaches.indexOf(reach));
+            for (int n : new int[] {Integer.MIN_VALUE, -20, -1, 8, 20, Integer.MAX_VALUE}) {
+                try {
+                    reach.accept(n);
+                    line.append(" done");
+                } catch (RuntimeException e) {
+                    line.append(" refused");
+                }
+            }
+            System.out.println(line);
+        }
     }
 
     private static int next() {
