@@ -62,6 +62,19 @@ class PlanTest {
     }
 
     @Test
+    void theManualsHostsCanPlayAWholeFinalsNight() throws IOException {
+        String manual = Files.readString(Path.of("../docs/drills-on-hosts.md"));
+        String hosts = manual.split("### A whole finals night", -1)[1].split("```(toml)?", -1)[1];
+
+        Plan plan = new Plan(Scenario.read(Path.of("../scenarios/finals-night-hosts.toml")), hosts);
+
+        assertThat(plan.listeners().values()).hasSize(89).allMatch(count -> count < 7500);
+        assertThat(nodes(plan).stream().filter(node -> node.has(Role.BROKER)).map(Node::machine))
+                .hasSize(52)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void followsTheScenariosMachinesAndBundleOrSaysThatHostsAreLacking() {
         Scenario uneven = Scenario.parse(
                 FINAL.replace("8000", "8000, machines = [20, 12, 1, 1, 1, 1, 1, 1, 1, 1], frames_per_datagram = 2"));
