@@ -52,6 +52,16 @@ public record Cpus(List<Integer> numbers) {
         return List.of("taskset", "-c", toString());
     }
 
+    /** Moves every thread of a running process to these cores. */
+    public void confine(Process process) throws IOException {
+        Process taskset = new ProcessBuilder(
+                        "taskset", "--all-tasks", "--pid", "--cpu-list", toString(), "" + process.pid())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        taskset.onExit().join();
+    }
+
     /** Their idle time since boot. The kernel measures that, whereas it only samples busy time, in step with frames. */
     public long idleNs() throws IOException {
         long ticks = 0;

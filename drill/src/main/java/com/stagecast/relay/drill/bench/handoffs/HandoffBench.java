@@ -90,7 +90,9 @@ public final class HandoffBench {
                 workload.rooms() + 1,
                 number -> new Write.CreateRoom(nameOf(number), number == 0 ? Tier.MAIN : Tier.STANDARD));
         System.err.println("Connecting the speakers of " + workload.talking() + " rooms...");
-        List<Turns> rooms = goOnAir();
+        Relay relay = Relay.resolve(venue.dir().relayUrl());
+        Swarm finalsClients = Swarm.onLoopback("final");
+        List<Turns> rooms = goOnAir(relay, finalsClients);
 
         System.err.println("Warming up...");
         long startNs = System.nanoTime();
@@ -109,7 +111,13 @@ public final class HandoffBench {
         awaitUntil(window.fromNs(), () -> false);
         System.err.println("Measuring...");
         Reading before = read();
-        awaitUntil(window.untilNs(), () -> false);
+        venue.keepBrokersTo(workload.brokerCpus());
+        Fans fans = new Fans(venue, relay, finalsClients, FINAL);
+        while (System.nanoTime() < window.untilNs()) {
+            fans.invite();
+            LockSupport.parkNanos(Fans.JOIN_EVERY_NS);
+        }
+        venue.keepBrokersTo(workload.otherCpus());
         Reading after = read();
         awaitUntil(window.untilNs() + LAST_ANSWERS_NS, () -> backends.stream().allMatch(Backend::isAtRest));
         Map<String, Floor> floors = venue.floors();
@@ -117,15 +125,15 @@ public final class HandoffBench {
         Outcomes ofRest = new Outcomes();
         backends.forEach(backend -> ofRest.add(backend.finish(floors)));
         System.err.println("Dropped since the start: " + venue.drops());
+        System.out.println(fans.report());
         System.out.print(report(ofFinal, ofRest, before, after));
         return findings.wrong() == 0;
     }
 
     /** The final comes first, and then the other talking rooms from the busiest down. */
-    private List<Turns> goOnAir() throws IOException {
+    private List<Turns> goOnAir(Relay relay, Swarm finalsClients) throws IOException {
         List<RoomInfo> granted = venue.callEach(
                 workload.talking() + 1, number -> new Write.GrantFloor(nameOf(number), TalkRoom.speakerOf(0)));
-        Relay relay = Relay.resolve(venue.dir().relayUrl());
         List<Swarm> swarms = new ArrayList<>();
         while (swarms.size() < workload.swarms()) {
             swarms.add(Swarm.onLoopback("speakers-" + swarms.size()));
@@ -137,7 +145,11 @@ public final class HandoffBench {
                 requireOnAir(rooms.get(number - ROOMS_CONNECTING_AT_ONCE));
             }
             TalkRoom room = new TalkRoom(number, info.name(), findings);
-            room.connect(venue, relay, swarms.get(number % swarms.size()), listenersOf(number));
+            room.connect(
+                    venue,
+                    relay,
+                    number == 0 ? finalsClients : swarms.get(number % swarms.size()),
+                    listenersOf(number));
             rooms.add(new Turns(room, info.floor().grant(), findings));
         }
         for (Turns room : rooms) {

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.bench.Scrape;
+import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
@@ -38,7 +39,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** A cluster of real processes in a temporary folder: three members of the registry, brokers for the load, and three cells. */
+/** A cluster of real processes in a temporary folder: three members of the registry, brokers for the load and for the final, and three cells. */
 final class Venue implements AutoCloseable {
     static final int CELLS = 3;
 
@@ -56,6 +57,7 @@ final class Venue implements AutoCloseable {
     private final LocalCluster nodes;
     private final Minter minter;
     private final ApiClient api;
+    private final List<Process> smallRoomsBrokers = new ArrayList<>();
 
     Venue(Workload workload) throws IOException {
         this.workload = workload;
@@ -78,10 +80,19 @@ final class Venue implements AutoCloseable {
                 .under(workload.registryCpus().pin());
         Jvm other = Jvm.LOADED.with("-XX:ActiveProcessorCount=2"); // or each would start threads for the whole machine
         for (NodeConfig node : file.nodes()) {
-            nodes.start(node.name(), (node.node().has(Role.REGISTRY) ? member : other).owned());
+            Process process = nodes.start(node.name(), (node.node().has(Role.REGISTRY) ? member : other).owned());
+            if (node.node().has(Role.BROKER) && !node.node().spare()) {
+                smallRoomsBrokers.add(process);
+            }
         }
         nodes.found();
         nodes.awaitReady(Duration.ofMinutes(2));
+    }
+
+    void keepBrokersTo(Cpus cpus) throws IOException {
+        for (Process broker : smallRoomsBrokers) {
+            cpus.confine(broker);
+        }
     }
 
     ClusterDir dir() {
@@ -172,13 +183,14 @@ final class Venue implements AutoCloseable {
 
     private static ClusterFile layOut(Workload workload) throws IOException {
         InetAddress host = InetAddress.getLoopbackAddress();
-        int brokers = 2 * workload.brokersPerLane();
+        int working = 2 * workload.brokersPerLane();
+        int brokers = working + 2; // the final moves to the spares
         Layout layout = new Layout(FreePorts.forNodes(MEMBERS + brokers + 2 * CELLS), SEATS);
         for (int i = 0; i < MEMBERS; i++) {
             layout.add("registry-" + (i + 1), host, "", Lane.A, false, List.of(Role.REGISTRY));
         }
         for (int i = 0; i < brokers; i++) {
-            layout.add("broker-" + (i + 1), host, "", Layout.lane(i), false, List.of(Role.BROKER));
+            layout.add("broker-" + (i + 1), host, "", Layout.lane(i), i >= working, List.of(Role.BROKER));
         }
         for (int i = 0; i < CELLS; i++) {
             layout.add(cell(i) + "-a", host, cell(i), Lane.A, false, List.of(Role.VOICE, Role.BRIDGE, Role.DIRECTORY));

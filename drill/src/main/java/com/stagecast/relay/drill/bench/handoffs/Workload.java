@@ -8,8 +8,17 @@ import com.stagecast.relay.protocol.wire.Timing;
  *
  * @param talking how many of the rooms have speakers and hand-offs, not counting the final
  * @param otherCpus for every process but the registry's members
+ * @param brokerCpus for all of the small rooms' brokers together, during the measurement
  */
-public record Workload(int rooms, int talking, int rate, int warmUpS, int seconds, Cpus registryCpus, Cpus otherCpus) {
+public record Workload(
+        int rooms,
+        int talking,
+        int rate,
+        int warmUpS,
+        int seconds,
+        Cpus registryCpus,
+        Cpus otherCpus,
+        Cpus brokerCpus) {
     static final long FRAME_NS = 20 * Timing.MS;
 
     private static final int ROOMS_PER_BROKER = 1000;

@@ -47,6 +47,12 @@ final class HandoffsCommand implements Callable<Integer> {
                     "Cores for the registry's three members alone, such as 0-2 (default: a quarter of 16 or more; with fewer, all share them).")
     private String registryCpus = "";
 
+    @Option(
+            names = "--broker-cpus",
+            paramLabel = "LIST",
+            description = "Overloads the small rooms' brokers, by keeping them all to these cores while it measures.")
+    private String brokerCpus = "";
+
     @Override
     public Integer call() throws IOException {
         Cpus all = Cpus.allowed();
@@ -56,7 +62,11 @@ final class HandoffsCommand implements Callable<Integer> {
         }
         Cpus others = registry.count() == all.count() ? all : all.without(registry);
         int inUse = talking == 0 ? Math.min(Math.min(rooms, rate), TALKING_PER_CORE * others.count()) : talking;
-        return HandoffBench.run(new Workload(rooms, inUse, rate, warmUpS, seconds, registry, others));
+        Cpus brokers = brokerCpus.isEmpty() ? others : Cpus.parse(brokerCpus);
+        if (brokers.without(all).count() > 0) {
+            throw new IllegalArgumentException("--broker-cpus must be among the cores " + all);
+        }
+        return HandoffBench.run(new Workload(rooms, inUse, rate, warmUpS, seconds, registry, others, brokers));
     }
 
     /** Audio threads go ahead of the registry's where they share a core. */
