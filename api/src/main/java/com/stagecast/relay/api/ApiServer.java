@@ -49,6 +49,7 @@ public final class ApiServer implements AutoCloseable {
         Function<String, Operations> onItsThread = room -> new Operations() {
             @Override
             public <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
+                registry.throttle().check(requestId, request);
                 env.post(
                         room.isEmpty()
                                 ? () -> registry.call(requestId, request, done)

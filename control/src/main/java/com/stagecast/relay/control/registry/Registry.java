@@ -19,6 +19,7 @@ import com.stagecast.relay.control.registry.calls.EndedNames;
 import com.stagecast.relay.control.registry.calls.KeyBudget;
 import com.stagecast.relay.control.registry.calls.RoomShares;
 import com.stagecast.relay.control.registry.calls.Spread;
+import com.stagecast.relay.control.registry.calls.Throttle;
 import com.stagecast.relay.control.registry.drain.Judge;
 import com.stagecast.relay.control.registry.fencing.Barrier;
 import com.stagecast.relay.control.registry.fencing.CheckpointKeeper;
@@ -80,6 +81,7 @@ public final class Registry implements Machine, Operations {
     private final RestoreWatch restoreWatch;
     private final Proposer proposer;
     private final KeyBudget keys;
+    private final Throttle throttle;
     private final Calls calls;
     private final RoomShares shares;
     private final Enrolment enrolment;
@@ -149,6 +151,7 @@ public final class Registry implements Machine, Operations {
                 state,
                 () -> Capacity.spare(
                         context.self(), context.heapBytes(), mesh.catalog(), context.catalogBudgetBytes()));
+        throttle = new Throttle(env, mesh);
         calls = new Calls(
                 env,
                 mesh.clock(),
@@ -159,6 +162,7 @@ public final class Registry implements Machine, Operations {
                 barrier,
                 new EndedNames(env, mesh.feed(), state),
                 keys,
+                throttle,
                 toLeader);
         shares = new RoomShares(env, mesh.catalog(), context.catalogLimitBytes());
         enrolment = new Enrolment(context, mesh, calls, this);
@@ -212,6 +216,11 @@ public final class Registry implements Machine, Operations {
 
     public Joiners joiners() {
         return joiners;
+    }
+
+    /** Ask it before a call is handed to the machine's thread. */
+    public Throttle throttle() {
+        return throttle;
     }
 
     public Outbox outbox() {

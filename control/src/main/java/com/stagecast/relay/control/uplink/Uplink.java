@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,12 +28,16 @@ public final class Uplink {
     /** Many seconds' worth of the requests of bridges that have just started. */
     private static final int MAX_LEASE_REQUESTS = 256;
 
+    /** Askers cannot tell each other's queue from distance, so they are told when a question has waited this long. */
+    private static final long BEHIND_NS = 50 * Timing.MS;
+
     private final Env env;
     private final Mesh mesh;
     private final CellRecords records;
     private final QualityPolls polls;
     private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
     private final Writer out = new Writer();
+    private long warnAtNs;
 
     private Uplink(NodeContext context, Mesh mesh, CellRecords records) {
         this.env = context.env();
@@ -52,6 +57,11 @@ public final class Uplink {
     /** Returns when to call again. */
     public long onTick(long nowNs) {
         return polls.onTick(nowNs);
+    }
+
+    /** A message with no reply in it says that questions are waiting for the directory. */
+    public static boolean saysBehind(Reader message) {
+        return message.remaining() == 0;
     }
 
     private void onFence(Link from, Reader in) {
@@ -103,6 +113,10 @@ public final class Uplink {
         Question<?> question = Question.read(in);
         if (!records.isLeader()) {
             return;
+        }
+        if (env.waitedNs() > BEHIND_NS && env.nowNs() >= warnAtNs) {
+            warnAtNs = env.nowNs() + BEHIND_NS;
+            mesh.links(Role.REGISTRY).forEach(member -> member.send(out.clear().choice(Topic.CELL)));
         }
         switch (question) {
             case Question.Count count -> answer(from, nonce, count, () -> records.count(count.room()));

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +31,7 @@ public final class Catalog {
     private final NavigableMap<String, Denial> denials = new TreeMap<>();
     private final NavigableMap<Long, Recording> recordings = new TreeMap<>();
     private final Long2IntOpenHashMap removalsByRoom = new Long2IntOpenHashMap();
+    private final Map<Lane, List<String>> voters = new EnumMap<>(Lane.class);
     private RoomTable rooms = new RoomTable.Builder().build();
     private long version;
     private long heardOfVersion;
@@ -107,7 +109,7 @@ public final class Catalog {
 
     /** Replaces everything by the {@link #entries()} of another version. */
     public void restore(long newVersion, Records records) {
-        List.of(nodes, cells, slots, removedParticipants, denials, recordings, removalsByRoom)
+        List.of(nodes, cells, slots, removedParticipants, denials, recordings, removalsByRoom, voters)
                 .forEach(each -> each.clear());
         weight = 0;
         retiredTokenKeys = 0;
@@ -164,10 +166,12 @@ public final class Catalog {
 
     /** The bridges that vote on the leases of a lane's brokers, one for each voting cell. */
     public List<String> voters(Lane lane) {
-        return cells.values().stream()
-                .map(cell -> cell.voter(lane))
-                .filter(voter -> !voter.isEmpty())
-                .toList();
+        return voters.computeIfAbsent(
+                lane,
+                _ -> cells.values().stream()
+                        .map(cell -> cell.voter(lane))
+                        .filter(voter -> !voter.isEmpty())
+                        .toList());
     }
 
     public @Nullable Slot slot(int id) {
@@ -287,7 +291,10 @@ public final class Catalog {
     private void put(Entry entry) {
         switch (entry) {
             case Node node -> put(nodes, node.name(), node);
-            case Cell cell -> put(cells, cell.name(), cell);
+            case Cell cell -> {
+                put(cells, cell.name(), cell);
+                voters.clear();
+            }
             case Slot slot -> put(slots, slot.id(), slot);
             case RemovedParticipant removed -> {
                 removalsByRoom.addTo(removed.room(), removedParticipants.containsKey(removed.key()) ? 0 : 1);
@@ -311,7 +318,10 @@ public final class Catalog {
     private void remove(Entry.Removal removal) {
         switch (removal.kind()) {
             case NODE -> weight -= Weight.of(nodes.remove(removal.key()));
-            case CELL -> weight -= Weight.of(cells.remove(removal.key()));
+            case CELL -> {
+                weight -= Weight.of(cells.remove(removal.key()));
+                voters.clear();
+            }
             case RECORDING -> weight -= Weight.of(recordings.remove(Long.valueOf(removal.key())));
             case REMOVED_PARTICIPANT -> {
                 RemovedParticipant lifted = removedParticipants.remove(removal.key());

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.catalog;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -32,10 +33,21 @@ public final class RoomTable extends AbstractCollection<Room> {
     /** About 10 MB, which comes out of what every role sets aside. */
     private static final int MOST_UNPACKED = 1 << 15;
 
+    /** A hand-off changes its room three times, and the same rooms hand off again and again. */
+    private static final int MOST_AMENDED = 1 << 13;
+
     private final SortedRows byName;
     private final SortedRows byId;
     private final SortedRows unusual;
+
+    /** Rooms whose floors have changed since their rows were packed, the latest last. */
+    private final Long2ObjectLinkedOpenHashMap<Room> amended = new Long2ObjectLinkedOpenHashMap<>(0);
+
     private @Nullable Room[] unpacked = new Room[1];
+
+    /** By the hash of a name: the id of the room that was last found under such a name. */
+    private long[] lastFound = new long[1];
+
     private int size;
     private long weight;
 
@@ -75,7 +87,9 @@ public final class RoomTable extends AbstractCollection<Room> {
 
     /** The rooms as they are now, for any one thread to read. It shares their memory, and is made in well under a millisecond. */
     public RoomTable copy() {
-        return new RoomTable(byName.copy(), byId.copy(), unusual.copy(), size, weight);
+        RoomTable copy = new RoomTable(byName.copy(), byId.copy(), unusual.copy(), size, weight);
+        copy.amended.putAll(amended);
+        return copy;
     }
 
     @Override
@@ -95,16 +109,12 @@ public final class RoomTable extends AbstractCollection<Room> {
 
     /** The rooms that are assigned to certain cells. */
     public Stream<Room> assigned() {
-        return unusual.stream()
-                .map(RoomTable::unpack)
-                .filter(room -> !room.cells().isEmpty());
+        return unusual.stream().map(this::unpack).filter(room -> !room.cells().isEmpty());
     }
 
     /** The rooms that have a stage. */
     public Stream<Room> staged() {
-        return unusual.stream()
-                .map(RoomTable::unpack)
-                .filter(room -> !room.stage().isEmpty());
+        return unusual.stream().map(this::unpack).filter(room -> !room.stage().isEmpty());
     }
 
     private static boolean isUnusual(Room room) {
@@ -117,11 +127,18 @@ public final class RoomTable extends AbstractCollection<Room> {
 
     public @Nullable Room get(long id) {
         Room room = unpacked[placeOf(id)];
-        return room != null && room.id() == id ? room : use(byId.get(key(id)));
+        if (room != null && room.id() == id) {
+            return room;
+        }
+        return amended.containsKey(id) ? keepUnpacked(amended.get(id)) : use(byId.get(key(id)));
     }
 
     public @Nullable Room get(String name) {
-        Room room = use(byName.get(key(name)));
+        Room room = unpacked[placeOf(lastFound[placeOf(name.hashCode())])];
+        if (room == null || !room.name().equals(name)) {
+            room = use(byName.get(key(name)));
+            lastFound[placeOf(name.hashCode())] = room == null ? 0 : room.id();
+        }
         return room != null && room.name().equals(name) ? room : null; // half a surrogate pair is encoded as '?'
     }
 
@@ -138,15 +155,26 @@ public final class RoomTable extends AbstractCollection<Room> {
             weight -= Weight.of(old);
         }
         weight += Weight.of(room);
+        if (old != null && old.equalsButForFloor(room)) {
+            amended.putAndMoveToLast(room.id(), room);
+            if (amended.size() > MOST_AMENDED) {
+                store(amended.removeFirst());
+            }
+        } else {
+            amended.remove(room.id());
+            unusual.remove(key(room.name()));
+            store(room);
+        }
+        keepUnpacked(room);
+    }
+
+    private void store(Room room) {
         byte[] row = pack(room);
         byName.put(key(room.name()), row);
         byId.put(key(room.id()), row);
         if (isUnusual(room)) {
             unusual.put(key(room.name()), row);
-        } else if (old != null && isUnusual(old)) {
-            unusual.remove(key(room.name()));
         }
-        keepUnpacked(room);
     }
 
     @Nullable
@@ -156,6 +184,7 @@ public final class RoomTable extends AbstractCollection<Room> {
             byName.remove(key(name));
             unusual.remove(key(name));
             byId.remove(key(room.id()));
+            amended.remove(room.id());
             unpacked[placeOf(room.id())] = null;
             size--;
             weight -= Weight.of(room);
@@ -175,6 +204,7 @@ public final class RoomTable extends AbstractCollection<Room> {
         int places = (int) Math.min(MOST_UNPACKED, 16L * Integer.highestOneBit(size));
         if (places > unpacked.length) {
             unpacked = new Room[places];
+            lastFound = new long[places];
         }
         unpacked[placeOf(room.id())] = room;
         return room;
@@ -184,7 +214,7 @@ public final class RoomTable extends AbstractCollection<Room> {
         return (int) HashCommon.mix(id) & (unpacked.length - 1);
     }
 
-    private static Iterator<Room> unpacking(Iterator<byte[]> rows) {
+    private Iterator<Room> unpacking(Iterator<byte[]> rows) {
         return new Iterator<>() {
             @Override
             public boolean hasNext() {
@@ -205,7 +235,10 @@ public final class RoomTable extends AbstractCollection<Room> {
         return out.toBytes();
     }
 
-    private static Room unpack(byte[] row) {
+    private Room unpack(byte[] row) {
+        if (amended.containsKey(idOf(row))) {
+            return amended.get(idOf(row));
+        }
         Reader in = new Reader(row);
         in.skip(nameEnd(row));
         String name = new String(row, NAME_AT, nameEnd(row) - NAME_AT, StandardCharsets.UTF_8);

@@ -168,7 +168,11 @@ public final class Mesh implements Machine {
 
     /** The highest catalog version that any peer of this role says it has had, or 0. */
     public long highestVersion(Role peers) {
-        return links(peers).stream().mapToLong(Link::highestVersion).reduce(0, Math::max);
+        long highest = 0;
+        for (Link link : links(peers)) {
+            highest = Math.max(highest, link.highestVersion());
+        }
+        return highest;
     }
 
     public @Nullable Link link(String node, Role peerRole) {

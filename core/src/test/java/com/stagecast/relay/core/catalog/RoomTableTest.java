@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RoomTableTest {
@@ -47,6 +48,22 @@ class RoomTableTest {
 
         assertThat(List.copyOf(copy)).isEqualTo(then);
         assertThat(then).allMatch(room -> room.equals(copy.get(room.id())));
+    }
+
+    @Test
+    void keepsTheFloorsOfMoreRoomsThanItLeavesUnpacked() {
+        List<Room> rooms = LongStream.rangeClosed(1, 50_000)
+                .mapToObj(id -> new Room(id, "room-%05d".formatted(id), List.of(), 1, 2, false, Floor.FREE))
+                .toList();
+        List<Room> granted = rooms.stream()
+                .map(room -> room.with(new Floor(room.id(), "ann", false)))
+                .toList();
+
+        rooms.forEach(table::put);
+        granted.forEach(table::put);
+
+        assertThat(List.copyOf(table.copy())).isEqualTo(granted);
+        assertThat(granted).allMatch(room -> room.equals(table.get(room.name())) && room.equals(table.get(room.id())));
     }
 
     @Test

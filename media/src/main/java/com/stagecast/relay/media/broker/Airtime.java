@@ -20,7 +20,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +48,14 @@ final class Airtime {
     private final Holds holds;
     private final Long2ObjectMap<List<Turn>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
 
-    private long openAtNs = NEVER;
+    private final Queue<Opening> openings = new PriorityQueue<>(Comparator.comparingLong(Opening::atNs));
     private long missedUpTo;
 
     /** The grant that a speaker has, or 0, and the catalog version in which that is the floor. */
     record Standing(long version, long grant) {}
+
+    /** When to look at a room again, for a turn that may then begin. */
+    private record Opening(long atNs, long room) {}
 
     /** One speaker's time on the air, in a room under notice. */
     private static final class Turn {
@@ -149,7 +155,7 @@ final class Airtime {
             if (turn.opensAtNs != NEVER && turn.speaker.equals(speaker)) {
                 long atNs = turn.opensAtNs - roundTripNs;
                 turn.tellAtNs = turn.tellAtNs == NEVER ? atNs : Math.max(turn.tellAtNs, atNs);
-                openAtNs = Math.min(openAtNs, turn.tellAtNs);
+                openings.add(new Opening(turn.tellAtNs, room));
             }
         }
     }
@@ -191,7 +197,7 @@ final class Airtime {
                     turn.deadlineNs = Math.max(turn.deadlineNs, close.untilNs());
                 }
                 latestNs = Math.max(latestNs, turn.deadlineNs);
-                openAtNs = Math.min(openAtNs, turn.opensAtNs); // it may only now have time left
+                awaitOpening(close.room(), turn); // it may only now have time left
             }
         }
         return latestNs;
@@ -259,23 +265,28 @@ final class Airtime {
     /** Names each room in which a successor's turn has come, or is to be told of, and returns when to call again. */
     long onTick(LongConsumer opened) {
         long now = env.nowNs();
-        if (now >= openAtNs) {
-            openAtNs = NEVER;
-            byRoom.forEach((room, turns) -> turns.forEach(turn -> {
+        while (!openings.isEmpty() && now >= openings.element().atNs()) {
+            long room = openings.remove().room();
+            for (Turn turn : turnsOf(room)) {
                 if (now < turn.opensAtNs) {
                     if (!turn.told && now >= turn.tellAtNs) {
                         turn.told = true;
                         opened.accept(room);
                     }
-                    openAtNs = Math.min(openAtNs, Math.min(turn.opensAtNs, turn.told ? NEVER : turn.tellAtNs));
                 } else if (now < turn.deadlineNs) {
                     turn.open = true;
                     turn.opensAtNs = NEVER;
                     opened.accept(room);
                 }
-            }));
+            }
         }
-        return openAtNs;
+        return openings.isEmpty() ? NEVER : openings.element().atNs();
+    }
+
+    private void awaitOpening(long room, Turn turn) {
+        if (turn.opensAtNs != NEVER) {
+            openings.add(new Opening(turn.opensAtNs, room));
+        }
     }
 
     private void onChange(CatalogFeed.Change change) {
@@ -332,7 +343,7 @@ final class Airtime {
                     .mapToLong(last -> last.silentEverywhereAtNs)
                     .reduce(env.nowNs() + room.notice().opensAfterNs(), Math::min);
             turn.opensAtNs = Math.max(turn.opensAtNs, holds.endNs(room.id()));
-            openAtNs = Math.min(openAtNs, turn.opensAtNs);
+            awaitOpening(room.id(), turn);
             List<Turn> turns = byRoom.computeIfAbsent(room.id(), _ -> new ArrayList<>(1));
             turns.removeIf(
                     old -> (!old.open && old.deadlineNs == NEVER) || old.deadlineNs < env.nowNs() - Timing.MAX_AGE_NS);

@@ -107,7 +107,9 @@ final class Statuses {
     private void onChange(CatalogFeed.Change change) {
         Entry entry = change.entry();
         if (entry instanceof Room room) {
-            inform(room.id());
+            if (!changesNothingYet(change.before(), room)) {
+                inform(room.id());
+            }
         } else if (entry instanceof RemovedParticipant removed) {
             inform(microphones.find(removed.room(), removed.participant()));
         } else if (entry instanceof Slot slot) {
@@ -117,6 +119,16 @@ final class Statuses {
         } else if (entry == null) {
             news.start(connections);
         }
+    }
+
+    /** A notice with no cue is no news to speakers until it is scheduled. */
+    private static boolean changesNothingYet(@Nullable Room before, Room room) {
+        return before != null
+                && room.notice().isGiven()
+                && !room.notice().isScheduled()
+                && !room.notice().isCued()
+                && !before.notice().isCued()
+                && before.equalsButForFloor(room);
     }
 
     private boolean uses(Microphone microphone, Slot slot) {

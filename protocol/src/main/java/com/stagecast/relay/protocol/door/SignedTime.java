@@ -37,7 +37,7 @@ public record SignedTime(long wallMs, Certificate signer, byte[] signature) {
     }
 
     public boolean isAcceptedBy(Trust trust) {
-        return trust.accepts(signer) && SigningKey.verify(signer.publicKey(), PURPOSE, body(wallMs), signature);
+        return trust.accepts(signer, PURPOSE, body(wallMs), signature);
     }
 
     public Writer write(Writer out, long nonce) {

@@ -22,8 +22,8 @@ final class BrokerLine {
     private static final long DIAL_FOR_NS = 2 * Timing.SECOND;
     private static final long AFTER_REFUSAL_NS = 250 * Timing.MS;
 
-    /** A handshake takes two round trips. If it is quicker than this, they date a frame to within 10 ms. */
-    private static final long NEAR_HANDSHAKE_NS = 40 * Timing.MS;
+    /** A round trip this quick dates a frame to within 10 ms. A handshake's first is timed, since its second may wait in a queue. */
+    private static final long NEAR_NS = 20 * Timing.MS;
 
     private final Env env;
     private final Trust trust;
@@ -37,6 +37,7 @@ final class BrokerLine {
     private long formerUntilNs;
     private long upUntilNs;
     private long pingedNs;
+    private long firstTripNs;
     private boolean answered;
     private boolean leased;
     private boolean far;
@@ -153,6 +154,7 @@ final class BrokerLine {
         Dialer call = dialer != null && dialer.id() == id ? dialer : null;
         if (type != Datagram.SEALED) {
             if (call != null) {
+                firstTripNs = Math.min(firstTripNs, env.nowNs() - call.startedNs());
                 call.onDatagram(type, datagram);
             }
             return null;
@@ -165,7 +167,7 @@ final class BrokerLine {
                 return null;
             }
             if (call != null) {
-                far = env.nowNs() - call.startedNs() > NEAR_HANDSHAKE_NS;
+                far = firstTripNs > NEAR_NS;
                 onNewSession.run();
             }
             session = candidate;
@@ -200,6 +202,7 @@ final class BrokerLine {
         }
         // The old session stays meanwhile, since a broker that was only paused answers on it at once.
         if (dialer == null && broker != null && !isUp() && now >= dialAtNs) {
+            firstTripNs = Long.MAX_VALUE;
             dialer = new Dialer(
                     env,
                     trust,

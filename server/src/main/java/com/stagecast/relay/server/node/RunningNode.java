@@ -98,12 +98,8 @@ public final class RunningNode implements AutoCloseable {
         catalogBudgetBytes = cluster.catalogBudgetBytes();
         cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));
 
-        if (config.node().has(Role.VOICE)
-                || config.node().has(Role.BRIDGE)
-                || config.node().has(Role.BROKER)) {
-            // In time for the handshakes with its neighbours.
-            Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
-        }
+        // In time for the handshakes with its neighbours.
+        Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
 
         credentials =
                 new Credentials(config.node(), dir.jwksFile(), dir.tokenKeyHistory(name), keys, health.keyCounters());
@@ -241,7 +237,10 @@ public final class RunningNode implements AutoCloseable {
                     checkLane(loop, run(role, loop, Bridge::new).machine().mesh());
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
                 case RECORDER -> run(role, loop, keep(new RecorderHost(dir, config.name()))::start);
-                case DIRECTORY -> run(role, loop, context -> new RoomServer(context, log(role, context)));
+                case DIRECTORY -> {
+                    loop.stampArrivals();
+                    run(role, loop, context -> new RoomServer(context, log(role, context)));
+                }
                 case VOICE -> {
                     warmUp(role, loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);

@@ -15,7 +15,6 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.HashSet;
 import java.util.Set;
@@ -65,6 +64,27 @@ class RegistryOverloadTest {
 
     @Test
     @Slow
+    void aLastingOverloadIsRefusedBeforeItReachesTheLeaderAndALaterBurstIsStillWorkedOff() {
+        slowDown(Role.REGISTRY, 100_000);
+        offer(20_000, 2, RegistryOverloadTest::handOff);
+        int[] refusedAtOnce = {0};
+        for (int call = 0; call < 100; call++) {
+            long askedNs = world.nowNs();
+            cluster.call(
+                    "probe-" + call, handOff(call), answer -> refusedAtOnce[0] += world.nowNs() - askedNs < MS ? 1 : 0);
+            offerForMs(20_000, 10, RegistryOverloadTest::handOff);
+        }
+        assertThat(refusedAtOnce[0]).as("of 100 calls").isGreaterThan(30);
+        assertOnlyTheExcessWasRefused();
+
+        problems.clear();
+        offerForMs(100_000, 20, RegistryOverloadTest::handOff);
+        world.runFor(3 * SECOND);
+        assertThat(problems).isEmpty();
+    }
+
+    @Test
+    @Slow
     void aFloodOfCreationsHoldsUpNoHandOffOfTheFinal() {
         slowDown(Role.REGISTRY, 100_000);
         offer(25_000, 3, call -> new Write.CreateRoom("new-" + call));
@@ -80,7 +100,6 @@ class RegistryOverloadTest {
 
     @Test
     @Slow
-    @KnownIssue("the final's slowest hand-off")
     void directoriesThatPauseDuringAFloodOfReadersCatchUpThoughItGoesOn() {
         slowDown(Role.DIRECTORY, 500_000);
         IntFunction<Request<?>> read = _ -> new Read.ListPresence(room(0), "");
@@ -112,8 +131,12 @@ class RegistryOverloadTest {
 
     /** The final, in which nobody talks, has two hand-offs a second meanwhile. */
     private void offer(int perSecond, int seconds, IntFunction<Request<?>> request) {
+        offerForMs(perSecond, 1000 * seconds, request);
+    }
+
+    private void offerForMs(int perSecond, int forMs, IntFunction<Request<?>> request) {
         int first = calls;
-        for (long ms = 1; ms <= 1000L * seconds; ms++) {
+        for (long ms = 1; ms <= forMs; ms++) {
             for (; calls - first < perSecond * ms / 1000; calls++) {
                 cluster.call("load-" + calls, request.apply(calls), this::count);
             }

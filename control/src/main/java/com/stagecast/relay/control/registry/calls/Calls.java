@@ -54,6 +54,7 @@ public final class Calls {
     private final Barrier barrier;
     private final EndedNames endedNames;
     private final KeyBudget keys;
+    private final Throttle throttle;
     private final Leader leader;
     private final FenceWaits fenceWaits;
 
@@ -88,6 +89,10 @@ public final class Calls {
         final Consumer<Answer<Object>> done;
         long offerAtNs;
 
+        /** The room under which the throttle counts it, while it does. */
+        @Nullable
+        String waitingRoom;
+
         /** Ends it at its deadline, in the way that fits what it is waiting for. */
         Runnable expire = () -> failAsUnapplied(this);
 
@@ -119,7 +124,9 @@ public final class Calls {
             Barrier barrier,
             EndedNames endedNames,
             KeyBudget keys,
+            Throttle throttle,
             Leader leader) {
+        this.throttle = throttle;
         this.keys = keys;
         this.endedNames = endedNames;
         this.env = env;
@@ -243,9 +250,8 @@ public final class Calls {
     public void onOverload(long nonce) {
         Open call = unapplied.remove(nonce);
         if (call != null) {
-            String why =
-                    "the registry has more writes than it can finish. Send this one again later, under the same key";
-            fail(call, Problem.OVERLOADED, why);
+            stopWaiting(call, throttle::onRefused);
+            fail(call, Problem.OVERLOADED, Throttle.WHY);
         }
     }
 
@@ -255,6 +261,7 @@ public final class Calls {
             return;
         }
         judged.remove(call);
+        stopWaiting(call, throttle::onTaken);
         switch (result) {
             case Result.Refused(Problem problem, String message) -> fail(call, problem, message);
             case Result.Changed(long version) -> finish(call, new Answer.Ok<>(new Write.Change(version)));
@@ -382,7 +389,20 @@ public final class Calls {
         if (call.judgedAtVersion != Turnstile.UNJUDGED) {
             judged.add(call);
         }
+        if (call.waitingRoom == null
+                && call.command instanceof Command.Call asked
+                && asked.write() instanceof Write.OfRoom write) {
+            call.waitingRoom = write.room();
+            throttle.onOffered(write.room());
+        }
         offer(call);
+    }
+
+    private static void stopWaiting(Open call, Consumer<String> withRoom) {
+        if (call.waitingRoom != null) {
+            withRoom.accept(call.waitingRoom);
+            call.waitingRoom = null;
+        }
     }
 
     private void offer(Open call) {
@@ -415,6 +435,7 @@ public final class Calls {
         }
         unapplied.remove(call.command.nonce());
         judged.remove(call);
+        stopWaiting(call, throttle::onTaken);
         Answer<Object> given = answer instanceof Answer.Failed<Object> || leader.mayAcknowledge(call.command)
                 ? answer
                 : new Answer.Failed<>(Problem.UNAVAILABLE, leader.whyNot(call.command));

@@ -8,7 +8,6 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.stream.Stream;
 
 /**
  * Holds the answer to a change of a room until the change has left the registry. Before that, losing the registry would
@@ -38,10 +37,11 @@ public final class Spread {
 
     /** The version that enough of either lane's voters have. */
     long knownToCells() {
-        return Stream.of(Lane.values())
-                .filter(lane -> !catalog.voters(lane).isEmpty())
-                .mapToLong(voters::blockedBelow)
-                .reduce(0, Math::max);
+        return Math.max(knownTo(Lane.A), knownTo(Lane.B));
+    }
+
+    private long knownTo(Lane lane) {
+        return catalog.voters(lane).isEmpty() ? 0 : voters.blockedBelow(lane);
     }
 
     void onProgress() {

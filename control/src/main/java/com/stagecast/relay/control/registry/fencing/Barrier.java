@@ -20,6 +20,8 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,7 +56,7 @@ public final class Barrier {
     /** The more barriers are open, the longer news is gathered, so that each broker gets few datagrams. */
     private static final long GATHER_NS_PER_RUN = 20_000;
 
-    private static final long LONGEST_GATHER_NS = 4 * Timing.MS;
+    private static final long LONGEST_GATHER_NS = 10 * Timing.MS;
 
     private final Env env;
     private final ClusterClock clock;
@@ -68,6 +70,10 @@ public final class Barrier {
     private final ToBrokers toBrokers;
     private final Agenda agenda = new Agenda();
     private final NavigableMap<Long, Run> runs = new TreeMap<>();
+
+    /** The same, for the many look-ups of one. */
+    private final Long2ObjectMap<Run> byVersion = new Long2ObjectOpenHashMap<>();
+
     private final NavigableMap<Long, List<Errand>> errands = new TreeMap<>();
     private final NavigableMap<Long, Run> awaitingTurn = new TreeMap<>();
     private final Set<Run> havingTurn = new HashSet<>();
@@ -155,7 +161,7 @@ public final class Barrier {
         votersMayHaveMoved = true; // the brokers' word can retire a lone voter
         awaiting(broker.node()).forEach(this::wake);
         awaiting(broker.node()).clear();
-        Run run = runs.get(ack.version());
+        Run run = byVersion.get(ack.version());
         if (run != null) {
             run.confirmation.onAck(broker, ack, env.nowNs());
             wake(run);
@@ -167,7 +173,7 @@ public final class Barrier {
     }
 
     public void onPromise(Link broker, FenceMessage.Promise promise) {
-        Run run = runs.get(promise.version());
+        Run run = byVersion.get(promise.version());
         if (run != null && run.changeover != null) {
             run.changeover.onPromise(broker, promise);
             wake(run);
@@ -175,7 +181,7 @@ public final class Barrier {
     }
 
     public void onSettled(Link broker, FenceMessage.Settled settled) {
-        Run run = runs.get(settled.version());
+        Run run = byVersion.get(settled.version());
         if (run != null && run.settlement != null) {
             run.settlement.onSettled(broker, settled, env.nowNs());
             wake(run);
@@ -224,7 +230,13 @@ public final class Barrier {
     }
 
     private void wake(Fence fence) {
-        wake(runs.computeIfAbsent(fence.version(), _ -> new Run(fence)));
+        Run run = byVersion.get(fence.version());
+        if (run == null) {
+            run = new Run(fence);
+            byVersion.put(fence.version(), run);
+            runs.put(fence.version(), run);
+        }
+        wake(run);
     }
 
     private void wake(Agenda.Task task) {
@@ -293,6 +305,7 @@ public final class Barrier {
         void end() {
             hasEnded = true;
             runs.remove(fence.version(), this);
+            byVersion.remove(fence.version(), this);
             awaitingTurn.remove(fence.version(), this);
             havingTurn.remove(this);
             await("");
@@ -353,8 +366,9 @@ public final class Barrier {
             if (changeover == null) {
                 changeover = new Changeover(env, catalog, toBrokers, brokers, warden, proposer, fence);
             }
-            Command renewal = notice.isScheduled() ? null : state.renewalOf(fence);
-            if (renewal != null && (fence.version() <= inheritedUpTo || changeover.lacksALane())) {
+            boolean isSpoilt = !notice.isScheduled() && (fence.version() <= inheritedUpTo || changeover.lacksALane());
+            Command renewal = isSpoilt ? state.renewalOf(fence) : null;
+            if (renewal != null) {
                 // An earlier leader may have left deadlines that this one cannot move.
                 proposer.propose(renewal);
                 againNs = now + BrokerWatch.PROBE_INTERVAL_NS;
@@ -371,7 +385,9 @@ public final class Barrier {
         }
 
         private void await(String broker) {
-            awaiting(awaitedBroker).remove(this);
+            if (!awaitedBroker.isEmpty()) {
+                awaiting(awaitedBroker).remove(this);
+            }
             awaitedBroker = broker;
             if (!broker.isEmpty()) {
                 awaiting(broker).add(this);

@@ -120,7 +120,7 @@ final class Changeover {
 
     /** Whether it is still open, and one of the room's brokers is not carrying the holder for having come too late. */
     boolean lacksALane() {
-        return silentAtNs == NEVER && sides.stream().anyMatch(this::cameTooLate);
+        return silentAtNs == NEVER && any(this::cameTooLate);
     }
 
     /** A slot that changes hands was what the hand-off waited for, so the other broker first gets its time to promise. */
@@ -160,22 +160,24 @@ final class Changeover {
             silentAtNs = Math.min(silentAtNs, now + notice.opensAfterNs());
             return NEVER;
         }
-        sides.stream().filter(Side::isPast).forEach(side -> side.silentAtNs = Math.min(side.silentAtNs, now));
+        for (Side side : sides) {
+            side.silentAtNs = side.isPast() ? Math.min(side.silentAtNs, now) : side.silentAtNs;
+        }
         if (askedNs == NEVER && untilCueNs > CUE_LEAD_NS) {
             // Until it is scheduled, a notice can be given again to a broker that has restarted, or lose its cue.
             return now + Math.min(untilCueNs - CUE_LEAD_NS, BrokerWatch.PROBE_INTERVAL_NS);
         }
         if (silentAtNs == NEVER) {
-            silentAtNs = sides.stream().mapToLong(side -> side.silentAtNs).max().orElseThrow();
+            silentAtNs = Math.max(sides.getFirst().silentAtNs, sides.getLast().silentAtNs);
             roundAtNs = silentAtNs == NEVER ? roundAtNs : now;
         }
         if (silentAtNs != NEVER) {
             return schedule(now);
         }
-        if (!sides.stream().allMatch(side -> side.isPast() || bound.test(side.slot()))) {
+        if (!all(side -> side.isPast() || bound.test(side.slot()))) {
             return now + BrokerWatch.PROBE_INTERVAL_NS; // it may come to lack a lane meanwhile
         }
-        if (askedNs == NEVER && sides.stream().allMatch(side -> side.isPast() || answers(side))) {
+        if (askedNs == NEVER && all(side -> side.isPast() || answers(side))) {
             askedNs = now;
             roundAtNs = now;
         }
@@ -194,7 +196,7 @@ final class Changeover {
             roundAtNs = ToBrokers.beatBy(now + scheduleAgainNs);
             scheduleAgainNs = Math.min(scheduleAgainNs * 3 / 2, LONGEST_REPEAT_NS);
             // A wait of 0 ends the notice at once, with no Settlement.
-            boolean mayHoldOver = sides.stream().anyMatch(side -> side.promise != null && side.promise.mayHoldOver());
+            boolean mayHoldOver = any(side -> side.promise != null && side.promise.mayHoldOver());
             long leftNs = Math.max(mayHoldOver ? 1 : 0, silentAtNs - now);
             sides.forEach(this::level);
             sides.forEach(side ->
@@ -214,6 +216,14 @@ final class Changeover {
             toBrokers.send(
                     side.asked, new FenceMessage.Close(fence.roomId(), fence.version(), asker, Math.max(0, untilNs)));
         }
+    }
+
+    private boolean all(Predicate<Side> test) {
+        return test.test(sides.getFirst()) && test.test(sides.getLast());
+    }
+
+    private boolean any(Predicate<Side> test) {
+        return test.test(sides.getFirst()) || test.test(sides.getLast());
     }
 
     private boolean answers(Side side) {
@@ -237,10 +247,9 @@ final class Changeover {
 
     /** Only while the other lane carries the holder: if neither answers, the fault may be ours. */
     private void giveUpOnTheSilent(Predicate<Slot> deposable) {
-        boolean carried = sides.stream()
-                .anyMatch(side -> !side.isPast()
-                        && brokers.isAnswering(side.slot().broker())
-                        && (askedNs == NEVER || side.promise != null));
+        boolean carried = any(side -> !side.isPast()
+                && brokers.isAnswering(side.slot().broker())
+                && (askedNs == NEVER || side.promise != null));
         for (Side side : sides) {
             Slot slot = side.slot();
             boolean overdue = side.roundsUnanswered > ROUNDS_BEFORE_DEPOSING

@@ -7,7 +7,7 @@ import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * The last step of a notice whose wait is committed. The brokers may have let each other carry the holder on while they waited
@@ -39,14 +39,14 @@ final class Settlement {
     }
 
     void onSettled(Link broker, FenceMessage.Settled settled, long now) {
-        if (slots().anyMatch(slot -> slot.lastHolder().equals(broker.node()))) {
+        if (anySlot(slot -> slot.lastHolder().equals(broker.node()))) {
             overAtNs = Math.min(overAtNs, now + settled.leftNs());
         }
     }
 
     /** Returns when to call again. */
     long advance(long now) {
-        if (overAtNs == NEVER && slots().anyMatch(fence::isPast)) {
+        if (overAtNs == NEVER && anySlot(fence::isPast)) {
             overAtNs = now;
         }
         if (overAtNs != NEVER) {
@@ -55,12 +55,17 @@ final class Settlement {
         if (now >= askAtNs) {
             askAtNs = ToBrokers.beatBy(now + retryNs);
             retryNs = Math.min(2 * retryNs, LONGEST_RETRY_NS);
-            slots().forEach(slot -> toBrokers.send(slot.lastHolder(), question));
+            fence.slots().forEach(id -> toBrokers.send(slot(id).lastHolder(), question));
         }
         return askAtNs;
     }
 
-    private Stream<Slot> slots() {
-        return fence.slots().stream().map(id -> Objects.requireNonNull(catalog.slot(id)));
+    private boolean anySlot(Predicate<Slot> test) {
+        return test.test(slot(fence.slots().getFirst()))
+                || test.test(slot(fence.slots().getLast()));
+    }
+
+    private Slot slot(int id) {
+        return Objects.requireNonNull(catalog.slot(id));
     }
 }

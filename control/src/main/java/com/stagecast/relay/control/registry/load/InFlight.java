@@ -25,6 +25,9 @@ public final class InFlight {
     /** No caller waits for longer. */
     private static final long LOST_AFTER_NS = 5 * Timing.SECOND;
 
+    /** Until the next word from an end that is still behind. */
+    private static final long REST_NS = 100 * Timing.MS;
+
     private final Env env;
     private final int leastWindow;
     private final long slackNs;
@@ -37,6 +40,7 @@ public final class InFlight {
     private long unloadedNs;
     private long measureAtNs;
     private long movedNs;
+    private long restsUntilNs;
     private boolean isEmptying;
 
     private record Begun(long atNs, boolean isAlone, boolean measures) {}
@@ -48,8 +52,19 @@ public final class InFlight {
         this.slackNs = slackNs;
     }
 
+    /** The other end says that work waits for it. So it has not stopped, and what looked like distance was a queue. */
+    public void onBehind() {
+        movedNs = env.nowNs();
+        restsUntilNs = movedNs + REST_NS;
+        aloneNs = 0;
+        unloadedNs = 0;
+    }
+
     public boolean hasRoom() {
         long nowNs = env.nowNs();
+        if (nowNs < restsUntilNs) {
+            return false;
+        }
         forget(nowNs);
         boolean isFull = open.size() >= Math.max(least(), isEmptying ? 0 : finishedNs.size());
         isEmptying = isFull && nowNs >= measureAtNs;

@@ -72,7 +72,7 @@ public final class Proposer {
     }
 
     public long onTick(long now) {
-        if (!log.isLeader()) {
+        if (!waiting.isEmpty() && !log.isLeader()) {
             waiting.clear();
             return Long.MAX_VALUE;
         }

@@ -11,10 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +24,9 @@ public final class Fences {
     private final Map<String, List<Fence>> byRoom = new HashMap<>();
 
     /** Older snapshots lack these two, so what a command does never depends on them. */
-    private final Map<Long, Leaver> leavers = new TreeMap<>();
+    private final Map<Long, Leaver> leavers = new LinkedHashMap<>();
 
-    private final Map<Long, Long> waitsNs = new TreeMap<>();
+    private final Map<Long, Long> waitsNs = new LinkedHashMap<>();
 
     private final List<Consumer<Fence>> watchers = new ArrayList<>();
 
@@ -101,10 +99,11 @@ public final class Fences {
 
     /** Removes it with those that it has overtaken. */
     void pass(Fence fence) {
-        namesakesOf(fence)
-                .filter(other -> other.roomId() == fence.roomId() && other.version() < fence.version())
-                .toList()
-                .forEach(this::remove);
+        for (Fence other : namesakesOf(fence)) {
+            if (other.roomId() == fence.roomId() && other.version() < fence.version()) {
+                remove(other);
+            }
+        }
         remove(fence);
     }
 
@@ -127,8 +126,8 @@ public final class Fences {
     }
 
     /** The open fences of all rooms that have had this one's name. */
-    public Stream<Fence> namesakesOf(Fence fence) {
-        return byRoom.getOrDefault(fence.room(), List.of()).stream();
+    public List<Fence> namesakesOf(Fence fence) {
+        return List.copyOf(byRoom.getOrDefault(fence.room(), List.of()));
     }
 
     private void remove(Fence fence) {

@@ -70,6 +70,15 @@ public final class Attendance {
             return reports.stream().filter(report -> report.holdsAt(nowNs)).map(Report::line);
         }
 
+        boolean hasLapsed(long nowNs) {
+            for (Report report : reports) {
+                if (!report.holdsAt(nowNs)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         @Nullable
         Report reportOf(String broker, long nowNs) {
             for (Report report : reports) {
@@ -91,10 +100,15 @@ public final class Attendance {
 
     void onPresent(CallRun run, Census.Present line, long nowNs) {
         Speaker speaker = new Speaker(line.room(), line.participant());
-        if (sightings.containsKey(speaker)
-                || (sightings.size() < ConnectedSpeakers.MAX && catalog.room(line.room()) != null)) {
-            Sighting sighting = watch(speaker);
+        Sighting known = sightings.get(speaker);
+        if (known != null || (sightings.size() < ConnectedSpeakers.MAX && catalog.room(line.room()) != null)) {
+            Sighting sighting = known != null ? known : watch(speaker);
             Report last = sighting.reportOf(run.link.node(), nowNs);
+            if (last == null
+                    || !line.ingestNodes().isEmpty()
+                    || !line.sources().equals(last.line().sources())) {
+                watched.put(speaker, sighting);
+            }
             sighting.reports.removeIf(report -> report.broker().equals(run.link.node()));
             sighting.reports.add(new Report(
                     run, line, last == null ? nowNs : last.sinceNs(), CallRun.lapseNs(nowNs, line.callsToNext())));
@@ -224,7 +238,7 @@ public final class Attendance {
 
     /** Once for each roll call. */
     void tend(long nowNs) {
-        sweep();
+        sweep(nowNs);
         int queriesLeft = MAX_QUERIES;
         Set<Long> unprotected = new HashSet<>();
         for (var all = watched.entrySet().iterator(); all.hasNext(); ) {
@@ -285,10 +299,15 @@ public final class Attendance {
     }
 
     /** Finds what no line announces: a name that has lapsed, a room's end, and a speaker who is only on record. */
-    private void sweep() {
+    private void sweep(long nowNs) {
         for (int left = Math.min(SWEPT_PER_CALL, sightings.size()); left > 0; left--) {
-            Speaker first = sightings.firstEntry().getKey();
-            sightings.putLast(first, watch(first));
+            Map.Entry<Speaker, Sighting> first = sightings.firstEntry();
+            sightings.putLast(first.getKey(), first.getValue());
+            if (first.getValue().hasLapsed(nowNs)
+                    || !recorded.has(first.getKey())
+                    || catalog.room(first.getKey().room()) == null) {
+                watch(first.getKey());
+            }
         }
         List<Speaker> onRecord = recorded.after(sweptTo, SWEPT_PER_CALL);
         sweptTo = onRecord.size() < SWEPT_PER_CALL ? ConnectedSpeakers.BEFORE_ALL : onRecord.getLast();

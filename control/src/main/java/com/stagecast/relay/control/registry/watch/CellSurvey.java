@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.registry.load.InFlight;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.control.uplink.ReplyParts;
+import com.stagecast.relay.control.uplink.Uplink;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -250,6 +251,10 @@ public final class CellSurvey implements Cells {
     }
 
     public void onMessage(Link from, Reader in) {
+        if (from.role() == Role.DIRECTORY && Uplink.saysBehind(in)) {
+            asked(from.cell()).onBehind();
+            return;
+        }
         Survey<?> survey = from.role() == Role.DIRECTORY ? open.get(in.u64()) : null;
         if (survey == null) {
             env.counters().dropped("unasked_reply").increment();

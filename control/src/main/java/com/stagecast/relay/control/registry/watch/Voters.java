@@ -12,6 +12,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ public final class Voters {
                         : new Report(roomServer.cell(), progress.version(), sentNs, now));
         boolean moved = version(progress.voter()) > before && before < catalog.version();
         if (moved) {
-            Stream.of(Lane.values()).forEach(this::blockedBelow); // while this report counts
+            Arrays.asList(Lane.values()).forEach(this::blockedBelow); // while this report counts
         }
         return moved;
     }
@@ -208,7 +209,9 @@ public final class Voters {
         if (Electorate.isSeconded(voters)) {
             return Electorate.blocked(voters, value);
         }
-        long[] values = voters.stream().mapToLong(value).sorted().toArray();
+        long[] values = new long[voters.size()];
+        Arrays.setAll(values, i -> value.applyAsLong(voters.get(i)));
+        Arrays.sort(values);
         return voters.isEmpty() ? Long.MAX_VALUE : values[values.length - blockingSetSize(voters)];
     }
 
