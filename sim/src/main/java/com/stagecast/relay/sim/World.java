@@ -7,15 +7,22 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Virtual time, and the processes that live in it. One thread runs it, and the same seed gives the same run. */
+/**
+ * Virtual time, and the processes that live in it. The same seed gives the same run. One thread runs it, unless it has been
+ * {@linkplain #split split}.
+ */
 public final class World {
     private final Random random;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Map<Address, SimProcess> bound = new HashMap<>();
     private Network network = Network.withDelay(Timing.MS / 10);
+    private Islands.@Nullable Shore shore;
     private long nowNs;
     private long eventCount;
+    private @Nullable Islands islands;
 
     private record Event(long atNs, long order, Runnable action) implements Comparable<Event> {
         @Override
@@ -30,11 +37,36 @@ public final class World {
 
     /** The true time, from 0. No process can read it. */
     public long nowNs() {
-        return nowNs;
+        return here().nowNs;
     }
 
     public Random random() {
-        return random;
+        return here().random;
+    }
+
+    /**
+     * Lets processes live on islands, which run on several cores. This world then only directs them. Code on an island may still
+     * ask it for the time and for random numbers, and gets its island's.
+     *
+     * @param leastDelayNs no datagram may take less than this
+     * @param islandAt where the process at an address lives, if anywhere
+     */
+    public Islands split(long leastDelayNs, Function<Address, @Nullable World> islandAt) {
+        islands = new Islands(this, leastDelayNs, islandAt);
+        return islands;
+    }
+
+    private World here() {
+        return islands == null ? this : islands.running();
+    }
+
+    /** A new world with this one's network and time. */
+    World island(Islands.Shore itsShore) {
+        World island = new World(random.nextLong());
+        island.network = network;
+        island.nowNs = nowNs;
+        island.shore = itsShore;
+        return island;
     }
 
     public void setNetwork(Network newNetwork) {
@@ -52,7 +84,24 @@ public final class World {
     }
 
     public void after(long delayNs, Runnable action) {
-        events.add(new Event(nowNs + Math.max(0, delayNs), eventCount++, action));
+        here().after(delayNs, this, action);
+    }
+
+    private void after(long delayNs, World where, Runnable action) {
+        long atNs = nowNs + Math.max(0, delayNs);
+        if (shore == null || where.equals(this)) {
+            where.at(atNs, action);
+        } else {
+            shore.send(where, atNs, action);
+        }
+    }
+
+    void at(long timeNs, Runnable action) {
+        events.add(new Event(Math.max(nowNs, timeNs), eventCount++, action));
+    }
+
+    boolean hasEventBy(long timeNs) {
+        return !events.isEmpty() && events.element().atNs <= timeNs;
     }
 
     public void runFor(long durationNs) {
@@ -62,8 +111,15 @@ public final class World {
     /** Runs until the condition holds, but for no longer than the limit, and says whether it holds. */
     public boolean runUntil(BooleanSupplier condition, long limitNs) {
         long endNs = nowNs + limitNs;
+        while (islands != null && nowNs < endNs && !condition.getAsBoolean()) {
+            runEvents(() -> false, islands.step(nowNs, endNs));
+        }
+        return runEvents(condition, endNs);
+    }
+
+    boolean runEvents(BooleanSupplier condition, long endNs) {
         while (!condition.getAsBoolean()) {
-            if (events.isEmpty() || events.element().atNs > endNs) {
+            if (!hasEventBy(endNs)) {
                 nowNs = endNs;
                 return false;
             }
@@ -76,12 +132,16 @@ public final class World {
 
     /** Sends a datagram through the network, from any address. */
     public void send(Address from, Address to, byte[] datagram) {
+        World there = shore == null ? this : shore.islandAt(to);
+        if (there == null) {
+            return;
+        }
         network.carry(
                 from,
                 to,
                 datagram,
-                delayNs -> after(delayNs, () -> {
-                    SimProcess receiver = bound.get(to);
+                delayNs -> after(delayNs, there, () -> {
+                    SimProcess receiver = there.bound.get(to);
                     if (receiver != null) {
                         receiver.receive(from, datagram);
                     }

@@ -16,6 +16,7 @@ import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.node.BoringSsl;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -144,9 +145,8 @@ public final class DrillCommand implements Callable<Integer> {
             System.out.println("Starting the cluster...");
             return playForReal(scenario, (_, folder) -> LocalRig.start(scenario, folder, voice));
         }
-        try (Rig rig = against == null
-                ? new SimRig(scenario.scale(), scenario.seed())
-                : DeployedRig.connect(scenario, against, cluster.dir())) {
+        BoringSsl.install();
+        try (Rig rig = against == null ? SimRig.of(scenario) : DeployedRig.connect(scenario, against, cluster.dir())) {
             return play(scenario, rig);
         }
     }

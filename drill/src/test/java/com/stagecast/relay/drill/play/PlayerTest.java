@@ -16,11 +16,13 @@ import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.testing.RealTime;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +59,21 @@ class PlayerTest {
         assertThat(Files.readString(dir.resolve("plot.html")))
                 .contains("&lt;b&gt;small", "crash voice (busiest)")
                 .doesNotContain("<b>", "http");
+    }
+
+    @Test
+    @RealTime // only for its threads
+    void onIslandsTooTheSameSeedGivesTheSameReport() {
+        Scenario scenario = Scenario.parse(
+                SMALL + "count = 4\nspeakers = 2\nturn_s = 2\n" + fault("crash", "broker", "most_rooms"));
+        Supplier<Report> play = () -> Judge.judge(
+                scenario, List.of(Player.play(scenario, SimRig.onIslands(scenario.scale(), scenario.seed()))), 0);
+
+        Report report = play.get();
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.value(Key.HANDOFF_P99_MS)).isPositive();
+        assertThat(report).isEqualTo(play.get());
     }
 
     @Test

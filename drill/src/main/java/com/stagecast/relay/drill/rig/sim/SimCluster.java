@@ -5,8 +5,10 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.TokenKeys;
@@ -47,15 +49,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimCluster implements Operations {
     private static final int FIRST_NODE_IP = 0x0a000001;
-    private static final int FIRST_CLIENT_IP = 0x64400001;
-    private static final int PORT = 7000;
+
     private static final long LAN_DELAY_NS = Timing.MS / 10;
+
+    /** Islands wait for each other after each such time, so their network is slower. */
+    private static final long ISLANDS_DELAY_NS = Timing.MS / 2;
+
     private static final long READY_WITHIN_NS = 30 * Timing.SECOND;
 
     /** A little longer than the registry takes to answer at worst. */
     private static final long CALL_TIMEOUT_NS = 6 * Timing.SECOND;
 
     private final World world;
+    private final Homes homes;
+    private final long delayNs;
     private final Layout layout;
     private final SimFleet fleet;
     private final Relay relay;
@@ -65,21 +72,29 @@ public final class SimCluster implements Operations {
     private Minter minter;
     private TokenKeys tokens;
     private int nodesPlaced;
-    private int clientsPlaced;
     private int calls;
 
     /** Lays the cluster out and starts none of it. */
     public SimCluster(Scale scale, long seed) {
+        this(scale, seed, false);
+    }
+
+    private SimCluster(Scale scale, long seed, boolean onIslands) {
         world = new World(seed);
         world.setNetwork(this::carry);
+        delayNs = onIslands ? ISLANDS_DELAY_NS : LAN_DELAY_NS;
+        homes = new Homes(world, onIslands, delayNs);
         layout = new Layout(
                 scale,
                 (role, cell, rank, region) -> Layout.Site.shared(
-                        cell, scale.machineOf(role, rank), region, Address.ipv4(FIRST_NODE_IP + nodesPlaced++, PORT)));
+                        cell,
+                        scale.machineOf(role, rank),
+                        region,
+                        Address.ipv4(FIRST_NODE_IP + nodesPlaced++, Homes.PORT)));
         SigningKey clusterKey = SigningKey.generate(world.random());
         minter = new Minter(SigningKey.generate(world.random()));
         tokens = new TokenKeys(minter.jwks(), "");
-        fleet = new SimFleet(world, layout, clusterKey, new Tokens() {
+        fleet = new SimFleet(world, homes, layout, clusterKey, new Tokens() {
             @Override
             public Claims verify(String token, long wallMs) throws BadTokenException {
                 return tokens.verify(token, wallMs);
@@ -91,12 +106,16 @@ public final class SimCluster implements Operations {
             }
         });
         relay = new Relay(layout.doors(), new Trust(clusterKey.publicKey()));
-        backend = client();
+        backend = world.spawn(freshAddress());
     }
 
     /** Starts every node, and runs until the cluster is ready. */
     public static SimCluster start(Scale scale, long seed) {
-        SimCluster cluster = new SimCluster(scale, seed);
+        return start(scale, seed, false);
+    }
+
+    static SimCluster start(Scale scale, long seed, boolean onIslands) {
+        SimCluster cluster = new SimCluster(scale, seed, onIslands);
         cluster.layout.nodes().forEach(cluster.fleet::start);
         cluster.ok(new Write.FoundCluster());
         List<String> awaited = List.of("the registry");
@@ -155,7 +174,7 @@ public final class SimCluster implements Operations {
         boolean queues = lastHop != null && (isLastHop(from, to) || isLastHop(to, from));
         long queuedNs = lastHop != null && queues ? lastHop.admit(datagram) : 0;
         if (queuedNs != Bottleneck.DROPPED) {
-            arriveAfterNs.accept(queuedNs + LAN_DELAY_NS + world.random().nextLong(LAN_DELAY_NS / 4));
+            arriveAfterNs.accept(queuedNs + delayNs + world.random().nextLong(LAN_DELAY_NS / 4));
         }
     }
 
@@ -165,11 +184,15 @@ public final class SimCluster implements Operations {
 
     /** A process for a client, at an address of its own. */
     public SimProcess client() {
-        return world.spawn(freshAddress());
+        return homes.clients().getFirst().world.spawn(freshAddress());
     }
 
     public Address freshAddress() {
-        return Address.ipv4(FIRST_CLIENT_IP + clientsPlaced++, PORT);
+        return homes.clients().getFirst().freshAddress();
+    }
+
+    Homes homes() {
+        return homes;
     }
 
     /** The true time of day. */
@@ -238,7 +261,13 @@ public final class SimCluster implements Operations {
             return;
         }
         SimNode member = members.get(world.random().nextInt(members.size()));
-        Operations registry = member.machine(Operations.class);
+        Registry registry = member.machine(Registry.class);
+        try {
+            registry.throttle().check(requestId, request);
+        } catch (RefusedException e) {
+            once.accept(e.toAnswer());
+            return;
+        }
         member.process().post(() -> registry.call(request instanceof Read ? "" : requestId, request, once));
         failIfLost(member, registry, world.nowNs() + CALL_TIMEOUT_NS, answered, fail);
     }

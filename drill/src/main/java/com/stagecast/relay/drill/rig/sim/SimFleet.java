@@ -30,6 +30,7 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     private static final long RETRANSMIT_NS = 200 * Timing.MS;
 
     private final World world;
+    private final Homes homes;
     private final Layout layout;
     private final SigningKey clusterKey;
     private final Tokens tokens;
@@ -38,8 +39,9 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     private final Map<Address, Node> ports = new HashMap<>();
     private int nextFreePort = 32_768;
 
-    SimFleet(World world, Layout layout, SigningKey clusterKey, Tokens tokens) {
+    SimFleet(World world, Homes homes, Layout layout, SigningKey clusterKey, Tokens tokens) {
         this.world = world;
+        this.homes = homes;
         this.layout = layout;
         this.clusterKey = clusterKey;
         this.tokens = tokens;
@@ -58,7 +60,7 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     private SimNode create(Node node, List<Node> seeds) {
         SimMember member = node.has(Role.REGISTRY) || node.has(Role.DIRECTORY)
                 ? groupsByCell
-                        .computeIfAbsent(node.cell(), _ -> new SimGroup(world, this))
+                        .computeIfAbsent(node.cell(), _ -> new SimGroup(homes.of(node), this))
                         .add(node)
                 : null;
         return new SimNode(
@@ -94,7 +96,7 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
         SimNode simulated = get(node.name());
         if (!simulated.isAlive()) {
             simulated.start(
-                    world.spawn(node.addressOf(simulated.role())),
+                    homes.of(node).spawn(node.addressOf(simulated.role())),
                     () -> spawnBeside(node),
                     peer -> distanceNs(node, peer));
             simulated.meet(ports);

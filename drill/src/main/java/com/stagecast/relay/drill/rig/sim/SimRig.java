@@ -11,6 +11,8 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.drill.scenario.Event;
+import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -24,10 +26,27 @@ import java.util.TreeMap;
 
 /** A drill's rig in virtual time. The same scale and seed give the same run. */
 public final class SimRig extends ClusterRig implements Shard {
+    /** A smaller show has too little to do in each step to share it between cores. */
+    private static final int ROOMS_FOR_ISLANDS = 5000;
+
     private final SimCluster cluster;
+    private final List<Shard> shards;
 
     public SimRig(Scale scale, long seed) {
         this(SimCluster.start(scale, seed), seed);
+    }
+
+    /** Uses every core for a large show, unless it has a throttle, which is one queue for everybody. */
+    public static SimRig of(Scenario scenario) {
+        boolean throttles = scenario.events().stream().anyMatch(event -> event.action() instanceof Event.Throttle);
+        return scenario.scale().rooms() < ROOMS_FOR_ISLANDS || throttles
+                ? new SimRig(scenario.scale(), scenario.seed())
+                : onIslands(scenario.scale(), scenario.seed());
+    }
+
+    /** See {@link com.stagecast.relay.sim.Islands}. */
+    public static SimRig onIslands(Scale scale, long seed) {
+        return new SimRig(SimCluster.start(scale, seed, true), seed);
     }
 
     private SimRig(SimCluster cluster, long seed) {
@@ -38,6 +57,10 @@ public final class SimRig extends ClusterRig implements Shard {
                 new WorldTimer(cluster.world(), cluster.world().nowNs()),
                 seed);
         this.cluster = cluster;
+        long zeroNs = cluster.world().nowNs();
+        shards = cluster.homes().clients().stream()
+                .<Shard>map(clients -> new SimShard(clients, new WorldTimer(clients.world, zeroNs)))
+                .toList();
         injector().copyDisks();
     }
 
@@ -68,7 +91,7 @@ public final class SimRig extends ClusterRig implements Shard {
 
     @Override
     public List<Shard> shards() {
-        return List.of(this);
+        return shards;
     }
 
     @Override
@@ -90,7 +113,7 @@ public final class SimRig extends ClusterRig implements Shard {
 
     @Override
     public Device open(long seed, LinkModel link, long wallOffsetMs, Device.Watcher watcher) {
-        return new LinkedDevice(new SimPort(cluster, cluster.client()), this, seed, link, wallOffsetMs, watcher);
+        return shards.getFirst().open(seed, link, wallOffsetMs, watcher);
     }
 
     @Override
@@ -113,7 +136,25 @@ public final class SimRig extends ClusterRig implements Shard {
         }
     }
 
-    private record SimPort(SimCluster cluster, SimProcess process) implements Port {
+    private record SimShard(Homes.Clients clients, Timer timer) implements Shard {
+        @Override
+        public void at(long timeNs, Runnable task) {
+            timer.at(timeNs, task);
+        }
+
+        @Override
+        public Device open(long seed, LinkModel link, long wallOffsetMs, Device.Watcher watcher) {
+            Port port = new SimPort(clients, clients.world.spawn(clients.freshAddress()));
+            return new LinkedDevice(port, timer, seed, link, wallOffsetMs, watcher);
+        }
+
+        @Override
+        public long takeLagNs() {
+            return 0;
+        }
+    }
+
+    private record SimPort(Homes.Clients clients, SimProcess process) implements Port {
         @Override
         public Env env() {
             return process;
@@ -132,7 +173,7 @@ public final class SimRig extends ClusterRig implements Shard {
         @Override
         public void move(Machine ghost) {
             Address old = process.address();
-            process.moveTo(cluster.freshAddress());
+            process.moveTo(clients.freshAddress());
             haunt(old, ghost);
         }
 
@@ -143,9 +184,9 @@ public final class SimRig extends ClusterRig implements Shard {
         }
 
         private void haunt(Address address, Machine ghost) {
-            SimProcess haunted = cluster.world().spawn(address);
+            SimProcess haunted = clients.world.spawn(address);
             haunted.run(ghost);
-            cluster.world().after(HAUNT_NS, haunted::kill);
+            clients.world.after(HAUNT_NS, haunted::kill);
         }
     }
 }
