@@ -1,0 +1,57 @@
+# Finals night and hand-offs, by thread
+
+The real runs had a fresh virtual machine with 32 AMD EPYC cores, on a shared host. *Stolen* is how long its cores waited for the host's, added over all cores. Every run is here.
+Build 1 is 044cbcec. Build 2 adds the broker's queue of openings, the unpacked floors and BoringSSL. Build 3 adds the rest of [the changes](../decisions/cheaper-hand-offs.md), but for the holders' mailbox.
+
+## `finals-night.toml`
+
+| Build | Verdict | Delivered | Worst gap, ms | Clients' lag, ms | Stolen, s |
+|---|---|---|---|---|---|
+| 1 | Void | 99.67% | 1,162 | 202 | 31 |
+| 2 | Void | 70% | 9,390 | 994 | **457** |
+| 3 | Void | 59% | 14,359 | 1,524 | **990** |
+
+Only the first says anything of the relay. Its four faults cost gaps of 255, 130, 153 and 330 ms. The limits were broken between seconds 30 and 36, before any fault, as the last listeners joined. The cause was not found.
+The run used 25 to 29 cores: 7.2 for the clients, 6.9 for voice servers, 4.6 for brokers, 2.5 for the registry, 2.2 for directories and 1.9 for bridges. Compilers took 2.9 of those.
+The busiest bridge's thread was 19% busy, and 50% at its peak, so more threads for bridges would not have helped.
+
+## Hand-offs
+
+`bench handoffs --rooms 50000 --rate N`, measured for 11 or 12 s. Every run that ended kept one leader.
+
+| Build | Offered | Completed | p99, ms | Leader's thread | The final: grant p50 and slowest; join p50 and slowest, ms; frames lost | Stolen, s |
+|---|---|---|---|---|---|---|
+| 1 | 5,000 | 4,490 | 727 | 90% | 535, 568 | 28 |
+| 1 | 15,000 | 2,971 | 2,591 | 73% | 640, 853 | 28 |
+| 2 | 5,000 | 5,000, held | 609 | 87% | 473, 565; 18, 250; 0 | 6 |
+| 2 | 8,000 | 5,542 | 785 | 95% | 511, 565; 27, 202; 0 | 2 |
+| 2 | 21,000 | 3,195 | 1,541 | 74% | 669, 790; 107, 507; 0 | 2 |
+| 3 | 5,000 | 849 | 3,271 | 18% | 1,119, 1,301; 16,847, 19,599; 0 | **858** |
+| 3 | 8,000 | 6,042 | 1,241 | 78% | 496, 503; 26, 1,024; 0 | 49 |
+| 3 | 21,000 | Cut off at 95 s | | 67% | | **541** |
+
+The runs at 8,000 had `--talking 6000`. Above that, the whole machine was busy: 29 of 32 cores, of which 7,200 rooms' speakers and brokers took 15.
+The starved run at 5,000 printed `wrong=2771`, and its reasons were not kept. In a starved run elsewhere, those that were read all said that a holder never got to speak. All other runs had `wrong=0`.
+
+`--rooms 5000 --talking 5000 --rate 200 --broker-cpus 31` put the ten brokers of the small rooms on one core, in build 2. They admitted 34% of the frames.
+The final lost no frame. Its joins took 14 ms at the median and 114 at most. Its grants took 500 ms at the median, but the slowest took 1,944 ms, for a cause that was not found.
+
+## Hand-offs across four regions
+
+These are simulated, with the regions of `finals-night-full.toml`, which are up to 220 ms apart. The holders talk on.
+
+| Rooms | Faults | Worst silence, ms |
+|---|---|---|
+| 333 | none | 528 |
+| 5,000 | none | 597 |
+| 250 | a broker dies after it was asked for its promise | 897 |
+| 5,000 | the registry's leader dies | 1,227 |
+
+Traces of single rooms show three causes.
+
+1. The wait reaches a broker over 400 ms after its promise. A holdover is asked for at 300 ms, and its answer takes 200 ms more, so the holder is cut off first. Asking a round trip earlier should mend that, but makes each far hand-off longer.
+2. The successor starts one round trip between registry and broker after the deadline, since neither trusts the other's clock.
+3. With one lane left, the holder's last frames and the successor's first each cross the ocean twice.
+
+By arithmetic, mending the first two still leaves about 740 ms when a broker is lost, and the second would make fencing depend on the registry's wall clock. Nothing was built.
+These runs came before successors were told of their turn a round trip early, which should shorten the third.
