@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The hub's side of its {@link Forwarder}s. It closes each {@link Flow} when its room, its slot or its subscribers change. */
@@ -68,7 +69,7 @@ final class Flows {
         Triage triage = new Triage(env);
         if (threads == 1) {
             env.readNodesFirst();
-            onHubThread = new Forwarder(env, 0, lane, lease, triage, new ToHub(env, Mailbox.DIRECT, Mailbox.DIRECT));
+            onHubThread = new Forwarder(env, 0, lane, lease, triage, new ToHub(env, () -> Mailbox.DIRECT));
             shards.add(new Shard(onHubThread, Mailbox.DIRECT));
         } else {
             onHubThread = null;
@@ -79,7 +80,7 @@ final class Flows {
                         lane,
                         lease,
                         triage.on(branch.env()),
-                        new ToHub(branch.env(), Mailbox.to(env), Mailbox.to(env)));
+                        new ToHub(branch.env(), () -> Mailbox.to(env)));
                 shards.add(new Shard(forwarder, Mailbox.to(branch.env())));
                 branch.start().accept(forwarder);
             }
@@ -165,18 +166,20 @@ final class Flows {
 
     private final class ToHub implements Forwarder.Hub {
         private final Env thread;
-        private final Mailbox mailbox;
+        private final Mailbox ofIdle;
+        private final Mailbox ofHolders;
         private final Mailbox ofMainRooms;
 
-        ToHub(Env thread, Mailbox mailbox, Mailbox ofMainRooms) {
+        ToHub(Env thread, Supplier<Mailbox> mailboxes) {
             this.thread = thread;
-            this.mailbox = mailbox;
-            this.ofMainRooms = ofMainRooms;
+            ofIdle = mailboxes.get();
+            ofHolders = mailboxes.get();
+            ofMainRooms = mailboxes.get();
         }
 
         @Override
         public void onDatagram(@Nullable Flow flow, Address from, Reader whole) {
-            if (mailbox.isDirect()) {
+            if (ofIdle.isDirect()) {
                 mesh.onDatagram(from, whole);
             } else {
                 mail(flow, from, whole, copy -> mesh.onDatagram(from, copy));
@@ -185,7 +188,7 @@ final class Flows {
 
         @Override
         public void onMessage(Connection connection, Address from, Reader whole) {
-            if (!mailbox.isDirect()) {
+            if (!ofIdle.isDirect()) {
                 mail(connection.flow, from, whole, copy -> speakers.onMessage(connection, from, copy));
                 return;
             }
@@ -198,8 +201,8 @@ final class Flows {
 
         @Override
         public void onHole(Connection connection, long first, long last) {
-            if (mailbox.size() < MOST_WAITING) {
-                mailbox.send(() -> Uplinks.askAgain(env, connection, first, last));
+            if (ofHolders.size() < MOST_WAITING) {
+                ofHolders.send(() -> Uplinks.askAgain(env, connection, first, last));
             }
         }
 
@@ -212,7 +215,8 @@ final class Flows {
 
         private void mail(@Nullable Flow flow, Address from, Reader whole, Consumer<Reader> read) {
             boolean isMain = flow != null && Triage.isNeverShed(flow.patienceNs);
-            Mailbox queue = isMain ? ofMainRooms : mailbox;
+            boolean holds = flow != null && flow.patienceNs > Triage.WITHOUT_FLOOR_NS;
+            Mailbox queue = isMain ? ofMainRooms : holds ? ofHolders : ofIdle;
             if (queue.size() >= MOST_WAITING) {
                 drop(flow, from, thread.nowNs());
                 return;
