@@ -18,6 +18,9 @@ import java.util.List;
  * voice. The mix for listeners comes in as any speaker's audio does.
  */
 final class Stages {
+    /** The other broker may not know of a mute yet, and go on passing that voice to the mixers. */
+    private static final int MUTED_DB = Byte.MIN_VALUE;
+
     private final Env env;
     private final Catalog catalog;
     private final Microphones microphones;
@@ -56,7 +59,7 @@ final class Stages {
                         .map(voice -> new Cast.Voice(
                                 voice.id(),
                                 voice.participant(),
-                                voice.gainDb(),
+                                voice.muted() ? MUTED_DB : voice.gainDb(),
                                 connections(room, voice.participant()).stream().anyMatch(this::hears),
                                 ageMs(room, voice)))
                         .toList();

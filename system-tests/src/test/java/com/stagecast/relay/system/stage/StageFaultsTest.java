@@ -9,9 +9,11 @@ import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
@@ -106,6 +108,26 @@ class StageFaultsTest {
     }
 
     @Test
+    void aChangeOfCastIsFencedThoughTheRegistryStopsInTheMiddleOfIt() throws OpusException {
+        Booth booth = new Booth(1);
+        booth.new Caster("bo", BO);
+        booth.new Caster("cy", CY);
+        long oldGrant = booth.stage("bo").floor().grant();
+        booth.run(2000);
+
+        booth.cluster.call("swap", new Write.SetStage(Booth.ROOM, List.of(new StageVoice("cy"))), _ -> {});
+        booth.run(200);
+        booth.cluster
+                .nodes(Role.REGISTRY)
+                .forEach(member -> booth.cluster.fleet().kill(member.node()));
+        booth.run(2000);
+
+        assertThat(booth.heard.hears(BO, CY)).containsExactly(CY);
+        assertThat(booth.heard.pieces)
+                .noneMatch(piece -> piece.has(piece.frame().grant() == oldGrant ? CY : BO));
+    }
+
+    @Test
     void aVoiceThatReachesOnlyABrokerWhichIsCutOffIsFencedToo() throws OpusException {
         Booth booth = new Booth(1);
         booth.new Caster("ann", ANN);
@@ -127,6 +149,30 @@ class StageFaultsTest {
         assertThat(room.stage()).containsExactly(new StageVoice("ann"));
         assertThat(booth.heard.since(answeredNs)).noneMatch(piece -> piece.has(BO));
         assertThat(booth.heard.hears(ANN)).containsExactly(ANN);
+    }
+
+    @Test
+    void aMuteHoldsThoughOneBrokerHasYetToLearnOfIt() throws OpusException {
+        Booth booth = new Booth(1);
+        booth.new Caster("ann", ANN);
+        booth.new Caster("bo", BO);
+        booth.stage("ann", "bo");
+        booth.run(2000);
+        Node waiting = booth.cluster
+                .node(booth.speaker(Names.STAGE).sources().getLast().node())
+                .node();
+        Set<Address> roles = Harness.ports(booth.cluster.layout().nodes()).keySet();
+        booth.cluster.world().setNetwork((from, to, _, arrive) -> {
+            if (!roles.contains(from) || !to.equals(waiting.addressOf(Role.BROKER))) {
+                arrive.accept(MS);
+            }
+        });
+
+        booth.stage(new StageVoice("ann"), new StageVoice("bo", 0, true));
+        long answeredNs = booth.now();
+        booth.run(1000);
+
+        assertThat(booth.heard.since(answeredNs + 100 * MS)).isNotEmpty().noneMatch(piece -> piece.has(BO));
     }
 
     @Test
