@@ -50,3 +50,8 @@ These hosts lost little time to their hypervisors, so part of the gain is theirs
 - **By token,** all waited for a seat, and not for audio. They are spread evenly over the servers and over the listeners' hosts, so no slow machine explains them.
   Servers turned away 810,000 tries, and were idle while these listeners were still out. That points to the retry delays: the queue takes only a second's work, and whoever is turned away stays away about as long again. This is inferred, not traced.
 - **By resumption, with half replaced,** 155 had their seat on one server and waited over half a second more for audio. Restored tickets pass by the queue, so nothing spreads them.
+
+## The third question
+
+Servers now hold two seconds of joins and pass the excess on, and standbys play for a server that alone is slow. Both were shown only in the simulation, which missed the tail before.
+Does the tail go on real machines, and does `final-one-cell.toml` pass on 44 machines that nobody has picked, as the full size will have to? The stampedes get 26 hosts of listeners, since 20 fell behind.
