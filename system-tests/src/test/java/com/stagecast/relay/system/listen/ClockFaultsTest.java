@@ -4,6 +4,7 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Harness;
@@ -198,8 +199,9 @@ class ClockFaultsTest {
     void aHandOffIsFencedThoughALopsidedRouteHidesARegionsSkew() {
         layRegions(300, 0);
         step(node -> node.region().equals("near"), 150);
+        leadFrom("near");
 
-        assertFencedThroughAHandOff(() -> {});
+        assertFencedThroughAHandOff(150 * MS, () -> {});
     }
 
     @ParameterizedTest
@@ -210,10 +212,15 @@ class ClockFaultsTest {
         assertFencedThroughAHandOff(() -> step(node -> node.name().equals("broker-a1"), byMs));
     }
 
-    /** The far cell hears only the lane whose broker is across the route. */
     private void assertFencedThroughAHandOff(Runnable meanwhile) {
+        assertFencedThroughAHandOff(0, meanwhile);
+    }
+
+    /** The far cell hears only the lane whose broker is across the route. */
+    private void assertFencedThroughAHandOff(long hiddenSkewNs, Runnable meanwhile) {
         show.kill(show.cluster.node("cell-2-bridge-b1"));
         Phone far = listen(2);
+        far.hiddenSkewNs = hiddenSkewNs;
         Phone near = show.phone(show.token("cat"), ListenerOptions.DEFAULT.preferring(show.cell(0)), 2);
         SimProcess device = show.cluster.client();
         String token = show.cluster.token("bob", Show.ROOM, Claims.Access.SPEAKER);
@@ -236,6 +243,24 @@ class ClockFaultsTest {
         assertThat(playedNsByGrant.firstEntry().getValue().getMax())
                 .as(FENCED)
                 .isLessThan(playedNsByGrant.lastEntry().getValue().getMin());
+    }
+
+    /** The barrier has least to spare where the leader's countdown reaches the near broker at once. */
+    private void leadFrom(String region) {
+        while (!leader().node().region().equals(region)) {
+            Node leader = leader().node();
+            show.cluster.fleet().kill(leader);
+            show.run(1500);
+            show.cluster.fleet().start(leader);
+            show.run(2000);
+        }
+    }
+
+    private SimNode leader() {
+        return show.cluster.nodes(Role.REGISTRY).stream()
+                .filter(member -> member.machine(Registry.class).isLeader())
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Its frames are numbered by the time, so that they follow the caster's. */

@@ -39,6 +39,9 @@ final class Phone implements ListenerEvents {
     double burstPackets = 1;
     boolean offline;
     Consumer<Frame> onPlay = _ -> {};
+    /** How much too young frames may look, in a test of clocks that break the fault model. */
+    long hiddenSkewNs;
+
     Supplier<FrameUse> frameUse = () -> FrameUse.KEPT;
 
     long played;
@@ -119,7 +122,7 @@ final class Phone implements ListenerEvents {
         long captureNs = payload.getLong();
         long nowNs = show.world.nowNs();
         assertThat(number).as("the frame played after %d", lastNumber).isGreaterThan(lastNumber);
-        assertThat(nowNs - captureNs).as("the age of a played frame").isLessThan(Timing.MAX_AGE_NS);
+        assertThat(nowNs - captureNs).as("the age of a played frame").isLessThan(Timing.MAX_AGE_NS + hiddenSkewNs);
         if (lastNumber >= 0) {
             missed += number - lastNumber - 1;
             long silenceNs = captureNs - lastCaptureNs - (number - lastNumber) * frame.durationUs() * 1000L;
