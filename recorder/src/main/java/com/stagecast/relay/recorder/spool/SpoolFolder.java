@@ -35,7 +35,7 @@ public final class SpoolFolder implements SpoolDisk {
     @Override
     public void append(String file, List<byte[]> blocks) throws IOException {
         if (disk.getUsableSpace() < leftFreeBytes) {
-            throw new IOException(folder + " has under " + (leftFreeBytes >> 20) + " MiB free");
+            throw new IOException(folder + " is on a disk that is full, or nearly so");
         }
         try (OutputStream out =
                 Files.newOutputStream(folder.resolve(file), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {

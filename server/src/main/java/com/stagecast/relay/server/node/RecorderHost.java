@@ -48,7 +48,7 @@ final class RecorderHost implements AutoCloseable {
                 if (!trouble.isEmpty()) {
                     LOG.warn("the recorder goes on trying, but {}", trouble);
                 } else if (!last.isEmpty()) {
-                    LOG.info("the recorder's disk and store work again");
+                    LOG.info("the recorder has met no failure since");
                 }
                 last = trouble;
             }

@@ -314,6 +314,8 @@ class RecordingFaultsTest {
         SimCluster cluster = taping.cluster;
         Taping.Caster first = taping.open();
         taping.run(2 * SECOND);
+        List<Node> registry = cluster.layout().nodes(Role.REGISTRY, "");
+        registry.forEach(cluster.fleet()::kill); // or it would tell each broker of the other's source
         Taping.Caster second = taping.new Caster(ROOM, "ann");
         Map<Address, Address> lost = Map.of(
                 first.device.address(), cluster.node("broker-b1").node().addressOf(Role.BROKER),
@@ -324,6 +326,8 @@ class RecordingFaultsTest {
             }
         });
         taping.run(10 * SECOND);
+        registry.forEach(cluster.fleet()::start);
+        taping.run(3 * SECOND);
         cluster.ok(new Write.EndRoom(ROOM));
 
         RecordingInfo info = taping.await(State.FINISHED);
