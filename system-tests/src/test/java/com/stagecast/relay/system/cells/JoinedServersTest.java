@@ -70,6 +70,23 @@ class JoinedServersTest {
     }
 
     @Test
+    void twoHundredThatLeaveAtOnceAreAllWithdrawnWithinASecond() {
+        List<Node> asked = Stream.generate(() -> Joiner.describe(show.cluster.freshAddress(), ONE, 100))
+                .limit(200)
+                .toList();
+        Joiner.enrolled(show, asked, Joiners.Phase.STARTING);
+        Joiner.enrolled(show, asked, Joiners.Phase.SERVING);
+        long startNs = show.cluster.world().nowNs();
+
+        Joiner.enrolled(show, asked, Joiners.Phase.LEAVING);
+
+        assertThat(show.cluster.world().nowNs() - startNs).isLessThan(SECOND);
+        assertThat(show.cluster.ok(new Read.GetCluster()).nodes())
+                .filteredOn(node -> node.drainByMs() > Joined.STARTING)
+                .hasSize(200);
+    }
+
+    @Test
     void aFullCellTakesNoMoreAndLeavesRoomInTheOthers() {
         Joiner.enrolled(
                 show,

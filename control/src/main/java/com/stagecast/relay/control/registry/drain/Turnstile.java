@@ -11,7 +11,8 @@ import java.util.SequencedMap;
 /**
  * Lets a drain, a removal or an assignment into the leader's log only if the member that judged it had seen all earlier
  * ones that bear on it. Otherwise two could each count on the server that the other takes away. It drops the rest, which
- * their members judge and offer again. Assignments do not bear on each other, so any number pass together.
+ * their members judge and offer again. Assignments do not bear on each other, so any number pass together. So do
+ * forced drains, which count on nothing.
  */
 public final class Turnstile {
     /** In place of a version, for a write that is made whatever came before it. */
@@ -53,7 +54,8 @@ public final class Turnstile {
         Judged withdrawal = withdrawalsByMark.remove(mark);
         if (withdrawal != null && !DrainRules.isOvertaken(state, withdrawal.call.write(), withdrawal.atVersion)) {
             proposer.propose(withdrawal.call);
-            reset();
+            withdrawalsByMark.values().removeIf(each -> each.atVersion != UNJUDGED);
+            assignmentsByMark.clear();
         }
         Judged assignment = assignmentsByMark.remove(mark);
         if (assignment != null
