@@ -5,7 +5,7 @@ project(stagecast_tests LANGUAGES C)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
 if(SANITIZE)
   add_compile_options(-O2 -fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all)
-  add_link_options(-fsanitize=address,undefined)
+  add_link_options(-fsanitize=address,undefined -no-pie) # Newer kernels may load a PIE where clang 14 keeps its heap.
 endif()
 add_subdirectory("${LIBRARY}" library)
 if(SANITIZE)

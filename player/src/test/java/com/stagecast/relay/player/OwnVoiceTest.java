@@ -32,6 +32,18 @@ class OwnVoiceTest {
     }
 
     @Test
+    void aMixIsNotPlayedUntilAFrameSaysWhoIsInIt() {
+        List<Long> played = new ArrayList<>();
+        OwnVoice voice = new OwnVoice("ann", (frame, atNs) -> played.add(frame.sequence()));
+        voice.onNamed(7, Names.STAGE);
+
+        voice.onFrame(frame(1), 0);
+        voice.onFrame(frame(2).withPayload(Talking.add(new byte[1], List.of("bo"))), 0);
+
+        assertThat(played).containsExactly(2L);
+    }
+
+    @Test
     void aVoiceOfAStageHearsTheOthersAndNeverAMixThatItIsIn() {
         List<Long> played = new ArrayList<>();
         OwnVoice voice = new OwnVoice("ann", (frame, atNs) -> played.add(frame.sequence()));
