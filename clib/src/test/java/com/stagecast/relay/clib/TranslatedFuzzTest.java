@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.clib.core.Call;
 import com.stagecast.relay.clib.core.Role;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -66,7 +67,10 @@ class TranslatedFuzzTest {
         show = new Show(seed);
         Forger forger = new Forger(seed);
         Random random = new Random(seed);
-        List<SimDevice> devices = new ArrayList<>(List.of(show.caster));
+        show.cluster.ok(new Write.CreateRoom("side"));
+        show.cluster.ok(new Write.GrantFloor("side", "bo"));
+        SimDevice speaker = show.device(Role.SPEAKER, show.url(List.of()));
+        List<SimDevice> devices = new ArrayList<>(List.of(speaker)); // not the caster, whom nonsense would silence
         for (int i = 0; i < 6; i++) {
             devices.add(show.device(Role.LISTENER, show.url(List.of())));
         }
@@ -83,11 +87,14 @@ class TranslatedFuzzTest {
                 int turn = frame / 10 % devices.size();
                 devices.get(turn)
                         .join(
-                                show.cluster.token(
-                                        turn == 0 ? "zoë" : "fan-" + frame, Show.ROOM, Claims.Access.SPEAKER),
+                                turn == 0
+                                        ? show.cluster.token("bo", "side", Claims.Access.SPEAKER)
+                                        : show.token("fan-" + frame),
                                 "");
             }
-            show.caster.call(Call.SEND, new byte[40], 20_000, show.caster.process.nowNs());
+            for (SimDevice each : List.of(show.caster, speaker)) {
+                each.call(Call.SEND, new byte[40], 20_000, each.process.nowNs());
+            }
             for (int step = 0; frame % 10 == 0 && step < 8; step++) { // a join's keys are needed within a round trip
                 show.cluster.world().runFor(Timing.MS / 5);
                 forger.borrowKeysFrom(show.trace.core);
