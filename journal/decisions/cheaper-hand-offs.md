@@ -17,6 +17,7 @@
 | A speaker whose handshake had waited in a queue took its broker for far, and asked for a signed time each second | By reading; not measured |
 
 My wrong guess was that one thing filled the leader's thread. After the first group it was still 87% busy at 5,000 a second. Its profile is flat.
+After the second group its peak rose from 5,542 to 7,392 a second, and it completed 93% of that when offered 20,000.
 Real runs on four shared cores were of little use, since the compilers never finished.
 
 ## Overload
