@@ -23,6 +23,7 @@ public class ServiceTest extends WithSampleApp {
         listen();
         assertNotNull(shadowOf(phone.service.get()).getLastForegroundNotification());
         assertEquals("Live in final", phone.notification().extras.getString(Notification.EXTRA_TITLE));
+        assertEquals("caster", phone.notification().extras.getString(Notification.EXTRA_TEXT));
         assertEquals("caster", LockScreen.metadata.getString(MediaMetadata.METADATA_KEY_ARTIST));
         assertEquals(PlaybackState.STATE_PLAYING, LockScreen.playback.getState());
         assertTrue(ShadowPowerManager.getLatestWakeLock().isHeld());
