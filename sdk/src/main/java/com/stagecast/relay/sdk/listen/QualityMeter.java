@@ -19,7 +19,7 @@ final class QualityMeter {
     private Predicate<Address> isTunnelled = server -> false;
     private Totals periodBefore = NOTHING;
     private Totals period = NOTHING;
-    private long periodEndNs;
+    private long periodEndNs = Long.MIN_VALUE;
     private long gapBeforeNs;
 
     /** As they stood when a period began. */
@@ -37,9 +37,10 @@ final class QualityMeter {
 
     void onTick(long nowNs) {
         if (nowNs >= periodEndNs) {
+            Totals now = totals(gate.stats(0, 0), events.sound());
+            periodBefore = periodEndNs == Long.MIN_VALUE ? now : period; // a player's totals go on from room to room
+            period = now;
             periodEndNs = nowNs + PERIOD_NS;
-            periodBefore = period;
-            period = totals(gate.stats(0, 0), events.sound());
             gapBeforeNs = gate.gaps.endPeriod();
         }
     }

@@ -1,4 +1,5 @@
 package com.stagecast.relay.system.listen;
+import com.stagecast.relay.sdk.listen.SoundFigures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +43,7 @@ final class Phone implements ListenerEvents {
     /** How much too young frames may look, in a test of clocks that break the fault model. */
     long hiddenSkewNs;
 
+    Supplier<SoundFigures> sound = () -> null;
     Supplier<FrameUse> frameUse = () -> FrameUse.KEPT;
 
     long played;
@@ -141,6 +143,11 @@ final class Phone implements ListenerEvents {
     public void onState(ListenerState state, Cause cause) {
         states.add(state);
         causes.add(cause);
+    }
+
+    @Override
+    public SoundFigures sound() {
+        return sound.get();
     }
 
     @Override

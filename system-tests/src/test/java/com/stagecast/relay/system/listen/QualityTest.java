@@ -1,4 +1,7 @@
 package com.stagecast.relay.system.listen;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.player.sound.SoundStats;
+import com.stagecast.relay.media.voice.VoiceServer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -144,6 +147,32 @@ class QualityTest {
         assertThat(quality(show).reports())
                 .as("two listeners, each asked every 10 s")
                 .isBetween(9L, 15L);
+    }
+
+    @Test
+    void nobodyIsAskedDuringARushAndItsJoinsShowAfterwards() {
+        Show show = new Show(1, 1, 8);
+        VoiceServer server = show.nodes(Role.VOICE, 0).getFirst().machine(VoiceServer.class);
+        for (int wave = 0; wave < 5; wave++) {
+            server.pace().onRushInCell();
+            show.seat(10, 20);
+        }
+        assertThat(quality(show).reports()).isZero();
+
+        show.run(15_000);
+
+        assertThat(spread(quality(show), "join_ms").p50()).isBetween(100, 500);
+    }
+
+    @Test
+    void whatAPlayerConcealedInAnEarlierRoomIsNotReported() {
+        Show show = new Show(1, 1, 9);
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, 20);
+        phone.sound = () -> new SoundStats(phone.played * 20 * Timing.MS, 0, 5 * Timing.SECOND, 90 * Timing.MS);
+
+        show.run(2000);
+
+        assertThat(link(show, "fan").detail()).contains("concealed 0.0%", "delay is 90 ms");
     }
 
     private static Read.Finding link(Show show, String participant) {
