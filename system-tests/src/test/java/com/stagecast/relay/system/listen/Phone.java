@@ -1,5 +1,4 @@
 package com.stagecast.relay.system.listen;
-import com.stagecast.relay.sdk.listen.SoundFigures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.listen.SoundFigures;
 import com.stagecast.relay.sim.SimProcess;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

@@ -1,7 +1,4 @@
 package com.stagecast.relay.system.listen;
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.player.sound.SoundStats;
-import com.stagecast.relay.media.voice.VoiceServer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -12,9 +9,12 @@ import com.stagecast.relay.control.ops.RoomQuality;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.listen.QualityReport.Platform;
 import com.stagecast.relay.protocol.listen.QualityReport.Transport;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
