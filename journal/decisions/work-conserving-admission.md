@@ -57,6 +57,24 @@ In `RushTest`, 102 listeners came at once to three cells of 40 seats. They fille
 A server now reports at once when it fills, and a listener who was sent on asks for a fresh order of cells. For its first 900 ms it also takes no single server's word for the cluster's, as it already did with doors. That last change alone was not enough.
 Reporting at once when a new server opens was tried too. It gained nothing in `FullCellTest`, and the server gave newcomers the seats that it did not yet know to be owed to the reserve (`ReserveTest`).
 
+## What real machines showed
+
+A full cell then rejoined in 4.2, 3.1 and 5.4 s by token, and in 2.4, 2.3 and 1.8 s by resumption, with gaps of 1.1 s just after the first rejoin of each. The traces gave two causes.
+
+**The hand-over shuffled the crowd.** Real rates swing so much that it began after 600 ms, while every server still had over a second's work. Some listeners lost their place five times, and servers sent 780,000 on.
+It now waits until servers are about to run dry, and never happens while the directory is behind. Whoever loses a place goes to the front of the next queue.
+Waiting for a short even wait instead was built too. It sent on under half as many, but left new servers idle, and half replaced took 6,200 ms against 5,400.
+
+**One host took in its clients' datagrams up to 1.5 s late,** and all of the slowest 200 of the plain rejoin sat on it. Its queue looked empty, so the hand-over fed it. `SlowWayInTest` has such a server, and showed what the listeners did wrong.
+
+- Each time of being sent on made a listener more patient with silence, and one slow door made it wait 1.2 s for each probe. Neither does now, and it asks a prompt door again when all three servers are silent.
+- A listener holds back its first frames if they look nearly too old, until a ping is answered. It counted that as hearing, so it never turned to its standby. That was the second or more from seat to audio.
+- Once its standby had answered, it repeated its ping to the slow server every 40 ms.
+
+In that test the last listener heard after 2,900 ms by token and 2,700 by resumption, and now after 2,300 to 2,400 and 1,600. These were not timed apart.
+
+**The gaps did not show in that test.** A likely cause did in `SettlingTest`: a standby had to answer within 100 ms of the usual time to be used, which in a stampede few do. Half of the server's delay is now enough.
+
 ## What it costs
 
 - For the first 3 s of a flood, joins that have been abandoned are still worked on. After that, some wait 3 s in vain while later ones pass them.

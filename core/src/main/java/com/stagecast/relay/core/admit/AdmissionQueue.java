@@ -33,8 +33,7 @@ public final class AdmissionQueue {
     /** Until a queue has stood for this long it knows neither its rate, nor how long the same crowd has made the others' queues. */
     private static final long MEASURED_AFTER_NS = 400 * Timing.MS;
 
-    /** About what a client loses by starting again at another server. */
-    private static final long DETOUR_NS = 100 * Timing.MS;
+    private static final long SWEEP_NS = 60 * Timing.MS;
 
     /** Far longer than any check of a token. A turn that a bug has left open ends then, or a few would stop the queue for good. */
     private static final long LONGEST_TURN_NS = 4 * Timing.SECOND;
@@ -66,7 +65,7 @@ public final class AdmissionQueue {
     private int atWorkers;
     private int finishedSince;
     private long standsSinceNs;
-    private long evenWaitNs = LONGEST_WAIT_NS;
+    private long handOverNs = Long.MAX_VALUE;
     private long sweepAtNs;
     private int startedInStep;
     private boolean isServing;
@@ -162,9 +161,9 @@ public final class AdmissionQueue {
                 retry.longestNs());
     }
 
-    /** Takes how long the wait would be if the cell's servers shared all who wait by their rates. */
-    public void setEvenWaitNs(long waitNs) {
-        evenWaitNs = waitNs;
+    /** Takes the wait beyond which a join does better at another server. */
+    public void setHandOverNs(long waitNs) {
+        handOverNs = waitNs;
     }
 
     /** Call it every 20 ms. */
@@ -181,7 +180,7 @@ public final class AdmissionQueue {
         rate.count(0, nowNs);
         boolean isDiverted = passage.get() == Passage.DIVERTED;
         if (isDiverted || nowNs >= sweepAtNs) {
-            sweepAtNs = nowNs + DETOUR_NS;
+            sweepAtNs = nowNs + SWEEP_NS;
             sweep(isDiverted ? 0 : inReach(), nowNs);
         }
         serve();
@@ -202,13 +201,14 @@ public final class AdmissionQueue {
 
     /** How many are worth keeping. The rest were taken at a rate that it has not kept up, or would now do better elsewhere. */
     private int inReach() {
-        return isMeasured() ? rate.joinsIn(Math.min(soonerElsewhereNs(), DEADLINE_NS + LONGEST_WAIT_NS)) : MAX_WAITING;
+        return isMeasured() && passage.get() != Passage.SHUT
+                ? rate.joinsIn(Math.min(soonerElsewhereNs(), DEADLINE_NS + LONGEST_WAIT_NS))
+                : MAX_WAITING;
     }
 
-    /** The wait beyond which a join does better at another server. None does if their queues are nearly full too. */
+    /** No server is better while the directory that they share is behind. */
     private long soonerElsewhereNs() {
-        long waitNs = evenWaitNs * 5 / 4 + DETOUR_NS;
-        return waitNs < LONGEST_WAIT_NS ? waitNs : Long.MAX_VALUE;
+        return passage.get() == Passage.SHUT ? Long.MAX_VALUE : handOverNs;
     }
 
     private long measuredWaitNs(int ahead) {

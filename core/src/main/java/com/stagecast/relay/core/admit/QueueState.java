@@ -27,7 +27,7 @@ public record QueueState(int waiting, int perSecond, long waitNs, long fairWaitN
 
     /** What the server is worth to a door, from 0 to 1. The same lead over another counts alike, however long both queues are. */
     public double room() {
-        return Math.exp(-4.0 * waitNs / AdmissionQueue.LONGEST_WAIT_NS);
+        return Math.exp(-2.0 * waitNs / AdmissionQueue.LONGEST_WAIT_NS);
     }
 
     /** The share of newcomers that a door should send on. It is all of them until a fair turn is further away than the rest that they would take. */

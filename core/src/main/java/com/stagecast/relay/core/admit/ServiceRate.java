@@ -4,7 +4,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 
 /** How many joins a queue has lately finished for each moment in which some were waiting. */
 final class ServiceRate {
-    private static final long MEMORY_NS = 200 * Timing.MS;
+    private static final long MEMORY_NS = 400 * Timing.MS;
 
     /** It starts from a guess of 4,000 a second, which weighs as much as this much measuring. */
     private static final long GUESS_NS = Timing.MS;

@@ -129,6 +129,9 @@ final class Handshakes {
             Queued hello = new Queued(from, id, knock, guests, queue);
             queued.put(id, hello);
             queue.add(from, knock.probe().isDisplaced(), hello);
+            if (queued.containsKey(id) && !knock.probe().isDisplaced() && queue.waitNs() > QUEUED_SLACK_NS) {
+                hello.onRepeat(); // That saves its client the repeat.
+            }
         } else if (guests != null && knock.caller() == Caller.TICKET) {
             // Opening it costs less than handing it to a worker. Its host is no suspect, since a crowd's tickets go
             // stale together.

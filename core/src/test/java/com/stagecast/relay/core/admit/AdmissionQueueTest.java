@@ -93,7 +93,7 @@ class AdmissionQueueTest {
 
     @Test
     void aLongQueueIsSentOnToServersThatHaveNoneAndNobodyIsToldToRest() {
-        queue.setEvenWaitNs(0);
+        queue.setHandOverNs(100 * MS);
         List<Visitor> visitors = flood(1, n -> host(n + 1));
         world.runFor(400 * MS);
 

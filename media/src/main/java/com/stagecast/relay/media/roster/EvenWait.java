@@ -9,12 +9,19 @@ import com.stagecast.relay.protocol.wire.Timing;
  * that cannot swamp the others, whereas all would swamp one idle server if they went by the shortest queue.
  */
 final class EvenWait {
+    /** About what a client loses by starting again at another server. */
+    private static final long DETOUR_NS = 100 * Timing.MS;
+
+    /** A server with less work than this would be idle before a listener who is sent on by the next report could get there. */
+    private static final long NEARLY_DRY_NS = 300 * Timing.MS;
+
     private final QueueState own;
     private long seatsElsewhere;
     private long waiting;
     private long perSecond;
     private int measured;
     private int servers;
+    private int nearlyDry;
 
     EvenWait(QueueState own) {
         this.own = own;
@@ -27,13 +34,27 @@ final class EvenWait {
         waiting += Math.max(0, queue.waiting() - queue.perSecond() * ageNs / Timing.SECOND);
         perSecond += queue.perSecond();
         measured += queue.perSecond() > 0 ? 1 : 0;
+        nearlyDry += queue.waiting() <= queue.perSecond() * (ageNs + NEARLY_DRY_NS) / Timing.SECOND ? 1 : 0;
         servers++;
+    }
+
+    /**
+     * The wait beyond which a join is to be sent on. Rates swing from one moment to the next, and following each swing would only
+     * shuffle the crowd. So until a quarter of the servers are about to run dry, only a queue that is overfull sends anybody on.
+     */
+    long handOverNs() {
+        if (isKnown() && 4 * nearlyDry >= servers) {
+            return waitNs() * 5 / 4 + DETOUR_NS;
+        }
+        return waitNs() < AdmissionQueue.RETRY_NS ? AdmissionQueue.LONGEST_WAIT_NS : Long.MAX_VALUE;
+    }
+
+    private boolean isKnown() {
+        return measured > 0 && 2 * seatsElsewhere > own.waiting();
     }
 
     /** A server with no known rate is taken to be as quick as the mean. */
     long waitNs() {
-        return measured > 0 && 2 * seatsElsewhere > own.waiting()
-                ? waiting * Timing.SECOND * measured / (perSecond * servers)
-                : AdmissionQueue.LONGEST_WAIT_NS;
+        return isKnown() ? waiting * Timing.SECOND * measured / (perSecond * servers) : AdmissionQueue.LONGEST_WAIT_NS;
     }
 }

@@ -1,7 +1,6 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Machines;
@@ -170,12 +169,12 @@ public final class Peers {
         return longestJoinWaitNs;
     }
 
-    /** If the cell's servers shared all who wait by their rates. It is the longest wait if the others lack seats for this one's queue. */
-    public long evenJoinWaitNs() {
-        return queue.waiting() == 0 ? AdmissionQueue.LONGEST_WAIT_NS : evenWaitNs(placement(true));
+    /** The wait here beyond which a join does better at another server. */
+    public long handOverNs() {
+        return queue.waiting() == 0 ? Long.MAX_VALUE : evenWait(placement(true)).handOverNs();
     }
 
-    private long evenWaitNs(Placement servers) {
+    private EvenWait evenWait(Placement servers) {
         EvenWait even = new EvenWait(queue);
         for (Placement.Server server : servers.withSeats()) {
             Report report = reports.get(server.node().name());
@@ -186,7 +185,7 @@ public final class Peers {
                         server.node().seats() - report.load().seatsTaken());
             }
         }
-        return even.waitNs();
+        return even;
     }
 
     /** Whether the doors have another server to offer a newcomer. */
@@ -455,7 +454,7 @@ public final class Peers {
 
         forTickets = new Placement(serving);
         forJoins = new Placement(committing);
-        cellsWelcome = QueueState.welcomeAt(evenWaitNs(forJoins));
+        cellsWelcome = QueueState.welcomeAt(evenWait(forJoins).waitNs());
         env.counters().get("cell_servers_live").set(serving.size());
     }
 }

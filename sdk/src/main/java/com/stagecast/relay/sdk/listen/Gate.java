@@ -339,8 +339,9 @@ final class Gate {
         long itsLeftNs = waitsUntilNs(frame) - nowNs;
         long neededNs = tooOld.equals(Mark.NONE) ? 0 : LOOSE_CLOCK_NS; // after one that was too old, this may be luck
         if (played == 0 && itsLeftNs < neededNs && !from.isMeasured()) {
-            return place; // the next would be too old until a ping is answered, so this would be a click before a
-            // silence
+            // The next would be too old until a ping is answered, so this would be a click before a silence.
+            // If that answer is overdue, another server may do better.
+            return from.unansweredNs(nowNs) < from.rttNs() + Reception.FLAW_NS ? place : Mark.NONE;
         }
         if (news && isFirst && !head.busy()) {
             leftNs = itsLeftNs;

@@ -61,6 +61,11 @@ final class Jam {
         }
     }
 
+    /** Some server has answered a newcomer this quickly. If that is prompt, an earlier door's slowness was its own. */
+    void onOffer(long delayNs) {
+        untilNs = delayNs < SLOW_NS ? 0 : untilNs;
+    }
+
     /** Nothing has been heard for a whole lease. The fault is most likely the listener's own link, and haste is no use. */
     void onOutage(long nowNs) {
         waitNs = Backoff.LONGEST_NS;

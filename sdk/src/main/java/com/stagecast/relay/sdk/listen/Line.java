@@ -30,6 +30,9 @@ final class Line implements Failover.Standby {
     private static final long ANSWERED_LATELY_NS = 700 * Timing.MS;
     private static final int QUICK_READINGS = 16;
 
+    /** The word that it has lost its place may itself be lost. */
+    private static final long LONGEST_QUEUED_REST_NS = 800 * Timing.MS;
+
     final long id;
     final Address address;
     final long dialedNs;
@@ -236,7 +239,7 @@ final class Line implements Failover.Standby {
         if (dialer != null) {
             dialer.onDatagram(type, in);
             if (type == Datagram.BUSY && env.nowNs() >= busyUntilNs) {
-                long forNs = dialer.busyForNs();
+                long forNs = Math.min(dialer.busyForNs(), dialer.isQueued() ? LONGEST_QUEUED_REST_NS : Long.MAX_VALUE);
                 busyUntilNs = env.nowNs() + forNs + Jitter.below(env, forNs / 8);
                 busyAnswers += dialer.isQueued() ? 0 : 1;
                 wasKeptWaiting |= dialer.isQueued();
@@ -397,7 +400,7 @@ final class Line implements Failover.Standby {
      * for each other's answers.
      */
     void readClockAgain(long nowNs) {
-        if (jam.settling.isOn(nowNs)) {
+        if (jam.settling.isCrowded(nowNs)) {
             pingAtNs = unansweredSinceNs == 0 ? Math.min(pingAtNs, pingedNs + Timing.MAX_AGE_NS) : pingAtNs;
         } else if (quickReadingsLeft > 0 && nowNs - pingedNs >= Covers.STEADILY_NS && !jam.isOn(nowNs)) {
             quickReadingsLeft--;
@@ -442,7 +445,7 @@ final class Line implements Failover.Standby {
         } else if (urgency == Urgency.NEWS && leaseIsSafe) {
             pingAtNs = backoff.nextNs(0, PING_THROUGH_LOSS_NS / 4, nowNs);
         } else {
-            long throughLossNs = jam.settling.isOn(nowNs) ? Timing.MAX_AGE_NS : PING_THROUGH_LOSS_NS;
+            long throughLossNs = jam.settling.isCrowded(nowNs) ? Timing.MAX_AGE_NS : PING_THROUGH_LOSS_NS;
             long atMostNs = heard.isPlaying(nowNs) ? throughLossNs : Backoff.LONGEST_NS;
             long answerNs = isFirst ? Math.min(rttNs, Timing.MAX_AGE_NS) + heard.holdNs() : 0;
             pingAtNs = backoff.nextNs(atMostNs / 4, atMostNs, nowNs) + answerNs;

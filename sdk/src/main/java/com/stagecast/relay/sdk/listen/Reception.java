@@ -109,6 +109,11 @@ final class Reception {
         return lostShare > STRAINING_LOSS;
     }
 
+    /** How old its last new frame looked when it came. */
+    long ageNs() {
+        return ageNs;
+    }
+
     /** When its last datagram came. */
     long audioNs() {
         return audioNs;

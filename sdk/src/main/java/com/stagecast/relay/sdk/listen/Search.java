@@ -32,6 +32,9 @@ final class Search implements Locator.Events, Race.Owner {
     private static final long LEAST_RESUMED_ANSWER_NS = 100 * Timing.MS;
     private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
 
+    /** No rush lasts longer, so after this a listener who is sent on and on slows down like any other. */
+    private static final long EXCUSED_FOR_NS = 6 * Timing.SECOND;
+
     /** A room that has just been made may be news to a door. */
     private static final long UNKNOWN_ROOM_PATIENCE_NS = 3 * Timing.SECOND;
 
@@ -60,6 +63,9 @@ final class Search implements Locator.Events, Race.Owner {
     private long offerWaitNs;
     private long unknownRoomSinceNs;
     private int failures;
+    private int excused; // how many of those only sent it on
+    private boolean lostPlace; // in a queue, so it goes to the front of the next
+
     private boolean askedEarly;
     private boolean foundFull;
     private boolean offerTaken; // it serves only the first server that is dialled after it
@@ -190,6 +196,9 @@ final class Search implements Locator.Events, Race.Owner {
     }
 
     private void onHandshake(Line line, int type, Reader in) {
+        if (!credentials.hasJoined()) {
+            jam.onOffer(env.nowNs() - line.dialedNs);
+        }
         race.onHandshake(line, type, in, env.nowNs());
         excuseWait(line);
         if (line.hasSaidHello()) {
@@ -205,6 +214,7 @@ final class Search implements Locator.Events, Race.Owner {
         race.stop();
         goal = Goal.NONE;
         ticketDoubted = false;
+        excused = 0;
         failures++; // until the listener hears, which ends the search for good
         if (joined != null) {
             credentials.onJoined(joined);
@@ -221,7 +231,10 @@ final class Search implements Locator.Events, Race.Owner {
 
     /** To be queued or sent on is no sign of a hopeless search. So the pauses start afresh, at a door that is known to be alive. */
     private void excuseWait(Line line) {
-        if (line.wasKeptWaiting() || line.isSentAway()) {
+        lostPlace |= line.wasKeptWaiting();
+        if ((line.wasKeptWaiting() || line.isSentAway()) && env.nowNs() - firstAskedNs < EXCUSED_FOR_NS) {
+            excused = failures + 1;
+            askedEarly = false;
             begunNs = env.nowNs();
             locator.recall(locator.learnedDoors(), line.isQueued() ? null : line.address);
         }
@@ -282,8 +295,11 @@ final class Search implements Locator.Events, Race.Owner {
             dueNs = Math.min(dueNs, race.onTick(nowNs));
             pauseIfOver(0);
         }
-        if (race.isStalled(nowNs) && failures == 0 && !askedEarly) {
+        if (race.isStalled(nowNs) && setbacks() == 0 && !askedEarly) {
             askedEarly = true; // only once, since silence may mean overload too
+            if (mayAskSameDoor(nowNs)) {
+                locator.recall(locator.learnedDoors(), locator.lastDoor());
+            }
             askAtNs = nowNs;
         }
         return Math.min(dueNs, askAtNs);
@@ -298,6 +314,7 @@ final class Search implements Locator.Events, Race.Owner {
         boolean sameJam = skipped != null && jam.isOn(nowNs) && answerNs >= Jam.SLOW_NS;
         boolean useless = sameJam || (goal == Goal.ANOTHER_CELL && serversCell.equals(cell));
         jam.onAnswer(answerNs, nowNs);
+        askedEarly &= !mayAskSameDoor(nowNs);
         offer = locator.offer();
         offerTaken = false;
         enter(serversCell, useless ? List.of() : servers, nowNs);
@@ -306,6 +323,11 @@ final class Search implements Locator.Events, Race.Owner {
         if (offered != null && datagram != null) {
             onHandshake(offered, Datagram.OFFER, datagram);
         }
+    }
+
+    /** A door that answers a newcomer promptly is not overloaded, and soon learns which of the servers that it named are dead. */
+    private boolean mayAskSameDoor(long nowNs) {
+        return !credentials.hasJoined() && answerNs < Jam.SLOW_NS && nowNs - firstAskedNs < Locator.VERDICT_AFTER_NS;
     }
 
     private void enter(String serversCell, List<Address> servers, long nowNs) {
@@ -366,6 +388,8 @@ final class Search implements Locator.Events, Race.Owner {
         askAtNs = Long.MAX_VALUE;
         askedNs = race.isOver() ? nowNs : askedNs;
         foundFull &= failures > 0;
+        lostPlace &= failures > 0;
+        excused = Math.min(excused, failures);
         firstAskedNs = failures == 0 ? nowNs : firstAskedNs;
         begunNs = failures == 0 ? nowNs : begunNs;
         if (!known.isEmpty()) {
@@ -396,7 +420,11 @@ final class Search implements Locator.Events, Race.Owner {
 
     /** The listener's own cell and the others take turns. */
     private boolean isTicketsTurn() {
-        return hasTicket() && goal == Goal.ANY_SERVER && failures % 2 == 0;
+        return hasTicket() && goal == Goal.ANY_SERVER && setbacks() % 2 == 0;
+    }
+
+    private int setbacks() {
+        return Math.max(0, failures - excused);
     }
 
     private boolean hasTicket() {
@@ -453,7 +481,7 @@ final class Search implements Locator.Events, Race.Owner {
         }
         Dialer.Greeting greeting =
                 Dialer.Greeting.withToken(new JoinRequest(credentials.token(), credentials.receiptToShow()).toBytes());
-        return credentials.hasJoined() ? greeting.displaced() : greeting;
+        return credentials.hasJoined() || lostPlace ? greeting.displaced() : greeting;
     }
 
     @Override
@@ -462,14 +490,16 @@ final class Search implements Locator.Events, Race.Owner {
                 dialled.isHelloAnswered() ? Budgets.ANSWER_WAIT_NS : Budgets.FIRST_ANSWER_WAIT_NS + dialled.rttNs();
         long waitNs = dialled.hasSaidHello() ? helloWaitNs : offerWaitNs;
         // After failures the network is more likely lossy than the server dead, and an abandoned join costs a seat.
-        waitNs = Math.max(waitNs * (1 + Math.min(failures, 2)), 2 * jam.waitNs(env.nowNs()));
+        waitNs = Math.max(waitNs * (1 + Math.min(setbacks(), 2)), 2 * jam.waitNs(env.nowNs()));
         long patientNs = Math.max(dialled.heardNs(), dialled.busyUntilNs()) + waitNs;
         return Math.min(patientNs, Math.max(dialled.dialedNs, dialled.busyUntilNs()) + Acceptor.COOKIE_PERIOD_NS);
     }
 
     private long pauseNs(long atLeastNs) {
         long jamNs = skipped == null ? 0 : 3 * jam.waitNs(env.nowNs());
-        long scatterNs = Locator.longestPauseNs(FIRST_PAUSE_NS, failures == 0 ? 0 : env.nowNs() - begunNs);
+        long firstNs =
+                excused > failures ? FIRST_PAUSE_NS / 4 : FIRST_PAUSE_NS; // Whoever is sent on is expected elsewhere.
+        long scatterNs = Locator.longestPauseNs(firstNs, failures == 0 ? 0 : env.nowNs() - begunNs);
         return Math.max(atLeastNs, jamNs) + Jitter.below(env, Math.max(scatterNs, jamNs));
     }
 

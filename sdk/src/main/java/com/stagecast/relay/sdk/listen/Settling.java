@@ -21,6 +21,8 @@ final class Settling {
     private long usualNs;
     private long calmAtNs;
     private long lateUntilNs;
+    private long crowdedUntilNs;
+    private long lastDelayNs;
     private long endsAtNs;
     private boolean hasAskedStandby;
 
@@ -29,15 +31,20 @@ final class Settling {
         usualNs = usualAnswerNs;
         calmAtNs = nowNs + CALM_NS;
         lateUntilNs = 0;
+        crowdedUntilNs = 0;
         hasAskedStandby = false;
         endsAtNs = nowNs + LONGEST_NS;
     }
 
     /** Something has come from the server, and its round trip has taken this long. */
     void onDelay(long delayNs, long nowNs) {
-        if (nowNs < calmAtNs && delayNs - usualNs > Reception.FLAW_NS) {
-            calmAtNs = Math.min(endsAtNs, nowNs + CALM_NS);
-            lateUntilNs = calmAtNs;
+        lastDelayNs = delayNs;
+        if (nowNs < Math.max(calmAtNs, crowdedUntilNs) && delayNs - usualNs > Reception.FLAW_NS) {
+            crowdedUntilNs = Math.min(endsAtNs, nowNs + CALM_NS);
+            if (nowNs < calmAtNs) {
+                calmAtNs = crowdedUntilNs;
+                lateUntilNs = crowdedUntilNs;
+            }
         }
     }
 
@@ -48,12 +55,17 @@ final class Settling {
         return isFirst;
     }
 
-    /** The standby of a listener who hears nothing has answered after this long. */
+    /** The standby of a listener who hears nothing has answered after this long. A crowd slows every server a little. */
     void onStandbyAnswer(long delayNs) {
-        if (delayNs - usualNs <= Reception.FLAW_NS) {
+        if (delayNs - usualNs <= Reception.FLAW_NS || 2 * delayNs < lastDelayNs) {
             calmAtNs = 0;
             lateUntilNs = 0;
         }
+    }
+
+    /** Whether the queue that it joined through still stands, be it in front of one server or of all. Repeated pings would add to it. */
+    boolean isCrowded(long nowNs) {
+        return nowNs < crowdedUntilNs;
     }
 
     boolean isOn(long nowNs) {

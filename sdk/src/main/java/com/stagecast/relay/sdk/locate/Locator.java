@@ -71,6 +71,7 @@ public final class Locator {
     private boolean isDisplaced;
     private boolean racesCells;
     private @Nullable Address firstDoor;
+    private @Nullable Address lastDoor;
     private @Nullable Attempt attempt;
     private @Nullable Offer offer;
     private long dueNs = Long.MAX_VALUE;
@@ -202,6 +203,11 @@ public final class Locator {
     public void recall(List<Address> knownDoors, @Nullable Address first) {
         learnedDoors = knownDoors;
         firstDoor = first;
+    }
+
+    /** The door that named the servers which were found last. */
+    public @Nullable Address lastDoor() {
+        return lastDoor;
     }
 
     /** The doors that the last answer named. */
@@ -387,6 +393,7 @@ public final class Locator {
             pause(waitNs + Jitter.below(env, waitNs / 4), Reason.OVERLOADED);
         } else if (choice != null) {
             stop();
+            lastDoor = shortlist.doorOf(choice);
             offer = offerFor(current, shortlist, choice);
             events.onServers(choice.cell(), choice.servers());
         } else if (shortlist.allRefused()) {

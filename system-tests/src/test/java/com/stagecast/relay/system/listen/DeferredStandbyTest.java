@@ -38,7 +38,6 @@ class DeferredStandbyTest {
         }
         show.run(3000);
 
-        System.out.println("GAP " + rttMs + " " + show.worstGapMs());
         assertThat(show.worstGapMs()).isLessThan(500);
     }
 
@@ -59,7 +58,8 @@ class DeferredStandbyTest {
         List<Phone> without =
                 last.stream().filter(phone -> phone.machine.standby() == null).toList();
         assertThat(without).hasSizeGreaterThan(last.size() / 2);
-        assertThat(show.count("frames_per_datagram")).isEqualTo(3 * 6);
+        assertThat(show.serverOf(without.getFirst()).counter("frames_per_datagram"))
+                .isEqualTo(6);
         return without;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,6 +25,24 @@ class SettlingTest {
 
         while (queueMs < 450) {
             queueMs += growthMs;
+            show.run(50);
+        }
+        show.run(3000);
+
+        assertThat(phone.gapMs()).isLessThan(500);
+    }
+
+    /** The crowd slows its standby too, though far less. */
+    @Test
+    void aStandbyThatIsOnlyMuchQuickerThanTheServerWillDo() {
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, 10);
+        phone.awaitFirstFrameMs();
+        show.run(200);
+        Address server = show.serverOf(phone).process().address();
+        show.accessNs = (from, to) -> from.equals(phone.process.address()) && !to.equals(server) ? 120 * Timing.MS : 0;
+        queue(server, phone.process.address());
+
+        for (; queueMs < 450; queueMs += 25) {
             show.run(50);
         }
         show.run(3000);

@@ -101,7 +101,7 @@ public final class Admission {
                 !seats.isFullOfStandbys(),
                 seats.table.count(Seat.State.JOINING),
                 Pace.isLate(roster.peers().longestJoinWaitNs()),
-                roster.peers().evenJoinWaitNs());
+                roster.peers().handOverNs());
     }
 
     /** The join is dated {@code begunNs}, which is no later than its client could have given up on it. */

@@ -69,7 +69,7 @@ public final class Gate {
             counters.get("admission_ms_total:" + passage.name().toLowerCase(Locale.ROOT))
                     .add(Pace.STEP_NS / Timing.MS);
         }
-        joins.setEvenWaitNs(vacancy.get().evenWaitNs());
+        joins.setHandOverNs(vacancy.get().handOverNs());
         joins.step(nowNs);
     }
 

@@ -1,7 +1,5 @@
 package com.stagecast.relay.media.voice.admission;
 
-import com.stagecast.relay.core.admit.AdmissionQueue;
-
 /**
  * Whom the server as a whole can take just now.
  *
@@ -10,7 +8,7 @@ import com.stagecast.relay.core.admit.AdmissionQueue;
  * @param hasPlaceForStandby whether it can stand by for one more
  * @param joining how many joins wait for their commit
  * @param isCellRushed whether joins wait for time at any server of the cell
- * @param evenWaitNs how long joins would wait if the cell's servers shared them by their rates
+ * @param handOverNs the wait beyond which a join does better at another server
  */
 public record Vacancy(
         boolean hasSeat,
@@ -18,7 +16,7 @@ public record Vacancy(
         boolean hasPlaceForStandby,
         int joining,
         boolean isCellRushed,
-        long evenWaitNs) {
+        long handOverNs) {
     /** Of an empty server that knows of no other. */
-    public static final Vacancy AT_START = new Vacancy(true, false, true, 0, false, AdmissionQueue.LONGEST_WAIT_NS);
+    public static final Vacancy AT_START = new Vacancy(true, false, true, 0, false, Long.MAX_VALUE);
 }
