@@ -384,6 +384,7 @@ final class Gate {
                 && !isLossy(nowNs)
                 && frame.grant() == mark().grant()
                 && !frame.startsTake()
+                && frame.sequence() - mark().sequence() <= Sequencer.MAX_WAITING // or the sequence has jumped
                 && Mark.before(frame).isAfter(tooOld)
                 && patienceNs(frame, nowNs) > from.clock.bestRttNs() + REORDER_NS;
     }
