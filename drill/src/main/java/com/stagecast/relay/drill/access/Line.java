@@ -13,7 +13,7 @@ final class Line implements Wire {
     private static final int DOWN_BYTES = 8 << 20;
 
     private static final int UP_BYTES = 4 << 20;
-    private static final int MOST_A_TURN = 1024;
+    private static final int MOST_A_TURN = 256;
 
     final Pipe down = new Pipe(DOWN_BYTES);
     final Pipe up = new Pipe(UP_BYTES);
@@ -50,6 +50,7 @@ final class Line implements Wire {
         ByteBuffer bytes = down.bytes;
         return down.drain(MOST_A_TURN, at -> {
             Address from = server(Parcel.host(bytes, at), Parcel.port(bytes, at));
+            receiver.onArrivalStamp(down.publishedNs());
             receiver.onDatagram(Parcel.clientIp(bytes, at), from, datagram, Parcel.unpack(bytes, at, datagram));
         });
     }

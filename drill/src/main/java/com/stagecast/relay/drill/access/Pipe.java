@@ -3,8 +3,8 @@ package com.stagecast.relay.drill.access;
 import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.host.linux.Memory;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 
@@ -20,12 +20,13 @@ final class Pipe {
     private final AtomicLong drops = new AtomicLong();
     private long written;
 
-    /** How much had been published at a time. */
-    private record Look(long end, long timeNs) {}
+    /** Parcels that were published together: where they end, and when. */
+    private record Batch(long end, long timeNs) {}
 
-    /** The reader's looks whose end it has not reached. */
-    private final Queue<Look> looks = new ArrayDeque<>();
+    /** Those that the reader has not begun. */
+    private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
 
+    private Batch atHand = new Batch(0, 0);
     private long readUpToNs;
 
     /** The capacity is a power of two. */
@@ -47,33 +48,46 @@ final class Pipe {
 
     /** Shows the reader all that has been written. */
     void publish() {
-        published.setRelease(written);
+        if (written != published.getPlain()) {
+            batches.add(new Batch(written, BootClock.nowNs()));
+            published.setRelease(written);
+        }
     }
 
     /** Tells the reader where each of the next parcels lies, and returns whether those were all. */
     boolean drain(int most, IntConsumer reader) {
         long nowNs = BootClock.nowNs();
         long end = published.getAcquire();
-        looks.add(new Look(end, nowNs));
         long read = consumed.getPlain();
         for (int left = most; left > 0 && read < end; left--) {
+            turnTo(read);
             reader.accept(offset(read));
             read = after(read, Parcel.bytes(bytes, offset(read)));
         }
         consumed.setRelease(read);
-        while (!looks.isEmpty() && looks.element().end() <= read) {
-            readUpToNs = looks.remove().timeNs();
-        }
+        readUpToNs = read == end ? nowNs : turnTo(read).timeNs();
         return read == end;
     }
 
-    /** For the reader: it has read all that was published by this time. */
+    /** For the reader: when the parcel at hand was published. */
+    long publishedNs() {
+        return atHand.timeNs();
+    }
+
+    /** For the reader: it has read all that was published before this time. */
     long readUpToNs() {
         return readUpToNs;
     }
 
     long drops() {
         return drops.get();
+    }
+
+    private Batch turnTo(long position) {
+        while (atHand.end() <= position) {
+            atHand = batches.remove();
+        }
+        return atHand;
     }
 
     private int offset(long position) {

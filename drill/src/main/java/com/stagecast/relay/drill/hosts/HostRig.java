@@ -82,7 +82,7 @@ final class HostRig extends RealRig implements Share {
     private void keepApart(List<Swarm> swarms) throws IOException {
         List<Integer> cores = Cpus.allowed().numbers();
         if (cores.size() == self.cores()) {
-            IntStream.range(0, swarms.size()).forEach(i -> swarms.get(i).keepTo(cores.get(i)));
+            IntStream.range(0, swarms.size()).forEach(i -> swarms.get(i).keepTo(cores.get(i), cores));
         }
     }
 

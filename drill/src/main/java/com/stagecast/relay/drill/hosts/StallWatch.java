@@ -46,7 +46,7 @@ final class StallWatch implements AutoCloseable {
     }
 
     private void watch(int core) {
-        Affinity.keepTo(core);
+        Affinity.keepTo(List.of(core));
         Priority.AUDIO.take();
         long dueNs = clock.getAsLong();
         while (!closed) {

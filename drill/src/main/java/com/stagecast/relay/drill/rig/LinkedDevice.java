@@ -131,9 +131,10 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         if (type == Datagram.AUDIO) {
             watcher.onAudio(false, nowNs);
         }
+        // The link's delay runs while the datagram waits for this thread, so a thread that is behind handles it once.
         long cameNs = nowNs - port.unreadNs();
         for (int copies = down.duplicates() ? 2 : 1; copies > 0; copies--) {
-            long dueNs = down.dueNs(afterStallNs(nowNs)) + extraDelayNs + distanceNs.applyAsLong(from);
+            long dueNs = down.dueNs(afterStallNs(cameNs)) + extraDelayNs + distanceNs.applyAsLong(from);
             if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty()) {
                 delayNs = 0;
                 arrivedNs = cameNs;

@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs many thousands of simulated clients on one thread, each at a UDP address of its own. Everything but {@link
@@ -58,6 +59,7 @@ public final class Swarm extends Loop {
     /** When the datagram that is being delivered reached this host, or 0 if that is not known. */
     private long arrivedNs;
 
+    private @Nullable HomeCore home;
     private long drainedNs = nowNs();
     private long timersRanNs = drainedNs;
 
@@ -89,10 +91,10 @@ public final class Swarm extends Loop {
         return new Swarm(name, new OwnSockets(ip));
     }
 
-    /** For any thread: keeps this swarm on one core, so that the scheduler cannot put two busy ones together. */
-    public void keepTo(int core) {
+    /** For any thread: gives this swarm a {@link HomeCore}, so that the scheduler cannot put two busy ones together. */
+    public void keepTo(int core, List<Integer> allCores) {
         ask(() -> {
-                    Affinity.keepTo(core);
+                    home = new HomeCore(core, allCores, Affinity::keepTo);
                     return core;
                 })
                 .join();
@@ -175,11 +177,7 @@ public final class Swarm extends Loop {
         boolean drained = wire.receive(receiver);
         emptyNs = drained ? startNs : 0;
         runPosted();
-        // Timers give way briefly, so that silence is not judged while its end is waiting in the socket.
-        boolean runsTimers = drained || startNs - drainedNs > TIMERS_YIELD_NS;
-        if (runsTimers) {
-            timers.expire(nowNs(), onTimer);
-        }
+        long timersUpToNs = runTimers(drained, startNs);
         if (drained) {
             runChores();
         } else if (!chores.isEmpty()) { // A short backlog that never ends shows in no lag.
@@ -187,8 +185,12 @@ public final class Swarm extends Loop {
         }
         refused.add(wire.flush());
         long endNs = nowNs();
-        worstLagNs.accumulateAndGet(endNs - Math.min(waitingSinceNs, timersRanNs), Math::max);
-        timersRanNs = runsTimers ? startNs : timersRanNs;
+        long lagNs = endNs - Math.min(waitingSinceNs, timersRanNs);
+        worstLagNs.accumulateAndGet(lagNs, Math::max);
+        if (home != null) {
+            home.onLag(lagNs, endNs);
+        }
+        timersRanNs = timersUpToNs;
         if (!drained) {
             return endNs;
         }
@@ -200,6 +202,22 @@ public final class Swarm extends Loop {
     @Override
     protected boolean wakesForTasks() {
         return false;
+    }
+
+    /**
+     * Silence must not be judged while its end waits unread, or the clients would ask for more. So timers keep behind a wire
+     * that knows how far it has been read, and give way briefly to one that does not. Returns up to when they have run.
+     */
+    private long runTimers(boolean drained, long startNs) {
+        if (!drained && wire.receivedUpToNs() != 0) {
+            long upToNs = Math.max(timersRanNs, wire.receivedUpToNs());
+            timers.expire(upToNs, onTimer);
+            return upToNs;
+        } else if (drained || startNs - drainedNs > TIMERS_YIELD_NS) {
+            timers.expire(nowNs(), onTimer);
+            return startNs;
+        }
+        return timersRanNs;
     }
 
     private void runChores() {

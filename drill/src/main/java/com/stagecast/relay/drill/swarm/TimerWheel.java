@@ -33,7 +33,7 @@ final class TimerWheel {
     }
 
     void expire(long nowNs, Consumer<SwarmClient> tick) {
-        reachedMs = nowNs / Timing.MS;
+        reachedMs = Math.max(reachedMs, nowNs / Timing.MS);
         while (expiredMs < reachedMs) {
             List<SwarmClient> slot = slot(++expiredMs);
             for (SwarmClient client : slot) {

@@ -16,16 +16,17 @@ class PipeTest {
     @RealTime
     void aReaderWhoNeverEmptiesItStillLearnsHowFarItHasGot() {
         Pipe pipe = new Pipe(4096);
+        long beforeNs = BootClock.nowNs();
         publish(pipe, 3);
-        long beforeFirstNs = BootClock.nowNs();
-        pipe.drain(2, _ -> {});
-        long afterFirstNs = BootClock.nowNs();
-        assertThat(pipe.readUpToNs()).isZero();
+        long betweenNs = BootClock.nowNs();
         publish(pipe, 2);
+        long afterNs = BootClock.nowNs();
+
+        pipe.drain(2, _ -> assertThat(pipe.publishedNs()).isBetween(beforeNs, betweenNs));
+        assertThat(pipe.readUpToNs()).isBetween(beforeNs, betweenNs);
 
         assertThat(pipe.drain(2, _ -> {})).isFalse();
-
-        assertThat(pipe.readUpToNs()).isBetween(beforeFirstNs, afterFirstNs);
+        assertThat(pipe.readUpToNs()).isBetween(betweenNs, afterNs);
     }
 
     private static void publish(Pipe pipe, int parcels) {

@@ -42,10 +42,10 @@ class SwarmTest {
     void keepsToTheCoreThatItIsGivenOrSaysWhyNot() throws Exception {
         int core = Integer.parseInt(allowedCores().split("[-,]", -1)[0]);
         try (Swarm swarm = open(true)) {
-            swarm.keepTo(core);
+            swarm.keepTo(core, List.of(core));
 
             assertThat(swarm.ask(SwarmTest::allowedCores).join()).isEqualTo(Integer.toString(core));
-            assertThatThrownBy(() -> swarm.keepTo(9999)).hasMessageContaining("cannot keep a thread on core 9999");
+            assertThatThrownBy(() -> swarm.keepTo(9999, List.of(9999))).hasMessageContaining("cannot keep a thread on cores [9999]");
         }
     }
 

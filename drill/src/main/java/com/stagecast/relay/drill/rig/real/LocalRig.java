@@ -142,7 +142,7 @@ public final class LocalRig extends RealRig {
             Swarm swarm = premises.network().swarm("clients-" + (i + 1), false);
             add(new SwarmShard(swarm, director, Integer.MAX_VALUE, UnaryOperator.identity()));
             if (pinned && i < shards - 1) { // the last has only speakers
-                swarm.keepTo(cores.get(i));
+                swarm.keepTo(cores.get(i), cores);
             }
         }
     }
