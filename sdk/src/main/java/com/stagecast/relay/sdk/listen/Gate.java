@@ -358,7 +358,7 @@ final class Gate {
             awaited = Mark.before(frame); // what this server has skipped, the other is about to send
             waitNs = previous.isAfter(mark()) ? waitNs : 0;
         }
-        if (isFirst && canBeFilled && startsCoverAfterStall(from, head, frame, nowNs)) {
+        if (isFirst && startsCoverAfterStall(from, head, frame, nowNs)) {
             awaited = Mark.before(frame);
             waitNs = itsLeftNs;
         }
@@ -378,9 +378,10 @@ final class Gate {
      * worth waiting for if the silence leaves time to fetch them.
      */
     private boolean startsCoverAfterStall(Line from, AudioHead head, Frame frame, long nowNs) {
-        return head.previous().equals(Mark.NONE)
+        return played > 0
+ && head.previous().equals(Mark.NONE)
                 && head.nextMs() > 0
-                && !from.heard.wasBusy() // or it has shed them
+                && !(head.busy() || from.heard.wasBusy()) // or it has shed them
                 && !isLossy(nowNs)
                 && frame.grant() == mark().grant()
                 && !frame.startsTake()

@@ -83,7 +83,7 @@ class GrayServerTest {
     @Test
     void slowRequestsAfterAShortStallThinNothing() {
         for (int i = 0; i < 3; i++) {
-            long endNs = show.world.nowNs() + 80 * MS;
+            long endNs = show.world.nowNs() + 55 * MS;
             show.accessNs = (from, _) ->
                     show.byAddress.containsKey(from) ? 200 * MS : Math.max(25 * MS, endNs - show.world.nowNs());
             show.run(150);

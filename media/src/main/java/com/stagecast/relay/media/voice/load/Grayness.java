@@ -13,6 +13,7 @@ public final class Grayness {
     private static final long STALL_NS = Timing.MAX_AGE_NS;
 
     private final Counter episodes;
+    private boolean suspect;
     private boolean gray;
     private long overloadNs = Long.MIN_VALUE / 2; // Standbys that the cover filled have time again as soon as it ends.
     private long wellNs;
@@ -29,11 +30,14 @@ public final class Grayness {
         boolean wasGray = gray;
         boolean ails = strain.delivery() != Strain.Delivery.ON_TIME;
         overloadNs = ails && !standbysHaveTime ? nowNs : overloadNs;
-        wellNs = ails ? wellNs : nowNs;
+        // Only a delay starts it. One that sheds in a calm network may be making room for its neighbours.
+        boolean isLate = strain.delivery() == Strain.Delivery.LATE;
+        suspect = isAlone() && (isLate || (suspect && ails));
+        wellNs = suspect ? wellNs : nowNs;
         // Servers behind one queue notice it up to a round apart, and cover would fill it at the worst moment.
-        gray = isAlone() && nowNs - wellNs >= Steps.ROUND_NS;
+        gray = nowNs - wellNs >= Steps.ROUND_NS;
         episodes.add(gray && !wasGray ? 1 : 0);
-        notLateNs = gray && strain.delivery() == Strain.Delivery.LATE ? notLateNs : nowNs;
+        notLateNs = gray && isLate ? notLateNs : nowNs;
     }
 
     public boolean isGray() {

@@ -40,6 +40,10 @@ public final class Panel {
      * @param onTimeNs for how long this server has been on time. Before that, the report may have waited in its socket
      */
     public record Report(Address from, int queueMs, long askedNs, long heardNs, long onTimeNs) {
+        boolean showsQueue() {
+            return queueMs * Timing.MS > Pace.USUAL_QUEUE_NS;
+        }
+
         long transitNs() {
             return heardNs - askedNs;
         }
@@ -110,7 +114,8 @@ public final class Panel {
      */
     public void step(long nowNs) {
         for (Member member : members.values()) {
-            if (member.queueMs > member.last.queueMs && nowNs - member.last.heardNs > member.queueMs * Timing.MS) {
+            boolean isBorneOut = member.last.showsQueue() || member.queueMs == member.last.queueMs;
+ if (!isBorneOut && nowNs - member.last.heardNs > member.queueMs * Timing.MS) {
                 member.queueMs = member.last.queueMs;
                 isCounted = false;
             }
@@ -125,7 +130,7 @@ public final class Panel {
     public boolean isAudioQueued() {
         int queued = 0;
         for (Member member : members.values()) {
-            queued += member.last.queueMs * Timing.MS > Pace.USUAL_QUEUE_NS ? 1 : 0;
+            queued += member.last.showsQueue() ? 1 : 0;
         }
         return 2 * queued > members.size();
     }
