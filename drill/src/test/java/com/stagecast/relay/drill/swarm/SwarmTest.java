@@ -45,7 +45,8 @@ class SwarmTest {
             swarm.keepTo(core, List.of(core));
 
             assertThat(swarm.ask(SwarmTest::allowedCores).join()).isEqualTo(Integer.toString(core));
-            assertThatThrownBy(() -> swarm.keepTo(9999, List.of(9999))).hasMessageContaining("cannot keep a thread on cores [9999]");
+            assertThatThrownBy(() -> swarm.keepTo(9999, List.of(9999)))
+                    .hasMessageContaining("cannot keep a thread on cores [9999]");
         }
     }
 

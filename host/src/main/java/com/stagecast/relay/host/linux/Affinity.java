@@ -2,10 +2,10 @@ package com.stagecast.relay.host.linux;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.lang.ref.Reference;
 
 /** Which core a thread runs on. */
 public final class Affinity {

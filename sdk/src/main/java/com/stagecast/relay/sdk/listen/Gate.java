@@ -379,7 +379,7 @@ final class Gate {
      */
     private boolean startsCoverAfterStall(Line from, AudioHead head, Frame frame, long nowNs) {
         return played > 0
- && head.previous().equals(Mark.NONE)
+                && head.previous().equals(Mark.NONE)
                 && head.nextMs() > 0
                 && !(head.busy() || from.heard.wasBusy()) // or it has shed them
                 && !isLossy(nowNs)

@@ -163,8 +163,13 @@ final class Lines {
                 .collect(Collectors.toList());
     }
 
-    void setOnPanel(boolean isOnPanel) {
+    /** If its slow answers have begun a {@link Ration}, a prompt one from the standby ends that. */
+    void onServerAnswered(boolean isOnPanel, long nowNs) {
         onPanel = isOnPanel;
+        Line standby = standby();
+        if (standby != null && standby.rttNs() < Jam.SLOW_NS && gate.jam.ration.waitNs(nowNs) > 0) {
+            standby.pingSoon();
+        }
     }
 
     /** Whether the server wants to hear at once what its audio has just shown. */

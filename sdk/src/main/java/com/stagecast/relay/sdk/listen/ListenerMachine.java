@@ -284,7 +284,7 @@ public final class ListenerMachine implements Machine {
     private void onPong(Line line, Reply.Pong pong, long nowNs) {
         line.onPong(pong, nowNs);
         if (line == lines.server()) {
-            lines.setOnPanel(pong.onPanel());
+            lines.onServerAnswered(pong.onPanel(), nowNs);
             lines.reports.onPong(pong.askedNs());
             navigator.onAdvice(pong.advice(), nowNs);
         } else if (line == lines.standby()) {

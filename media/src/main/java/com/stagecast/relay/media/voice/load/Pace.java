@@ -163,8 +163,11 @@ public final class Pace {
         if (queuedNs == nowNs || isLate(Math.min(waitNs, lastWaitNs) - USUAL_WAIT_NS)) {
             return Strain.Delivery.LATE;
         }
-        // Listeners are patient with a busy server, so its cover lasts until they have surely heard that it no longer is.
-        return sheds() || nowNs - queuedNs < MEMORY_NS + Timing.MAX_AGE_NS ? Strain.Delivery.RECOVERING : Strain.Delivery.ON_TIME;
+        // Listeners are patient with a busy server, so its cover lasts until they have surely heard that it no longer
+        // is.
+        return sheds() || nowNs - queuedNs < MEMORY_NS + Timing.MAX_AGE_NS
+                ? Strain.Delivery.RECOVERING
+                : Strain.Delivery.ON_TIME;
     }
 
     /** See {@link Outlook#mayShed}. */

@@ -115,7 +115,7 @@ public final class Panel {
     public void step(long nowNs) {
         for (Member member : members.values()) {
             boolean isBorneOut = member.last.showsQueue() || member.queueMs == member.last.queueMs;
- if (!isBorneOut && nowNs - member.last.heardNs > member.queueMs * Timing.MS) {
+            if (!isBorneOut && nowNs - member.last.heardNs > member.queueMs * Timing.MS) {
                 member.queueMs = member.last.queueMs;
                 isCounted = false;
             }
