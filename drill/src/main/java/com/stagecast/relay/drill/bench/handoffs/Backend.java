@@ -36,7 +36,7 @@ final class Backend {
     private final Connections connections;
     private final List<Turns> rooms;
     private final double rate;
-    private final Window window;
+    private Window window = new Window(0, 0, 0);
     private final Random random = new Random();
     private final BitSet busy = new BitSet();
     private final Queue<Long> dueNs = new ArrayDeque<>();
@@ -57,15 +57,14 @@ final class Backend {
         }
     }
 
-    Backend(Venue venue, List<Turns> rooms, double rate, Window window) throws IOException {
+    Backend(Venue venue, List<Turns> rooms, double rate) throws IOException {
         connections = new Connections(thread, venue.dir(), venue.token("backend", "", Claims.Access.ADMIN));
         this.rooms = rooms;
         this.rate = rate;
-        this.window = window;
-        nextNs = window.startNs();
-    }
+        }
 
-    void start() {
+void start(Window itsWindow) {
+window = itsWindow; nextNs = window.startNs();
         thread.execute(Priority.MIXED::take); // or the audio threads on its cores would delay what it times
         var _ = thread.scheduleWithFixedDelay(() -> onTick(System.nanoTime()), 0, 1, TimeUnit.MILLISECONDS);
     }

@@ -95,18 +95,16 @@ public final class HandoffBench {
         List<Turns> rooms = goOnAir(relay, finalsClients);
 
         System.err.println("Warming up...");
-        long startNs = System.nanoTime();
-        long fromNs = startNs + workload.warmUpS() * Timing.SECOND;
-        Window window = new Window(startNs, fromNs, fromNs + workload.seconds() * Timing.SECOND);
-        List<Backend> backends = new ArrayList<>(List.of(new Backend(venue, rooms.subList(0, 1), FINALS_RATE, window)));
+        List<Backend> backends = new ArrayList<>(List.of(new Backend(venue, rooms.subList(0, 1), FINALS_RATE)));
         int count = Math.min(workload.talking(), Math.ceilDiv(workload.rate(), CALLS_PER_BACKEND_AND_SECOND));
         for (int first = 1; first <= count; first++) {
             List<Turns> its = IntStream.iterate(first, number -> number < rooms.size(), number -> number + count)
                     .mapToObj(rooms::get)
                     .toList();
-            backends.add(new Backend(venue, its, (double) workload.rate() / count, window));
+            backends.add(new Backend(venue, its, (double) workload.rate() / count));
         }
-        backends.forEach(Backend::start);
+        long startNs = System.nanoTime(); long fromNs = startNs + workload.warmUpS() * Timing.SECOND; Window window = new Window(startNs, fromNs, fromNs + workload.seconds() * Timing.SECOND);
+backends.forEach(backend -> backend.start(window));
 
         awaitUntil(window.fromNs(), () -> false);
         System.err.println("Measuring...");
