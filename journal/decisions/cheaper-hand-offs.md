@@ -28,7 +28,7 @@ Each refused call was posted to a member's thread, offered to the leader, queued
 |---|---|
 | Refuse a room for a second after the leader has | It leaves the leader idle if callers keep trying the same rooms. Not built |
 | [Begin more calls in a long turn](registry-overload-turns.patch) | The thread was 95% busy at its peak, so this could only move the queue to where the final waits too. Still not timed |
-| **Limit the rooms that a member has waiting, by the leader's refusals** | Chosen. In `RegistryOverloadTest`, three times the peak completes 97% of it, where it completed 93% |
+| **Limit the rooms that a member has waiting, by the leader's refusals** | Chosen. Real processes complete 93% of their peak under overload, where they completed 58% |
 
 ## A directory that is behind
 

@@ -16,7 +16,9 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.World;
 import com.stagecast.relay.testing.Slow;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +32,7 @@ class RegistryOverloadTest {
     private final World world = cluster.world();
     private final Set<Problem> problems = new HashSet<>();
     private final Set<String> leaders = new HashSet<>();
+    private final List<Long> refusalsNs = new ArrayList<>();
     private int calls;
     private int completed;
     private long slowestOfFinalNs;
@@ -67,14 +70,12 @@ class RegistryOverloadTest {
     void aLastingOverloadIsRefusedBeforeItReachesTheLeaderAndALaterBurstIsStillWorkedOff() {
         slowDown(Role.REGISTRY, 100_000);
         offer(20_000, 2, RegistryOverloadTest::handOff);
-        int[] refusedAtOnce = {0};
-        for (int call = 0; call < 100; call++) {
-            long askedNs = world.nowNs();
-            cluster.call(
-                    "probe-" + call, handOff(call), answer -> refusedAtOnce[0] += world.nowNs() - askedNs < MS ? 1 : 0);
-            offerForMs(20_000, 10, RegistryOverloadTest::handOff);
-        }
-        assertThat(refusedAtOnce[0]).as("of 100 calls").isGreaterThan(30);
+        refusalsNs.clear();
+        offer(20_000, 1, RegistryOverloadTest::handOff);
+        assertThat(refusalsNs).hasSizeGreaterThan(1000);
+        assertThat(refusalsNs.stream().filter(tookNs -> tookNs < MS).count())
+                .as("refused at once")
+                .isGreaterThan(refusalsNs.size() / 2);
         assertOnlyTheExcessWasRefused();
 
         problems.clear();
@@ -138,7 +139,8 @@ class RegistryOverloadTest {
         int first = calls;
         for (long ms = 1; ms <= forMs; ms++) {
             for (; calls - first < perSecond * ms / 1000; calls++) {
-                cluster.call("load-" + calls, request.apply(calls), this::count);
+                long askedNs = world.nowNs();
+                cluster.call("load-" + calls, request.apply(calls), answer -> count(answer, askedNs));
             }
             if (ms % 500 == 0) {
                 handOffInFinal();
@@ -147,10 +149,13 @@ class RegistryOverloadTest {
         }
     }
 
-    private void count(Answer<?> answer) {
+    private void count(Answer<?> answer, long askedNs) {
         switch (answer) {
             case Answer.Ok<?> _ -> completed++;
-            case Answer.Failed<?> failed -> problems.add(failed.problem());
+            case Answer.Failed<?> failed -> {
+                problems.add(failed.problem());
+                refusalsNs.add(world.nowNs() - askedNs);
+            }
         }
     }
 

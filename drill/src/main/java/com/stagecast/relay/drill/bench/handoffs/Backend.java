@@ -61,10 +61,11 @@ final class Backend {
         connections = new Connections(thread, venue.dir(), venue.token("backend", "", Claims.Access.ADMIN));
         this.rooms = rooms;
         this.rate = rate;
-        }
+    }
 
-void start(Window itsWindow) {
-window = itsWindow; nextNs = window.startNs();
+    void start(Window itsWindow) {
+        window = itsWindow;
+        nextNs = window.startNs();
         thread.execute(Priority.MIXED::take); // or the audio threads on its cores would delay what it times
         var _ = thread.scheduleWithFixedDelay(() -> onTick(System.nanoTime()), 0, 1, TimeUnit.MILLISECONDS);
     }

@@ -103,8 +103,10 @@ public final class HandoffBench {
                     .toList();
             backends.add(new Backend(venue, its, (double) workload.rate() / count));
         }
-        long startNs = System.nanoTime(); long fromNs = startNs + workload.warmUpS() * Timing.SECOND; Window window = new Window(startNs, fromNs, fromNs + workload.seconds() * Timing.SECOND);
-backends.forEach(backend -> backend.start(window));
+        long startNs = System.nanoTime();
+        long fromNs = startNs + workload.warmUpS() * Timing.SECOND;
+        Window window = new Window(startNs, fromNs, fromNs + workload.seconds() * Timing.SECOND);
+        backends.forEach(backend -> backend.start(window));
 
         awaitUntil(window.fromNs(), () -> false);
         System.err.println("Measuring...");
