@@ -51,3 +51,18 @@ A silent microphone was first told by Opus's flag for voice activity. Packets fr
 
 At first, whichever connected first. With brokers 150 ms apart, the far one adds that whole round trip. Each broker now tells the mixers how old the voices are when they come, and the farther one gives way.
 A mixer is given up after 150 ms, and not the 300 of an encoder. That took the gap from 347 ms to about 200, which leaves time for a far mixer to take over within 500.
+
+## CPU
+
+These are CPU times on a busy machine, for 20 ms of a stage with four voices, three of which hear the others.
+
+| Part | Time |
+|---|---|
+| Decoding one voice | 0.09 ms |
+| Encoding as a microphone does (hybrid, complexity 5, with FEC) | 0.41 ms |
+| Encoding in CELT, at complexity 5 and at 0 | 0.12 and 0.05 ms |
+| The whole, with four encoders of the first kind | 2.5 ms |
+| The whole, with the three monitors in CELT at complexity 0 and twice the bit rate | 1.0 ms |
+| The same with only the quick compiler | 1.3 ms |
+
+The optimising compiler spent about 18 s on the codec, so the first 8,000 blocks took 32 s of the process's CPU, against 16 s without it. That falls on the start of a show, and again on the mixer that takes over. So the codec is left to the quick compiler.
