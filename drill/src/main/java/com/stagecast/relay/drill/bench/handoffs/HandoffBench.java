@@ -113,10 +113,10 @@ public final class HandoffBench {
         Reading before = read();
         venue.keepBrokersTo(workload.brokerCpus());
         Fans fans = new Fans(venue, relay, finalsClients, FINAL);
-        while (System.nanoTime() < window.untilNs()) {
+        do {
             fans.invite();
             LockSupport.parkNanos(Fans.JOIN_EVERY_NS);
-        }
+        } while (System.nanoTime() < window.untilNs());
         venue.keepBrokersTo(workload.otherCpus());
         Reading after = read();
         awaitUntil(window.untilNs() + LAST_ANSWERS_NS, () -> backends.stream().allMatch(Backend::isAtRest));
