@@ -63,7 +63,7 @@ and the new ones opened their ports after 1 to 2 s and then ran cold.
 
 ## The other large runs
 
-A run is void when its simulated clients fall 200 ms behind, or one [waits 500 ms for its key exchange](../../docs/drills.md#the-report). That wait was 20 ms in the bundled final that passed, and
+A run is void when its simulated clients fall 200 ms behind, or one [waits 500 ms for its key exchange](../../docs/drill-report.md). That wait was 20 ms in the bundled final that passed, and
 299 to 410 ms in the others. [The journal](climbing-to-a-cell.md) has the causes, and more runs of the stampede.
 
 | Scenario | Listeners; how many crossed the network | Commit | Result |

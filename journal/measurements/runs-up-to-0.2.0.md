@@ -247,7 +247,7 @@ This and the rest of the section were measured on 0.1.0.
 | The same, with the directory's leader killed | 1.06, 1.03, 0.96 s |
 | The same, with half of the servers replaced | 1.94, 1.98, 2.09 s |
 | Worst gap of a seated listener | 123, 82, 69 ms |
-| The simulated clients' lag; their [wait for a key exchange](../../docs/drills.md#the-report), which the times above include | 80, 42, 24 ms; 218, 220, 244 ms |
+| The simulated clients' lag; their [wait for a key exchange](../../docs/drill-report.md), which the times above include | 80, 42, 24 ms; 218, 220, 244 ms |
 
 In a run with `JAVA_TOOL_OPTIONS=-Xlog:safepoint:file=%p.log`, the longest pause of any of the nine voice servers' JVMs was 7.7 ms. That run was void, with a lag of 242 ms.
 
