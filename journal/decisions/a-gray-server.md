@@ -41,7 +41,7 @@ A server with a quarter of its CPU already lost its listeners without a missed f
 |---|---|---|
 | A listener whose link loses nothing waits for the frames before a standby's first | 8 missed in stalls of 150 ms | 0 |
 | On a link with jitter and no loss, the standby is asked after about 200 ms, and not 370 | 48 missed in five stalls of 330 ms | 0 |
-| Shedding starts only if most of the panel says that the audio itself waits | 39 missed when every server's audio stalls for 80 ms and its requests for 200 | 0 |
+| Shedding starts only if most of the panel says that the audio itself waits | 39 missed when every server's audio stalls for 80 ms and its requests for 200 | 0 with that seed, but see below |
 | A report's own delay is forgotten after as long again | It stood until that listener's next ping, up to 3 s | not measured alone |
 
 ## What failed
@@ -53,3 +53,16 @@ A server with a quarter of its CPU already lost its listeners without a missed f
 - Starting to shed later has a price. With 100 arrivals in the third second of an overload, 6 of 48 seeds had a gap over 500 ms, against 1 of 54 before. The trace showed servers shedding less while the queue already grew. They now wait while it grows past 30 ms: 1 of 48.
 - **Waiting for the frames before an unchained one** also caught the first datagram of a server that had stopped shedding. Every listener asked for the frame that was left out, just as the server tried a lower step, and `network-overload` failed 5 of 50 seeds.
   We suspected four other changes first. A server that was busy is now excepted: 0 of 50, with a worst gap of 393 ms, against 418 before.
+- **The same wait held the first frame after an outage** of the whole room for 300 ms, because the sequence had jumped. A jump is now excepted.
+
+## What other seeds showed
+
+- Slow pongs from one server had a listener ration its requests to a healthy standby too, and miss 5 to 10 frames. It now pings the standby, whose prompt answer ends the ration.
+- A server that shed in a calm network could turn gray, although it was making room for its neighbour. Only a delay now makes a server gray.
+- When every server's audio stalls for 80 ms and the reports of it are held up for 200, some seeds still thin. To a server that looks just like the start of an overload, and waiting longer costs gaps in a real one.
+  The test had passed by luck. It now stalls the audio for 55 ms, which is under the 60 that count as a queue, and fails without the rule.
+- `network-overload` has failed 0, 2, 2 and 1 of 50 seeds at four commits since, with gaps of up to 599 ms. Before this work it failed none in one such run, so we may have made it slightly worse.
+
+## On real machines
+
+The next run of `final-one-cell.toml` on 44 machines thinned nothing, and its worst listener got 99.49%. The hosts were others, so part of that may be theirs. It was [void](listeners-on-a-stolen-core.md) for another reason.

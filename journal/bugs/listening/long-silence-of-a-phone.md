@@ -10,6 +10,8 @@
 | `frozen-applications`, 40 seeds | Within its limits |
 | 720 phones, each through up to four freezes, outages, stalls and new addresses in a row | Under 2 s |
 
+At 80f5efb4, one listener in seed 8 of `phones-in-tunnels` waited through 5 s of speech and never heard any. It was the only one in 150 seeds, and has not been traced.
+
 **A lead.** In a jam, `Search` pauses for 6 to 12 s while its own server still answers, and does not cut that short if the server then dies.
 
 **Standbys' share.** On such links standbys still send about 4.2% of the audio. No fix was tried; [spare.md](../../decisions/spare.md#cheaper-false-alarms) has the earlier attempts.
