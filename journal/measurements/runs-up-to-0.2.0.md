@@ -446,3 +446,23 @@ The deploy itself took four minutes. With this build on both sides and on ten co
 
 The script and the units of 0.1.0 have run under Debian 12's systemd on emulated hosts, with three listeners, through a killed node, a drain, a change of keys and a reboot.
 Those hosts were too slow to make a start cache, so they used one that was made for their image. The lines for AF_XDP have not run under systemd.
+
+## The records under torture
+
+Two runs of `TortureTest`, measured on 0.1.0 (3 members, seed 6, 50 faults; 5 members, seed 7, 30 faults), lost **none of 106,250** acknowledged writes.
+They ran on loopback, on 5 virtual cores of which other work took one. The times are the longest wait between two acknowledgements.
+
+| Fault, 8 times each | Least, ms | Worst, ms |
+|---|---|---|
+| Leader killed | 188 | 283 |
+| Leader paused | 451 | 659 |
+| Leader cut off | 500 | 668 |
+| Syncs of 20 ms to 2.5 s on a minority | 19 | 483 |
+| Failing syncs on a minority | 26 | 691 |
+| A minority killed and wiped | 29 | 322 |
+| A minority killed and rolled back | 35 | 299 |
+| A minority killed, with bits flipped in its files | 24 | 275 |
+| All killed, with torn logs; includes starting the JVMs | 3,353 | 4,673 |
+| Leader frozen for 5 s while the rest of its majority is rolled back; waiting is correct | about 6,000 | |
+
+A killed process keeps its page cache, so these runs do not test that syncs reach the disk. The full disk was also tried for real, on a 4 MiB tmpfs.
