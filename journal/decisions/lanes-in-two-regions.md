@@ -34,3 +34,12 @@ With the brokers of a room's region killed, `LanesApartTest` finds no gap of 100
 
 The registry does not know how far regions are from each other, so the second lane is the least used one and not the nearest.
 Nothing balances rooms between regions afterwards: after a region returns, each lane may end up in one region, with the other brokers idle.
+
+## The exact rules in 0.4.0
+
+A room has both lanes in one region only while no broker elsewhere can take one, as when the other region is down or drained. Two seconds after such a broker
+answers, the registry separates the lanes again, with no loss of audio. It moves a whole slot if that suits all of the slot's rooms. Otherwise it repeats these steps until no such room is left:
+
+1. It deposes the brokers of two slots of one lane together.
+2. As their barriers pass, it moves up to 500 rooms from one slot to the other.
+3. It gives both slots back to their brokers.

@@ -34,3 +34,25 @@ We considered having the registry tell every cell how large each room is. That w
 
 We thought that "has a feed" was a steady fact about a server. But a server that takes its first listener has a room and no feed for it until its subscription is answered. It told its peers so, and they offered it to nobody for the next 200 ms.
 A feed now counts as dead only after 500 ms.
+
+## The exact rules in 0.4.0
+
+**The cell.** The candidates are the cells that the room is assigned to (all, by default), except any that is draining. Each has a *weight*, which sets its share of joins.
+
+- The listener's preferred cell, if it has one, comes first. A dead cell or one of weight 0 comes last, even if it is preferred.
+- The cells of the door's own region come before the others, so weights share out the joins within a region. Up to three of the six cells that a door names are in other regions, for when its own is full or lost.
+- A small room has one fixed order of cells, drawn by weight from its id, so its listeners in a region meet in one cell.
+- A room is big once the door sees 64 of its listeners in the door's cell, or arriving within 4 s. The order is then drawn afresh for each listener.
+- A cell refuses if it is full, has no directory, or has no *feed*, which is its supply of audio from the brokers. The listener then tries the next. It gives up on a silent cell after two rounds of questions.
+
+Doors learn within about 2 s that a cell is dead, also while the registry is down. Each bridge tells its lane's brokers whether its cell has a voice server, and the brokers answer with the cells that have not said so.
+A cell counts as dead only if every broker that the door's bridges reach agrees.
+
+**The server.** The door names three servers. It picks the first two among those that the room uses, and the last from the whole cell.
+
+- A room uses one server for every 64 of its listeners that are in the cell or on their way. It uses more if those lack the seats for the room to double.
+- The pick is random, in proportion to the seats that each server offers.
+- A door that is one of the room's servers puts itself first, which saves the listener a round trip. It does so for up to 500 listeners a second, and not while it is much fuller or busier than the others.
+- A server offers its free seats, less those owed to listeners who must leave an overfull or draining server, and no more than its processor and network would bear. While joins are queueing, it offers fewer: each 700 ms of waiting halves its offer.
+
+Voice servers tell each other their loads five times a second, and at once when they fill up. One that is silent for 700 ms, or that the bridges have lost, is offered to nobody. A new cell or server fills with new joins, since the relay evens out load only by moving listeners out of a reserve.

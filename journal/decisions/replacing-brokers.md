@@ -46,3 +46,15 @@ it is back. It keeps its slot for 5 s, unless a hand-off is waiting for it.
 Eleven pauses of 1.5 s moved the slot once with a spare, and ten moved it not at all without one. We considered a
 probation that doubles with each failure, and did not build it: it would keep a live broker out of a vacant slot, which is
 when it is needed most.
+
+## The choice of a successor in 0.4.0
+
+The successor must be a broker of the same lane that answers and reaches a cell. If there is none, the slot stays vacant and its rooms run on one lane. Among several, the registry prefers, in this order, one that:
+
+1. is not draining;
+2. shares no machine with the other lane;
+3. shares no region with its rooms' other lane;
+4. has answered for 2 s;
+5. is not the broker just deposed;
+6. holds the fewest slots;
+7. is in the region of the slot's last broker.

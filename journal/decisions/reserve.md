@@ -47,3 +47,15 @@ fill the standby once if the whole cell pinged. That converges with no state and
 
 A server with a line at its door used to claim 200 free seats, and one with a full network 20. It now offers what it has just shown that it can take. On real machines that [herded a stampede](../measurements/the-final-at-full-size.md).
 `Intake` stays as it was: [its damping](a-flood-of-joins.md) was found on real processes, and a simpler rule had already lost there.
+
+## The exact rules in 0.4.0
+
+Each server spreads its listeners' standbys over the servers of the other machines, in proportion to their seats. It uses its own machine only if no other is serving.
+A small room keeps its standbys together, on one server for every 64 listeners, taken in an order that is fixed for the room. A server is skipped if it already stands by for its share of this server's seats.
+
+| When | What happens |
+|---|---|
+| A standby is used or lost | The listener's server names another at once. If it is busy, it waits for the listener's next ping, about 3 s at most. |
+| A server comes back, or is added | Standbys move to it, at 2,000 a second in a cell, until the shares are right to within an eighth. A listener keeps its old standby until the new one has answered. A WHEP player's standby never moves. |
+| A server has more listeners than seats | Its native listeners move to their standbys, without losing a frame, as far as those have free seats. Newcomers get only the seats that are left over. |
+| A server's core would be over 87% busy, at its usual bundle size, with the listeners that it might inherit | Its native listeners move in the same way to standbys with CPU to spare, until those are about as full as it is. |

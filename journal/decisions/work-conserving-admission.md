@@ -79,3 +79,25 @@ In that test the last listener heard after 2,900 ms by token and 2,700 by resump
 
 - For the first 3 s of a flood, joins that have been abandoned are still worked on. After that, some wait 3 s in vain while later ones pass them.
 - If listeners' pings stop for over 3 s during a rush and then return, their server can have more listeners than seats.
+
+## The exact rules in 0.4.0
+
+- **Order.** A listener who says that it has lost a seat goes before all newcomers. Within each of the two kinds, the clients' hosts take turns, so a host that floods the server waits only behind itself.
+  Once a queue has not emptied for 3 s, it serves the latest newcomers first, since the others may have given up.
+- **Length.** The queue takes a join that it expects to reach within 2 s, at the rate that it has lately kept. In its first 400 ms it does not know that rate, and takes everybody. A join that has still not had its turn after 3 s, or plainly will not, is sent to another server.
+- **Balance.** Each server works out how long the wait would be if the cell's servers shared all who wait by their speed. Once a quarter of them are about to run out of work, it sends on those whom it would keep a quarter longer than that, plus 100 ms.
+  They ask a door again at once, and an SDK listener with a token goes to the front of the next queue. So slow and quick servers finish a crowd together.
+- **Refusals.** A client is told to rest only while the cell as a whole has more than a second's work, or no other server has seats. It then comes back in 0.25 to 1 s. While over four times as many ask as are served, that time grows, to 5 s at most.
+- **Pauses.** The queue slows to 100 joins a second while the thread's audio is late, and stops while the server has no seat or no CPU for another listener. If another server may have a seat, all who wait are sent on.
+
+In a sold-out cell, seats that come free go to displaced listeners first. The doors share how many of those they could not seat in the last 3 s, and refuse newcomers until more seats than that are free.
+This holds for clients that ask a door. A browser that dials a server directly can still take such a seat.
+
+When a crowd rejoins, the sessions that it left still hold seats and are sent audio. So for 7 s after joins have had to wait anywhere in the cell, a seat whose ping is overdue does not count against newcomers.
+Its listener keeps it all the same, so a server can have more listeners than seats for a while. Once the ping is a second overdue, the listener is challenged, and its audio waits for the answer.
+
+Two more things give way to a rush. A thread at which joins wait bundles up to six frames, if it is more than a quarter busy. And an SDK listener whose join had to wait dials its standby 1.2 to 1.8 s later, or as soon as its server falls silent or its audio comes late.
+
+A standby's ticket is never queued. Apps that [restore a saved ticket](../../docs/protocol-listen.md#joining) wait in a second queue, which follows the same rules but does not stop for lack of seats.
+While the directory still has such an app's earlier seat, the app adds nobody to the cell, so a full server takes it too. That holds up to the end of its reserve, or up to twice as many while it has the CPU and the network for them.
+An app whose earlier seat has ended needs a free one, like any newcomer.
