@@ -67,7 +67,8 @@ Waiting for a short even wait instead was built too. It sent on under half as ma
 
 **One host took in its clients' datagrams up to 1.5 s late,** and all of the slowest 200 of the plain rejoin sat on it. Its queue looked empty, so the hand-over fed it. `SlowWayInTest` has such a server, and showed what the listeners did wrong.
 
-- Each time of being sent on made a listener more patient with silence, and one slow door made it wait 1.2 s for each probe. Neither does now, and it asks a prompt door again when all three servers are silent.
+- Each time of being sent on made a listener more patient with silence, and one slow door made it wait 1.2 s for each probe. Neither does now.
+  An app that resumes also asks a prompt door again when all three servers are silent. When every newcomer did so, 34 of 300 in `OverloadTest` were still outside when its lossy network shut the servers.
 - A listener holds back its first frames if they look nearly too old, until a ping is answered. It counted that as hearing, so it never turned to its standby. That was the second or more from seat to audio.
 - Once its standby had answered, it repeated its ping to the slow server every 40 ms.
 

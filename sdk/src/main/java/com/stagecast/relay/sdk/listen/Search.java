@@ -231,7 +231,7 @@ final class Search implements Locator.Events, Race.Owner {
 
     /** To be queued or sent on is no sign of a hopeless search. So the pauses start afresh, at a door that is known to be alive. */
     private void excuseWait(Line line) {
-        lostPlace |= line.wasKeptWaiting();
+        lostPlace = line.isSentAway() ? lostPlace || line.wasKeptWaiting() : lostPlace && line.busyAnswers() == 0;
         if ((line.wasKeptWaiting() || line.isSentAway()) && env.nowNs() - firstAskedNs < EXCUSED_FOR_NS) {
             excused = failures + 1;
             askedEarly = false;
@@ -325,9 +325,15 @@ final class Search implements Locator.Events, Race.Owner {
         }
     }
 
-    /** A door that answers a newcomer promptly is not overloaded, and soon learns which of the servers that it named are dead. */
+    /**
+     * A door that answers promptly is not overloaded, and soon learns which of the servers that it named are dead. That matters to a
+     * restored ticket, which would lose its turn to the token if the race failed.
+     */
     private boolean mayAskSameDoor(long nowNs) {
-        return !credentials.hasJoined() && answerNs < Jam.SLOW_NS && nowNs - firstAskedNs < Locator.VERDICT_AFTER_NS;
+        return hasTicket()
+                && !credentials.hasJoined()
+                && answerNs < Jam.SLOW_NS
+                && nowNs - firstAskedNs < Locator.VERDICT_AFTER_NS;
     }
 
     private void enter(String serversCell, List<Address> servers, long nowNs) {
