@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A browser's WebSocket: a listener's, a speaker's, or one that only follows a WebRTC session. docs/browsers.md has the
+ * A browser's WebSocket: a listener's, a speaker's, or one that only follows a WebRTC session. docs/protocol-web.md has the
  * messages. Netty's calls arrive on the HTTP thread and are passed on; the session lives on the voice server's.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close

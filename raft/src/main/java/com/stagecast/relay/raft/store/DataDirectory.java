@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
-/** One member's files, which it holds locked while this is open. docs/storage.md describes them. */
+/** One member's files, which it holds locked while this is open. docs/storage-design.md describes them. */
 public final class DataDirectory implements AutoCloseable {
     /** The version of the layout, of Ratis's files, of ours and of the states in them. Every earlier one is read too. */
     public static final int FORMAT = 3;

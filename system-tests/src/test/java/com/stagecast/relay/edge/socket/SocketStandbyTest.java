@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What takes a WebSocket's standby minutes, or a sold-out cell. The clients do as docs/browsers.md says. */
+/** What takes a WebSocket's standby minutes, or a sold-out cell. The clients do as docs/protocol-web.md says. */
 class SocketStandbyTest {
     private static final String ROOM = "final";
     private static final int SEATS = 8;
