@@ -227,7 +227,7 @@ public final class AdmissionQueue {
     private void sendOn(List<Place> lost) {
         turnedAway.add(lost.size());
         // In a flood no server is better, and whoever is sent on would go ahead of the others there.
-        boolean rests = handOverNs == Long.MAX_VALUE && passage.get() == Passage.OPEN;
+        boolean rests = isFlooded() && handOverNs == Long.MAX_VALUE && passage.get() == Passage.OPEN;
         QueueState state = state();
         for (int i = 0; i < lost.size(); i++) {
             lost.get(i).join.turnAway(rests ? state.retryNs((double) i / lost.size()) : ELSEWHERE);
