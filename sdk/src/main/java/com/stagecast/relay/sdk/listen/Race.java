@@ -147,8 +147,8 @@ final class Race {
             drop(line);
             if (isOver()) {
                 owner.onOverloaded();
-            } else if (line.wasKeptWaiting()) {
-                waiting.clear(); // The door knows which queues are short by now.
+            } else if (line.hasSaidHello()) {
+                waiting.clear(); // The server has filled since its offer, and by now the door knows better.
             }
         } else if (line.hasWaitedInVain(nowNs) || nowNs >= restEndsNs(line)) {
             drop(line);

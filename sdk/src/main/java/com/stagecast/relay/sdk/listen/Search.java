@@ -231,6 +231,7 @@ final class Search implements Locator.Events, Race.Owner {
 
     /** To be queued or sent on is no sign of a hopeless search. So the pauses start afresh, at a door that is known to be alive. */
     private void excuseWait(Line line) {
+        foundFull |= line.isSentAway();
         lostPlace = line.isSentAway() ? lostPlace || line.wasKeptWaiting() : lostPlace && line.busyAnswers() == 0;
         if ((line.wasKeptWaiting() || line.isSentAway()) && env.nowNs() - firstAskedNs < EXCUSED_FOR_NS) {
             excused = failures + 1;
