@@ -9,7 +9,7 @@ function stopsWhenDrained(node: Node): boolean {
 
 /** A server that came with a join token has a deadline of 1 until it is ready. */
 export function isJoining(node: Node): boolean {
-  return node.drain_by_ms === 1;
+  return isJoined(node) && node.drain_by_ms === 1;
 }
 
 /** Whether it came with a join token. Such servers come and go with the load, which is no trouble. */
