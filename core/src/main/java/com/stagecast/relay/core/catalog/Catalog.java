@@ -13,7 +13,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     private final NavigableMap<String, Node> nodes = new TreeMap<>();
     private final Map<String, Long> leavers = new TreeMap<>();
+    private final Set<String> unlisted = new TreeSet<>();
     private final NavigableMap<String, Cell> cells = new TreeMap<>();
     private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
@@ -111,6 +114,7 @@ public final class Catalog {
     public void restore(long newVersion, Records records) {
         List.of(nodes, cells, slots, removedParticipants, denials, recordings, removalsByRoom, voters)
                 .forEach(each -> each.clear());
+        unlisted.clear();
         weight = 0;
         retiredTokenKeys = 0;
         rooms = records.rooms.copy();
@@ -123,7 +127,22 @@ public final class Catalog {
         List<Entry> others = new ArrayList<>();
         List.of(nodes, cells, slots, removedParticipants, denials, recordings)
                 .forEach(each -> others.addAll(each.values()));
+        others.removeIf(entry -> entry instanceof Node node && unlisted.contains(node.name()));
         return new Records(others, rooms.copy());
+    }
+
+    /** Adds a joined server that this version lacks because the registry lost it. It is part of no copy. */
+    public void keep(Node server) {
+        put(server);
+        unlisted.add(server.name());
+    }
+
+    /** Drops the servers that were kept and have not been listed again, and says whether there were any. */
+    public boolean dropUnlisted() {
+        boolean any = !unlisted.isEmpty();
+        unlisted.forEach(server -> put(new Entry.Removal(Entry.Removal.Kind.NODE, server)));
+        unlisted.clear();
+        return any;
     }
 
     /** A voice server that has said that it is leaving reads as draining. */
@@ -290,7 +309,10 @@ public final class Catalog {
 
     private void put(Entry entry) {
         switch (entry) {
-            case Node node -> put(nodes, node.name(), node);
+            case Node node -> {
+                put(nodes, node.name(), node);
+                unlisted.remove(node.name());
+            }
             case Cell cell -> {
                 put(cells, cell.name(), cell);
                 voters.clear();

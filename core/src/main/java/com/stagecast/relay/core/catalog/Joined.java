@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.catalog;
 
 import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 
@@ -11,6 +12,9 @@ import java.util.regex.Pattern;
 public final class Joined {
     /** The drain's deadline of a server that has yet to say that it is ready. It is long past, so no door names that server. */
     public static final long STARTING = 1;
+
+    /** How long a server may go unheard by its cell, or unlisted after a restore. It is far longer than one takes to start or renew. */
+    public static final long LAPSES_AFTER_NS = 30 * Timing.SECOND;
 
     private static final String PREFIX = "joined-";
     private static final int DIGEST_BYTES = 12;

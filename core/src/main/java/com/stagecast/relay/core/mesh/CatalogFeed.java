@@ -6,6 +6,8 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
@@ -17,8 +19,10 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,7 @@ public final class CatalogFeed {
     private final Role role;
     private final Keyring keys;
     private final Catalog catalog;
+    private final Collection<Link> links;
     private final Sources sources;
     private final Followers followers;
     private final FollowedFloors floors;
@@ -51,6 +56,7 @@ public final class CatalogFeed {
     private final Counter versionGauge;
     private final Counter weightGauge;
     private BiConsumer<Link, RemovedParticipant> onKeptRemoval;
+    private long unlistedUntilNs;
 
     enum Kind {
         WANT_ENTRIES,
@@ -90,6 +96,7 @@ public final class CatalogFeed {
     CatalogFeed(NodeContext context, Role role, Collection<Link> links) {
         this.env = context.env();
         this.role = role;
+        this.links = links;
         this.keys = context.keys();
         catalog = new Catalog(context.seeds());
         sources = new Sources(role, catalog, links, this::apply);
@@ -171,6 +178,9 @@ public final class CatalogFeed {
     }
 
     long onTick(long now) {
+        if (now >= unlistedUntilNs && catalog.dropUnlisted()) {
+            changed(null, null);
+        }
         keptRemovals.onTick(now);
         currency.onTick(now);
         long next = Math.min(copyReceiver.onTick(now), sources.onTick(now, !copyReceiver.isBusy()));
@@ -249,9 +259,20 @@ public final class CatalogFeed {
         if (catalog.version() == 0) { // later it may have kept removals that the copy lacks
             followers.copies().passOn(copy, packed);
         }
+        List<Node> atWork = joinedServersAtWork();
         keptRemovals.restore(copy.version(), copy.records());
+        atWork.stream().filter(server -> catalog.node(server.name()) == null).forEach(catalog::keep);
+        unlistedUntilNs = env.nowNs() + Joined.LAPSES_AFTER_NS;
         onReplaced(copy.sealedEntries());
         sources.takeEarly();
+    }
+
+    /** A restored registry may lack them until they have joined again, and their listeners must hear on meanwhile. */
+    private List<Node> joinedServersAtWork() {
+        Set<String> heard = links.stream().filter(Link::isUp).map(Link::node).collect(Collectors.toSet());
+        return catalog.nodes().stream()
+                .filter(node -> heard.contains(node.name()) && Joined.isName(node.name()))
+                .toList();
     }
 
     private void onReplaced(List<byte[]> sealedEntries) {

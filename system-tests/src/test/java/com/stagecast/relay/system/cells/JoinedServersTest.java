@@ -11,7 +11,12 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.control.registry.fleet.Joiners;
-import com.stagecast.relay.control.registry.fleet.Lapses;
+import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.mesh.Mesh;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Fault;
@@ -58,7 +63,7 @@ class JoinedServersTest {
 
         assertThat(show.cluster.world().nowNs() - startNs).isLessThan(SECOND);
         assertThat(joinedNames()).hasSize(200);
-        show.runFor(Lapses.AFTER_NS + 5 * SECOND);
+        show.runFor(Joined.LAPSES_AFTER_NS + 5 * SECOND);
         assertThat(joinedNames()).isEmpty();
         assertThat(show.cluster
                         .nodes(Role.REGISTRY)
@@ -106,7 +111,7 @@ class JoinedServersTest {
         Node server = Joiner.join(show, 1, ONE, 100).getFirst();
         assertThat(ask(server, expired)).startsWith("Ok");
         show.cluster.fleet().kill(server);
-        show.runFor(Lapses.AFTER_NS + 10 * SECOND);
+        show.runFor(Joined.LAPSES_AFTER_NS + 10 * SECOND);
 
         show.cluster.fleet().start(server);
         show.runFor(3 * SECOND);
@@ -136,7 +141,7 @@ class JoinedServersTest {
         assertThat(servers).contains(busiest);
         List<Node> registry = show.nodes(Role.REGISTRY, "");
         registry.forEach(show.cluster.fleet()::kill);
-        show.runFor(Lapses.AFTER_NS + 10 * SECOND);
+        show.runFor(Joined.LAPSES_AFTER_NS + 10 * SECOND);
 
         show.cluster.fleet().kill(busiest);
         show.runFor(2 * SECOND);
@@ -148,11 +153,61 @@ class JoinedServersTest {
     }
 
     @Test
+    void listenersKeepTheirSeatsWhileServersThatARestoreHasLostJoinAgain() throws IOException {
+        byte[] backup = backUp();
+        List<Node> servers = Joiner.join(show, 4, ONE, 100);
+        List<Show.Fan> fans = show.seat(100, ONE);
+        List<Seating> seats = fans.stream().map(Show.Fan::seat).toList();
+
+        restore(backup);
+        show.runFor(6 * SECOND);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "caster"));
+        show.runFor(3 * SECOND);
+        assertThat(joinedNames()).isEmpty();
+        assertThat(fans).allMatch(Show.Fan::hears);
+        Joiner.enrolled(show, servers, Joiners.Phase.SERVING);
+        show.runFor(Joined.LAPSES_AFTER_NS);
+
+        assertThat(fans).allMatch(Show.Fan::hears).map(Show.Fan::seat).isEqualTo(seats);
+    }
+
+    @Test
+    void aServerThatARestoreHasLostIsShutOutUnlessItJoinsAgain() throws IOException {
+        byte[] backup = backUp();
+        SimNode server =
+                show.cluster.node(Joiner.join(show, 1, ONE, 100).getFirst().name());
+
+        restore(backup);
+        show.runFor(Joined.LAPSES_AFTER_NS + 10 * SECOND);
+
+        assertThat(server.counter("links_up")).isZero();
+    }
+
+    @Test
+    void aServerThatWasPausedUntilItWasForgottenCostsOnlyOneFailover() {
+        Joiner.join(show, 3, ONE, 1000);
+        List<Show.Fan> fans = show.seat(10, ONE);
+        Node paused = show.serverOf(fans.getFirst());
+
+        show.cluster.fleet().pause(paused);
+        show.runFor(Joined.LAPSES_AFTER_NS + 5 * SECOND);
+        assertThat(joinedNames()).hasSize(2);
+        show.cluster.fleet().resume(paused);
+        show.runFor(2 * SECOND);
+        Joiner.enrolled(show, List.of(paused), Joiners.Phase.SERVING);
+        show.runFor(8 * SECOND);
+
+        assertThat(fans).allMatch(fan -> fan.hears() && fan.machine.stats().longestGapNs() < 500 * MS);
+        assertThat(show.cluster.node(paused.name()).counter("cell_servers_live")).isEqualTo(6);
+        show.assertListsExactly(fans);
+    }
+
+    @Test
     void aCellThatIsCutOffKeepsItsJoinedServers() {
         Joiner.join(show, 2, ONE, 100);
 
         show.inject(Fault.Kind.CUT_FROM_OTHER_CELLS, show.nodes(ONE));
-        show.runFor(Lapses.AFTER_NS + 10 * SECOND);
+        show.runFor(Joined.LAPSES_AFTER_NS + 10 * SECOND);
 
         assertThat(joinedNames()).hasSize(2);
     }
@@ -173,6 +228,26 @@ class JoinedServersTest {
                 .contains("overlap", host.name());
         assertThat(ask(Joiner.describe(elsewhere.withPort(9200), "cell-9", 1), null))
                 .contains("no cell");
+    }
+
+    private byte[] backUp() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        show.cluster.nodes(Role.REGISTRY).getFirst().records().snapshot().writeTo(bytes);
+        return bytes.toByteArray();
+    }
+
+    private void restore(byte[] backup) throws IOException {
+        NodeContext context = show.cluster.nodes(Role.REGISTRY).getFirst().context(show.cluster.client());
+        RegistryState state = new RegistryState(context, new Mesh(context, Role.REGISTRY), RegistryState.Observer.NONE);
+        state.restore(new ByteArrayInputStream(backup));
+        state.onRecovered(show.cluster.wallMs());
+        state.salvage(_ -> {}, List.of()).forEach(state::apply);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        state.snapshot().writeTo(bytes);
+        List<Node> registry = show.nodes(Role.REGISTRY, "");
+        registry.forEach(show.cluster.fleet()::kill);
+        show.cluster.replaceRegistryRecords(bytes.toByteArray());
+        registry.forEach(show.cluster.fleet()::start);
     }
 
     private String machineOf(Node asked) {

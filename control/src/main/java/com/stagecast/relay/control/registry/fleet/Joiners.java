@@ -73,8 +73,11 @@ public final class Joiners {
                     renew(listed, phase, done);
                 } else if (tokenFault != null) {
                     throw tokenFault;
+                } else if (phase == Phase.LEAVING) {
+                    throw new RefusedException(Problem.NOT_FOUND, "a server that is leaving does not join again");
                 } else {
-                    add(placed(asked).withDrain(Joined.STARTING), done);
+                    // One that a restore has lost has listeners, whom a deadline that is past would cut off.
+                    add(placed(asked).withDrain(phase == Phase.SERVING ? 0 : Joined.STARTING), done);
                 }
             } catch (RefusedException e) {
                 done.accept(e.toAnswer());

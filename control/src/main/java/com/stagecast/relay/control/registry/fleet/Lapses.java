@@ -16,9 +16,6 @@ import java.util.stream.Collectors;
  * the registry is down or the cell is cut off.
  */
 public final class Lapses {
-    /** Far longer than a server takes to start. One that was only paused joins again with its token. */
-    public static final long AFTER_NS = 30 * Timing.SECOND;
-
     private static final long LOOK_EVERY_NS = Timing.SECOND;
 
     private final Catalog catalog;
@@ -44,7 +41,7 @@ public final class Lapses {
                 .filter(this::isMissed)
                 .collect(Collectors.toMap(Node::name, server -> before.getOrDefault(server.name(), 0) + 1));
         missed.forEach((server, looks) -> {
-            if (leading && looks * LOOK_EVERY_NS >= AFTER_NS) {
+            if (leading && looks * LOOK_EVERY_NS >= Joined.LAPSES_AFTER_NS) {
                 proposer.propose(new Command.Forget(server));
             }
         });
