@@ -12,6 +12,10 @@ public final class Reservation {
     int listeners;
     boolean lost;
 
+    /** Whether it is lost only to a drain, and so would still play. */
+    boolean drains;
+
+
     /** Whether it is among the best that there are: on another machine, and reporting. */
     boolean preferred;
 

@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * to those servers' seats, and dealt again as servers come and go. Every server does the same for its own, so whichever
  * machine is lost, each survivor inherits its share and no more.
  *
- * <p>A listener who needs a standby is given one at once. Only a busy server waits for each listener's next ping, which
- * spreads the handshakes over a few seconds: the audio of now comes before the cover for a second loss.
+ * <p>A listener who needs a standby is given one at once. A busy server waits for each listener's next ping, which
+ * spreads the handshakes over a few seconds: the audio of now comes before the cover for a second loss. Standbys that drain
+ * together are replaced in the same way.
  *
  * <p>A method that returns a server has just made it the listener's standby, and the listener is to be told.
  */
@@ -58,6 +59,7 @@ public final class Standbys {
     private Predicate<String> isSuspect = _ -> false;
     private long evenOutAtNs;
     private boolean sendsAway;
+    private int draining;
 
     Standbys(Env env, Mesh mesh, Node self, Peers peers) {
         this.env = env;
@@ -80,6 +82,22 @@ public final class Standbys {
             lead += !each.lost && peers.hasTime(each.server.name()) ? each.listeners : -each.listeners;
         }
         return lead > 0;
+    }
+
+    /** How many of the cell's servers are being drained, this one included. */
+    public int draining() {
+        return draining;
+    }
+
+    /** Whether any other server that stays has a free seat, and time. */
+    public boolean haveSeats() {
+        return sound.stream().anyMatch(each -> peers.seatsToSpare(each.server.name()) > 0);
+    }
+
+    /** Whether a listener would now move to a server that is busy, or that it must leave again. */
+    public boolean shouldWait(Claim claim) {
+        Reservation held = claim.standby;
+        return held != null && !candidates.isEmpty() && (held.lost || !peers.hasTime(held.server.name()));
     }
 
     /** While this is set, every listener whose standby has time {@linkplain #shouldMove should move}. */
@@ -114,7 +132,8 @@ public final class Standbys {
         if (held != null && !held.lost) {
             return held.preferred ? null : evenOut(claim, held, "", nowNs);
         }
-        return peers.isBusy() || !replacements.trySpend(nowNs) ? null : assign(claim, "");
+        boolean canWait = peers.isBusy() || (held != null && held.drains && draining > 1);
+        return canWait || !replacements.trySpend(nowNs) ? null : assign(claim, "");
     }
 
     /**
@@ -189,11 +208,14 @@ public final class Standbys {
             boolean lost = each.isForgotten(mesh) || !isFit(each.link, server);
             anyLost |= lost && !each.lost && each.listeners > 0;
             each.lost = lost;
+            each.drains = !each.isForgotten(mesh) && isDraining(server) && isAlive(each.link);
             each.server = server == null ? each.server : server;
         }
         byServer.values().removeIf(each -> each.isForgotten(mesh) || (each.lost && each.listeners == 0));
+        draining = isDraining(mesh.catalog().node(self.name())) ? 1 : 0;
         for (Link link : mesh.links(Role.VOICE)) {
             Node server = mesh.catalog().node(link.node());
+            draining += link.isDialed() && isDraining(server) && link.isUp() ? 1 : 0;
             if (link.isDialed() && server != null && isFit(link, server)) {
                 byServer.computeIfAbsent(link.node(), _ -> new Reservation(link, server, env.nowNs()));
             }
@@ -214,7 +236,15 @@ public final class Standbys {
     }
 
     private boolean isFit(Link link, @Nullable Node server) {
-        return server != null && server.drainByMs() == 0 && link.isUp() && !isSuspect.test(link.node());
+        return server != null && server.drainByMs() == 0 && isAlive(link);
+    }
+
+    private boolean isAlive(Link link) {
+        return link.isUp() && !isSuspect.test(link.node());
+    }
+
+    private boolean isDraining(@Nullable Node server) {
+        return server != null && server.drainByMs() != 0 && server.drainByMs() > mesh.clock().nowMs();
     }
 
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {

@@ -27,6 +27,7 @@ final class Navigator {
     private final DeferredAdvice deferred = new DeferredAdvice();
     private final Failover failover;
     private long silentSinceNs;
+    private long leaveCellUntilNs;
     private long moveUntilNs;
     private long calmUntilNs; // till then, only the server's silence needs a look
     private boolean leavingCell;
@@ -116,8 +117,9 @@ final class Navigator {
     }
 
     void startMove(boolean leaveCell, long nowNs) {
-        leavingCell = leaveCell || (leavingCell && nowNs < moveUntilNs);
+        leavingCell = leaveCell || (leavingCell && nowNs < Math.min(moveUntilNs, leaveCellUntilNs));
         moveUntilNs = nowNs + MOVE_FOR_NS;
+        leaveCellUntilNs = leaveCell ? moveUntilNs : leaveCellUntilNs;
     }
 
     /** Looks at every line, acts on what it finds, and returns when to call again. */

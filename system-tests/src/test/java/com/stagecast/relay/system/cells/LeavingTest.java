@@ -4,6 +4,7 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -36,6 +37,22 @@ class LeavingTest {
 
         assertThat(tookNs).isLessThan(20 * apartMs * MS + 10 * SECOND);
         assertUndisturbed(show, fans);
+    }
+
+    @Test
+    void manyServersThatLeaveTogetherDoNotSwampAFewSlowOnes() {
+        Show show = new Show(Scale.of(1, 3, 200), 1);
+        List<SimNode> stayers = show.cluster.nodes(Role.VOICE);
+        List<Node> leavers = Joiner.join(show, 9, ONE, 200);
+        List<Show.Fan> fans = show.seat(200, ONE);
+        stayers.forEach(server -> server.process().setDatagramCostsNs(30_000, MS));
+        show.runFor(4 * SECOND);
+
+        terminate(show, leavers, 0);
+
+        show.runFor(2 * SECOND);
+        assertThat(fans).allMatch(fan -> fan.machine.stats().lost() == 0);
+        assertThat(fans).allMatch(fan -> fan.machine.stats().longestGapNs() < 200 * MS);
     }
 
     @Test
@@ -77,6 +94,23 @@ class LeavingTest {
         terminate(show, leavers, 0);
 
         assertUndisturbed(show, fans);
+    }
+
+    @Test
+    void listenersWhoWereSentToADeadCellTakeSeatsThatComeFreeInTheirOwn() {
+        Show show = new Show(Scale.of(2, 3, 1), 1);
+        List<String> drained = Joiner.join(show, 4, ONE, 30).stream().map(Node::name).toList();
+        List<Show.Fan> fans = show.seat(80, ONE);
+        show.nodes("cell-2").forEach(show.cluster.fleet()::kill);
+
+        drained.forEach(server -> show.cluster.ok(new Write.Drain(Write.Target.NODE, server, 30_000, true)));
+        show.runFor(17 * SECOND);
+        assertThat(fans).anyMatch(fan -> drained.contains(fan.seat().server()));
+        Joiner.join(show, 2, ONE, 100);
+        show.runFor(10 * SECOND);
+
+        assertThat(fans).noneMatch(fan -> drained.contains(fan.seat().server()));
+        assertThat(fans).allMatch(fan -> fan.hears() && fan.machine.stats().lost() == 0);
     }
 
     @Test

@@ -14,6 +14,14 @@ public final class Round {
     /** A drain asks this many listeners a second to move, or more if its deadline is near. */
     private static final int MOVES_PER_SECOND = 1000;
 
+    private static final long ROUND_MS = 500;
+
+    /** Servers that drain together take a round each over their listeners, up to this many. */
+    private static final int MOST_TURNS = 10;
+
+    /** A listener who has been asked to move for this long has found no place in the cell, not even in a reserve. */
+    private static final int ROUNDS_TO_MOVE = 4;
+
     /** A second and a half, which is longer than a feed seems alive, or the registry in touch, after a cut. */
     private static final int ROUNDS_TO_KNOW_OF_REMOVALS = 4;
 
@@ -57,23 +65,41 @@ public final class Round {
         long leftMs = drainByMs == 0 ? Long.MAX_VALUE : drainByMs - env.wallMs();
         movesLeft =
                 Math.max(MOVES_PER_SECOND, 4000L * round.size() / Math.max(1, leftMs)) * Pace.STEP_NS / Timing.SECOND;
+        long drainedMs = rules.drainedForMs();
         round.step(seat -> {
             if (seat.state() == Seat.State.SEATED || seat.state() == Seat.State.STANDING_BY) {
                 visit(seat, leftMs <= 0, nowNs);
             }
-            if (seat.state() == Seat.State.SEATED && (movesLeft > 0 || seat.wasAskedToMove)) {
-                askToMoveIfNeeded(seat, drainByMs != 0);
+            if (seat.state() == Seat.State.SEATED && (movesLeft > 0 || seat.roundsAsked > 0)) {
+                askToMoveIfNeeded(seat, drainByMs != 0 && isDue(seat, drainedMs, leftMs), drainedMs >= leftMs);
             }
             return seat.state() != Seat.State.CLOSED;
         });
     }
 
-    private void askToMoveIfNeeded(Seat seat, boolean isDraining) {
-        boolean leaveCell = rules.mustLeaveCell(seat.audience.room);
-        boolean asks = leaveCell || isDraining;
+    /**
+     * The moves from many servers would fall on the few that stay all at once, and hold up their audio. So for the first third
+     * of such a drain, a listener waits for its turn, and for a standby that stays and has time.
+     */
+    private boolean isDue(Seat seat, long drainedMs, long leftMs) {
+        int turns = Math.min(MOST_TURNS, seats.standbys().draining());
+        return turns <= 1
+                || seat.roundsAsked > 0
+                || 2 * drainedMs >= leftMs
+                || (drainedMs >= Math.floorMod(seat.participant.hashCode(), turns) * ROUND_MS
+                        && (seat.claim == null || !seats.standbys().shouldWait(seat.claim)));
+    }
+
+    private void askToMoveIfNeeded(Seat seat, boolean isDue, boolean isHalfOver) {
+        boolean leaveCell = rules.mustLeaveCell(seat.audience.room)
+                || (isHalfOver
+                        && seat.roundsAsked == ROUNDS_TO_MOVE
+                        && !seats.standbys().haveSeats()
+                        && rules.mayLeaveCell(seat.audience.room));
+        boolean asks = leaveCell || isDue;
         // Asking again is free, or those who cannot move would keep the rest from being asked.
-        movesLeft -= asks && !seat.wasAskedToMove ? 1 : 0;
-        seat.wasAskedToMove = asks;
+        movesLeft -= asks && seat.roundsAsked == 0 ? 1 : 0;
+        seat.roundsAsked = (byte) (asks ? Math.min(ROUNDS_TO_MOVE, seat.roundsAsked + 1) : 0);
         if (asks) {
             seat.askToMove(leaveCell);
         }

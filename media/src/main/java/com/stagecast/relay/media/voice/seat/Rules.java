@@ -18,7 +18,7 @@ public final class Rules {
     private final ClusterClock clock;
     private final Node seed;
     private long seenDrainByMs;
-    private long halfOverMs;
+    private long drainSeenMs;
 
     public Rules(Catalog catalog, ClusterClock clock, Node seed) {
         this.clock = clock;
@@ -42,18 +42,22 @@ public final class Rules {
     /** Whether the room's listeners have to go to another cell. */
     boolean mustLeaveCell(long roomId) {
         Room room = catalog.room(roomId);
-        return cellDrainByMs() != 0
-                || (room != null && (!room.allows(seed.cell()) || (isDrainHalfOver() && hasOtherCell(room))));
+        return cellDrainByMs() != 0 || (room != null && !room.allows(seed.cell()));
     }
 
-    /** Whoever is still here by then has found no place in the cell, not even in a reserve. */
-    private boolean isDrainHalfOver() {
+    boolean mayLeaveCell(long roomId) {
+        Room room = catalog.room(roomId);
+        return room != null && hasOtherCell(room);
+    }
+
+    /** For how long this server has known of its own present drain, or 0 if it has none. Ask often. */
+    long drainedForMs() {
         long byMs = self().drainByMs();
         if (byMs != seenDrainByMs) {
             seenDrainByMs = byMs;
-            halfOverMs = (clock.nowMs() + byMs) / 2;
+            drainSeenMs = clock.nowMs();
         }
-        return byMs != 0 && clock.nowMs() >= halfOverMs;
+        return byMs == 0 ? 0 : clock.nowMs() - drainSeenMs;
     }
 
     private boolean hasOtherCell(Room room) {

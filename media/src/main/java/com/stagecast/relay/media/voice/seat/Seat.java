@@ -34,8 +34,8 @@ public abstract class Seat implements Claim.Holder {
     /** How many rounds ago its listener last pinged, counted only until that is overdue. */
     byte roundsSincePing;
 
-    /** Whether the present drain has asked it to move. */
-    boolean wasAskedToMove;
+    /** In how many rounds the present drain has asked it to move, counted only until it should have. */
+    byte roundsAsked;
 
     /** Whether its edge has found that audio reaches it late or not at all. */
     boolean strained;
