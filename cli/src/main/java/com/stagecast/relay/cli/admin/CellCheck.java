@@ -29,10 +29,11 @@ final class CellCheck {
     /**
      * How things stood before the upgrade.
      *
+     * @param heardElsewhere whether another cell's canary heard a speaker
      * @param listeners of the whole cluster, since an upgrade may move them between cells
      * @param poorShare of the reports of this cell's listeners
      */
-    record Baseline(String cell, CanaryState canary, long listeners, double poorShare) {}
+    record Baseline(String cell, CanaryState canary, boolean heardElsewhere, long seats, long listeners, double poorShare) {}
 
     CellCheck(ClusterInfo cluster, String name) {
         this.cluster = cluster;
@@ -47,7 +48,7 @@ final class CellCheck {
     }
 
     Baseline baselineSince(CellCheck earlier) {
-        return new Baseline(cell.name(), cell.canary(), listeners(), poorShareSince(earlier));
+        return new Baseline(cell.name(), cell.canary(), otherCells().anyMatch(other -> other.canary() == CanaryState.HEARING), cell.seats(), listeners(), poorShareSince(earlier));
     }
 
     List<String> faultsBefore() {
@@ -83,10 +84,15 @@ final class CellCheck {
             faults.add("its nodes run " + String.join(" and ", builds)
                     + (build.isEmpty() ? "" : ", and should all run " + build));
         }
-        boolean isShowOver = otherCells().findAny().isPresent()
+        boolean isShowOver = before.heardElsewhere()
+                && otherCells().anyMatch(other -> other.canary() == CanaryState.QUIET)
                 && otherCells().noneMatch(other -> other.canary() == CanaryState.HEARING);
         if (before.canary() == CanaryState.HEARING && cell.canary() == CanaryState.QUIET && !isShowOver) {
             faults.add("its canary heard a speaker before, and hears none now");
+        }
+        // Joined servers that do not come back are forgotten, and so are not missed as nodes.
+        if (cell.seats() < Math.floor(LEAST_SHARE_KEPT * before.seats())) {
+            faults.add("it had " + before.seats() + " seats, and has " + cell.seats());
         }
         if (listeners() < Math.floor(LEAST_SHARE_KEPT * before.listeners())) {
             faults.add("the cluster had " + before.listeners() + " listeners, and has " + listeners());

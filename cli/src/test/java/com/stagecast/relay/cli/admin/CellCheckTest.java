@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CellCheckTest {
-    private static final CellCheck.Baseline BEFORE = new CellCheck.Baseline("west", CanaryState.HEARING, 100, 0.02);
+    private static final CellCheck.Baseline BEFORE = new CellCheck.Baseline("west", CanaryState.HEARING, true, 100, 100, 0.02);
     private static final Vitals WELL = vitals(0, 0, 0);
 
     @Test
@@ -59,6 +59,24 @@ class CellCheckTest {
                 .contains("hears none now");
         assertThat(check(quiet, cell("east", CanaryState.QUIET, 50, 100)).faultsAfter(BEFORE, ""))
                 .isEmpty();
+    }
+
+    @Test
+    void aCellThatHeardNobodyBeforeOrIsDeafNowDoesNotShowThatTheShowIsOver() {
+        CellInfo quiet = cell("west", CanaryState.QUIET, 50, 100);
+        CellInfo unused = cell("east", CanaryState.QUIET, 50, 100);
+        CellCheck before = check(west(), unused);
+
+        assertThat(check(quiet, unused).faultsAfter(before.baselineSince(before), ""))
+                .containsExactly("its canary heard a speaker before, and hears none now");
+        assertThat(check(quiet, cell("east", CanaryState.DEAF, 50, 100)).faultsAfter(BEFORE, ""))
+                .containsExactly("its canary heard a speaker before, and hears none now");
+    }
+
+    @Test
+    void aBuildWhoseJoinedServersNeverComeBackFailsTheUpgrade() {
+        assertThat(check(cell("west", CanaryState.HEARING, 50, 60), east()).faultsAfter(BEFORE, ""))
+                .containsExactly("it had 100 seats, and has 60");
     }
 
     @Test
