@@ -9,7 +9,7 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 
-/** What one node is given of the cluster's secrets. All of it derives from the cluster key, which no node needs. */
+/** What one node is given of the cluster's secrets. All of it derives from the cluster key, which only a registry that enrols servers needs. */
 public record Provision(Identity identity, byte[] cellKey, byte[] coreKey) {
     public static Provision of(SigningKey clusterKey, Node node) {
         return of(clusterKey, node, 0);
