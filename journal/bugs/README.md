@@ -157,6 +157,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [An overloaded broker dropped the largest room's audio with the small rooms'](listening/overloaded-broker-drops-the-final.md)
 - [A speaker's token with base64 padding got no answer, and leaked a socket](listening/padded-token-leaks-sockets.md)
 - [A pause of a listener's thread was taken for a sleep, and cost frames](listening/pause-taken-for-sleep.md)
+- [Servers that left together swamped those that stayed](listening/servers-leaving-together.md)
 - [Every listener pinged a server that had only paused](listening/pings-after-a-pause.md)
 - [Closing two clients from each other's events hung the app](listening/sdk-close-deadlock.md)
 - [A full network behind a short queue gives gaps over 500 ms (open)](listening/shallow-queue.md)

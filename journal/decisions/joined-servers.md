@@ -32,4 +32,5 @@ The name is a digest of a secret that the process draws. That proves a renewal w
 - A server is listed as drained until it says that it is ready. Otherwise 200 servers that are starting would be 200 of a cell's 203 doors, all silent.
 - At first any final refusal of a renewal ended the process. One member of a replaced registry could then have stopped every joined server. Now the server ends only if its cell has dropped its links too.
 - 200 servers that left at once took over 5 s to be withdrawn, and 36 calls timed out, because the leader let one drain at a time into its log. Forced drains are not judged, so they now pass together.
+- After a restore, a cell cut the servers that the backup lacked, and they joined again as drained, which closed their seats. Now each role keeps those that it hears for 30 s, and one that is serving is listed so at once.
 - Joined servers never vote as a bridge's seconds, since they may all leave at once.

@@ -20,3 +20,15 @@ One suspect is that each server asks 1,000 listeners a second to move, however m
 
 The run of 200 used 1,600 s of CPU. Its logs were not kept, so it is not known whether it was only slow, or some servers gave up after their 30 s.
 The registry's part is quick: 200 simultaneous enrolments by a script, over HTTPS on the 4 busy cores, took 1.2 s.
+
+## With the moves spread
+
+[The loss had a cause](../bugs/listening/servers-leaving-together.md). These runs came after its fix, on 32 idle cores.
+
+| Arguments | All had identities | All took listeners | The last stopped | Frames lost | Worst gap |
+|---|---|---|---|---|---|
+| `20 1 1500` | 2.9 s | 5.7 s | 5.7 s | 0 | 120 ms |
+| `20 1 1500` | 2.2 s | 4.9 s | 5.8 s | 0 | 65 ms |
+| `200 6 600` | 52 s | 60 s | 8.9 s | 24,667 | 2,532 ms |
+
+All 200 joined and left, though 88 had to repeat a call that timed out. The machine's load was 410, and it lost 32,216 frames in the 2 s before the signal too. So that run says nothing about audio: 200 servers need more than one machine.

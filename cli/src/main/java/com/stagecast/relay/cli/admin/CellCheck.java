@@ -33,7 +33,8 @@ final class CellCheck {
      * @param listeners of the whole cluster, since an upgrade may move them between cells
      * @param poorShare of the reports of this cell's listeners
      */
-    record Baseline(String cell, CanaryState canary, boolean heardElsewhere, long seats, long listeners, double poorShare) {}
+    record Baseline(
+            String cell, CanaryState canary, boolean heardElsewhere, long seats, long listeners, double poorShare) {}
 
     CellCheck(ClusterInfo cluster, String name) {
         this.cluster = cluster;
@@ -48,7 +49,13 @@ final class CellCheck {
     }
 
     Baseline baselineSince(CellCheck earlier) {
-        return new Baseline(cell.name(), cell.canary(), otherCells().anyMatch(other -> other.canary() == CanaryState.HEARING), cell.seats(), listeners(), poorShareSince(earlier));
+        return new Baseline(
+                cell.name(),
+                cell.canary(),
+                otherCells().anyMatch(other -> other.canary() == CanaryState.HEARING),
+                cell.seats(),
+                listeners(),
+                poorShareSince(earlier));
     }
 
     List<String> faultsBefore() {

@@ -15,7 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CellCheckTest {
-    private static final CellCheck.Baseline BEFORE = new CellCheck.Baseline("west", CanaryState.HEARING, true, 100, 100, 0.02);
+    private static final CellCheck.Baseline BEFORE =
+            new CellCheck.Baseline("west", CanaryState.HEARING, true, 100, 100, 0.02);
     private static final Vitals WELL = vitals(0, 0, 0);
 
     @Test

@@ -15,7 +15,6 @@ public final class Reservation {
     /** Whether it is lost only to a drain, and so would still play. */
     boolean drains;
 
-
     /** Whether it is among the best that there are: on another machine, and reporting. */
     boolean preferred;
 

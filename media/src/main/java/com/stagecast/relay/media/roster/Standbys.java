@@ -244,7 +244,9 @@ public final class Standbys {
     }
 
     private boolean isDraining(@Nullable Node server) {
-        return server != null && server.drainByMs() != 0 && server.drainByMs() > mesh.clock().nowMs();
+        return server != null
+                && server.drainByMs() != 0
+                && server.drainByMs() > mesh.clock().nowMs();
     }
 
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {

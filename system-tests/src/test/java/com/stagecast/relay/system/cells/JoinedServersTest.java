@@ -13,18 +13,18 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.mesh.Mesh;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -198,7 +198,8 @@ class JoinedServersTest {
         show.runFor(8 * SECOND);
 
         assertThat(fans).allMatch(fan -> fan.hears() && fan.machine.stats().longestGapNs() < 500 * MS);
-        assertThat(show.cluster.node(paused.name()).counter("cell_servers_live")).isEqualTo(6);
+        assertThat(show.cluster.node(paused.name()).counter("cell_servers_live"))
+                .isEqualTo(6);
         show.assertListsExactly(fans);
     }
 

@@ -99,7 +99,8 @@ class LeavingTest {
     @Test
     void listenersWhoWereSentToADeadCellTakeSeatsThatComeFreeInTheirOwn() {
         Show show = new Show(Scale.of(2, 3, 1), 1);
-        List<String> drained = Joiner.join(show, 4, ONE, 30).stream().map(Node::name).toList();
+        List<String> drained =
+                Joiner.join(show, 4, ONE, 30).stream().map(Node::name).toList();
         List<Show.Fan> fans = show.seat(80, ONE);
         show.nodes("cell-2").forEach(show.cluster.fleet()::kill);
 
