@@ -55,3 +55,20 @@ These hosts lost little time to their hypervisors, so part of the gain is theirs
 
 Servers now hold two seconds of joins and pass the excess on, and standbys play for a server that alone is slow. Both were shown only in the simulation, which missed the tail before.
 Does the tail go on real machines, and does `final-one-cell.toml` pass on 44 machines that nobody has picked, as the full size will have to? The stampedes get 26 hosts of listeners, since 20 fell behind.
+
+## The third runs, at 4901f4cd with DNS names added
+
+The cluster had 52 machines, and cost 74 core-hours.
+
+| Scenario | Plain | Leader killed | Half replaced | Verdict |
+|---|---|---|---|---|
+| By token | 4.2 s | 3.1 s | 5.4 s | failed; one gap of 1,138 ms |
+| By resumption | 2.4 s | 2.3 s | 1.8 s | failed; one gap of 1,065 ms |
+
+The last listeners had been sent on five times or more, or had waited 1.2 s twice for dead servers. Both long gaps were on hosts whose incoming trunks ran late.
+`final-one-cell.toml` was void, because one host's listeners fell 307 ms behind, which also made a gap of 591 ms. It met its other limits: the worst listener got 99.49%, the rejoin took 3.3 s, and the hand-off's silence was 220 ms.
+
+## The fourth question
+
+Whoever is sent on now goes first, a join costs about half, and a thread of simulated listeners leaves a core that is being stolen. Does a full cell pass now? That decides whether the full size is worth its machines.
+If it does: does `final.toml` pass on 256 machines, where nobody can be left out and the regions are 40 to 150 ms apart? It was rehearsed on ten loopback hosts with two cells.
