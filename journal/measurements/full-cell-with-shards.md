@@ -72,3 +72,14 @@ The last listeners had been sent on five times or more, or had waited 1.2 s twic
 
 Whoever is sent on now goes first, a join costs about half, and a thread of simulated listeners leaves a core that is being stolen. Does a full cell pass now? That decides whether the full size is worth its machines.
 If it does: does `final.toml` pass on 256 machines, where nobody can be left out and the regions are 40 to 150 ms apart? It was rehearsed on ten loopback hosts with two cells.
+
+## The fourth runs, at 5feee301
+
+Both were void. The middle one of these 50 machines was a fifth slower than before in the short test. They cost 117 core-hours, of which about 65 were spent idle between steps.
+
+| Scenario | Result |
+|---|---|
+| `final-one-cell.toml` | The listeners of two stalling hosts fell up to 1.5 s behind and had gaps of 20 s, and 1,105 joins went unanswered. Without those hosts: a gap of 1,261 ms, the worst listener at 85.6%, and a rejoin of 3.8 s |
+| By token | 4.3, 3.1 and 5.5 s, with listeners up to 882 ms behind and a gap of 4.5 s |
+
+So a full cell has not passed, and the full size was not run.

@@ -112,3 +112,5 @@ Datagrams took 10% and the compilers 10%. A join went to a worker three times, a
 | After | 481, 303, 245, 273 | 5,966 |
 | Resumptions at 6,000, before | 273, 139, 137 | |
 | After | 234, 170, 135 | |
+
+The tables were then taken out again, and are kept as [a patch](the-cost-of-a-join.patch). They saved about 25 µs of 260. That is too little to let curve arithmetic of our own decide who gets in.

@@ -13,6 +13,7 @@ import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.util.Base64URL;
+import com.stagecast.relay.protocol.secure.Curves;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.bouncycastle.crypto.Signer;
@@ -90,10 +91,10 @@ record IssuerKey(@Nullable String id, Set<JWSAlgorithm> algorithms, Predicate<Si
         if (bytes.length != Ed25519.PUBLIC_KEY_SIZE || !Ed25519.validatePublicKeyFull(bytes, 0)) {
             throw new JOSEException("its x is not an Ed25519 public key");
         }
-        Ed25519Verifier verifier = new Ed25519Verifier(bytes);
-        return new IssuerKey(
-                key.getKeyID(),
-                Set.of(JWSAlgorithm.EdDSA, JWSAlgorithm.Ed25519),
-                token -> verifier.verify(token.signingInput(), token.signature()));
+        return new IssuerKey(key.getKeyID(), Set.of(JWSAlgorithm.EdDSA, JWSAlgorithm.Ed25519), token -> {
+            byte[] signature = token.signature();
+            return signature.length == Ed25519.SIGNATURE_SIZE
+                    && Curves.inUse().verify(bytes, token.signingInput(), signature);
+        });
     }
 }
