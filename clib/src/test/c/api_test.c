@@ -3,7 +3,9 @@
 #include "client.h"
 #include <arpa/inet.h>
 #include <dirent.h>
+#include <ifaddrs.h>
 #include <locale.h>
+#include <net/if.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
@@ -176,6 +178,16 @@ static void the_locale_the_signals_and_the_seed_stay_the_applications(void) {
     CHECK(!sigismember(&blocked, SIGRTMIN) && !sigismember(&blocked, SIGPIPE));
 }
 
+static bool has_only_loopback(void) {
+    struct ifaddrs *all;
+    CHECK(getifaddrs(&all) == 0);
+    struct ifaddrs *other = all;
+    while (other && (other->ifa_flags & (IFF_UP | IFF_LOOPBACK)) != IFF_UP) other = other->ifa_next;
+    bool is_alone = !other;
+    freeifaddrs(all);
+    return is_alone;
+}
+
 static void open_door(void) {
     struct sockaddr_in door;
     do {
@@ -191,6 +203,7 @@ static void open_door(void) {
 
 int main(int count, char **words) {
     alarm(80);
+    CHECK(has_only_loopback());
     open_door();
     sem_init(&told, 0, 0);
     int descriptors = count_in("/proc/self/fd"), threads = count_in("/proc/self/task");

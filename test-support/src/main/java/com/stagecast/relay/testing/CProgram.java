@@ -21,9 +21,12 @@ public final class CProgram {
         return program.toString();
     }
 
-    /** Returns all that it prints, and then its exit status unless that is 0. */
+    /**
+     * Returns all that it prints, and then its exit status unless that is 0. It runs with no network but its own loopback, because a
+     * faulty translation can send to garbled addresses.
+     */
     public static String run(String build, String name, String argument) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(path(build, name), argument)
+        Process process = new ProcessBuilder("unshare", "-rn", "sh", "-ec", "PATH=$PATH:/usr/sbin; ip link set lo up; exec \"$0\" \"$1\"", path(build, name), argument)
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
