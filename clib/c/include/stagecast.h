@@ -60,6 +60,9 @@ typedef enum {
     STAGECAST_PRESENCE_UNKNOWN
 } stagecast_presence;
 
+/* What a cued hand-off will do to a speaker. NONE follows when it is over or withdrawn. */
+typedef enum { STAGECAST_CUE_NONE, STAGECAST_CUE_GAINS_FLOOR, STAGECAST_CUE_LOSES_FLOOR } stagecast_cue;
+
 /* Each comment names the fields that the event fills. The others are 0. */
 typedef enum {
     STAGECAST_EVENT_STATE,         /* state, cause. A speaker has only STAGECAST_JOINING and STAGECAST_ENDED */
@@ -71,7 +74,8 @@ typedef enum {
     STAGECAST_EVENT_RESUMPTION,    /* text: keep the newest as you would a token, for stagecast_join */
     STAGECAST_EVENT_FLOOR,         /* grant: under which a speaker now holds the floor, or 0 */
     STAGECAST_EVENT_LANES,         /* lanes: how many brokers a speaker reaches. One is enough */
-    STAGECAST_EVENT_WARNING        /* text: for your log */
+    STAGECAST_EVENT_WARNING,       /* text: for your log */
+    STAGECAST_EVENT_CUE            /* cue; cue_ns: when it is due, on stagecast_now_ns, for a countdown */
 } stagecast_event_kind;
 
 /* One Opus packet. Frames come in rising order of grant and sequence, and never after they expire. */
@@ -97,6 +101,8 @@ typedef struct {
     int32_t lanes;
     const char *text; /* never NULL */
     stagecast_frame frame;
+    stagecast_cue cue;
+    int64_t cue_ns;
 } stagecast_event;
 
 typedef struct {

@@ -36,6 +36,10 @@ void sc_queue_event(stagecast_client *client, const int64_t *numbers, const void
                                          .packet = (const uint8_t *) queued->bytes,
                                          .packet_bytes = length};
         break;
+    case STAGECAST_EVENT_CUE:
+        event->cue = (stagecast_cue) numbers[1];
+        event->cue_ns = numbers[2];
+        break;
     case STAGECAST_EVENT_PRESENCE: event->presence = (stagecast_presence) numbers[1]; break;
     case STAGECAST_EVENT_LANES: event->lanes = (int32_t) numbers[1]; break;
     default: event->grant = numbers[1];

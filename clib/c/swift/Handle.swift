@@ -15,6 +15,7 @@ public enum StagecastEvent {
     case talking([String])
     case resumption(String)
     case floor(grant: Int64)
+    case cue(stagecast_cue, atNs: Int64)
     case lanes(Int)
     case warning(String)
 
@@ -26,6 +27,7 @@ public enum StagecastEvent {
         case STAGECAST_EVENT_TALKING: self = .talking(String(cString: event.text).split(separator: "\n").map(String.init))
         case STAGECAST_EVENT_RESUMPTION: self = .resumption(String(cString: event.text))
         case STAGECAST_EVENT_FLOOR: self = .floor(grant: event.grant)
+        case STAGECAST_EVENT_CUE: self = .cue(event.cue, atNs: event.cue_ns)
         case STAGECAST_EVENT_LANES: self = .lanes(Int(event.lanes))
         case STAGECAST_EVENT_WARNING: self = .warning(String(cString: event.text))
         default: return nil

@@ -8,6 +8,7 @@ import android.os.Looper;
 import com.stagecast.relay.player.Microphone;
 import com.stagecast.relay.player.MicrophoneEvents;
 import com.stagecast.relay.player.TokenSource;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Reason;
 
 /** A {@link Microphone} on the phone's input for calls, which follows the phone's network. Call it on the main thread, where its events come too. */
@@ -62,6 +63,11 @@ public final class PhoneMicrophone implements AutoCloseable {
         @Override
         public void onFloor(long grant) {
             tell(() -> application.onFloor(grant));
+        }
+
+        @Override
+        public void onCue(Cue cue, long atNs) {
+            tell(() -> application.onCue(cue, atNs));
         }
 
         @Override

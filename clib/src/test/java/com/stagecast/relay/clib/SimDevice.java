@@ -15,6 +15,7 @@ import com.stagecast.relay.player.sound.Opus;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.QualityReport;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -171,6 +172,9 @@ final class SimDevice implements Host, Machine {
         switch (event) {
             case FRAME -> frames.add(new Heard(numbers[1], numbers[2], numbers[6], process.nowNs()));
             case STATE -> events.add(ListenerState.values()[(int) numbers[1]] + " " + Cause.values()[(int) numbers[2]]);
+            case CUE ->
+                events.add("CUE " + Cue.values()[(int) numbers[1]] + " in "
+                        + Math.round((numbers[2] - process.nowNs()) / 1e9) + " s");
             case SEATED -> server = text;
             case RESUMPTION -> resumption = text;
             default -> events.add(event + " " + (text.isEmpty() ? numbers[1] : text));

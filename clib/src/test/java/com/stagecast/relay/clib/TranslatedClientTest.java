@@ -204,6 +204,20 @@ class TranslatedClientTest {
     }
 
     @Test
+    void bothSpeakersOfACuedHandOffAreToldWhenItIsDue() {
+        show = new Show(14);
+        SimDevice next = show.device(Role.SPEAKER, show.url(List.of()));
+        next.join(show.cluster.token("bo", Show.ROOM, Claims.Access.SPEAKER), "");
+        show.cluster.world().runFor(2 * Timing.SECOND);
+
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "bo", Write.ANY_GRANT, 3000));
+        show.cluster.world().runFor(Timing.SECOND);
+
+        assertThat(show.caster.events).contains("CUE LOSES_FLOOR in 3 s");
+        assertThat(next.events).contains("CUE GAINS_FLOOR in 3 s");
+    }
+
+    @Test
     void aGatewayThatTlsRefusesIsReportedOnce() {
         show = new Show(10);
         SimDevice fan = show.player(show.token("fan"));

@@ -26,7 +26,14 @@ public final class CProgram {
      * faulty translation can send to garbled addresses.
      */
     public static String run(String build, String name, String argument) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder("unshare", "-rn", "sh", "-ec", "PATH=$PATH:/usr/sbin; ip link set lo up; exec \"$0\" \"$1\"", path(build, name), argument)
+        Process process = new ProcessBuilder(
+                        "unshare",
+                        "-rn",
+                        "sh",
+                        "-ec",
+                        "PATH=$PATH:/usr/sbin; ip link set lo up; exec \"$0\" \"$1\"",
+                        path(build, name),
+                        argument)
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);

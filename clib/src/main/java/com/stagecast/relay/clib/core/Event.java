@@ -11,5 +11,6 @@ public enum Event {
     RESUMPTION,
     FLOOR,
     LANES,
-    WARNING
+    WARNING,
+    CUE
 }

@@ -3,6 +3,7 @@ package com.stagecast.relay.clib.core;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -62,6 +63,11 @@ final class Speaking implements Stay, SpeakerEvents {
     @Override
     public void onFloor(long grant) {
         host.tell(Event.FLOOR, grant, "");
+    }
+
+    @Override
+    public void onCue(Cue cue, long atNs) {
+        host.ask(Service.TELL, Event.CUE.ordinal(), cue.ordinal(), atNs);
     }
 
     @Override

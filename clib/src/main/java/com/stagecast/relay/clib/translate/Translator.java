@@ -7,6 +7,7 @@ import com.stagecast.relay.clib.core.Role;
 import com.stagecast.relay.clib.core.Service;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import java.io.File;
@@ -138,6 +139,7 @@ public final class Translator {
                 + lines(checked, "STAGECAST_", ListenerState.values())
                 + lines(checked, "STAGECAST_CAUSE_", Cause.values())
                 + lines(checked, "STAGECAST_PRESENCE_", SpeakerState.values())
+                + lines(checked, "STAGECAST_CUE_", Cue.values())
                 + names("SC_STATE_NAMES", ListenerState.values())
                 + names("SC_CAUSE_NAMES", Cause.values());
     }
