@@ -25,7 +25,7 @@ export class Socket {
 
   accept(server: string, status: object = {}): this {
     this.onopen?.();
-    const clock = { asked: "0", heardMs: 0, sentMs: 0 };
+    const clock = { asked: String(performance.now()), heardMs: 0, sentMs: 0 };
     this.tell({ type: "status", server, machine: server, grant: 1, ready: true, ...clock, ...status });
     this.tell({ type: "beacon" });
     return this;
