@@ -38,7 +38,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
      */
     private static final int LEAD_IN_BLOCKS = 2;
 
-    private static final byte[] SILENCE = Talking.add(new byte[] {(byte) 0xf8, (byte) 0xff, (byte) 0xfe}, List.of());
+    private static final byte[] SILENCE = Talking.add(Encoder.silence(), List.of());
 
     private final Env env;
     private final Node self;

@@ -1,11 +1,10 @@
 package com.stagecast.relay.mixer;
 
+import com.stagecast.relay.player.sound.Concentus;
 import com.stagecast.relay.player.sound.Encoder;
-import com.stagecast.relay.protocol.wire.Frame;
 import io.github.jaredmdobson.concentus.OpusApplication;
 import io.github.jaredmdobson.concentus.OpusEncoder;
 import io.github.jaredmdobson.concentus.OpusException;
-import java.util.Arrays;
 import java.util.function.Function;
 
 /** Makes Opus packets of one sum of voices. */
@@ -31,7 +30,7 @@ final class Output {
             OpusEncoder opus = new OpusEncoder(48_000, 1, OpusApplication.OPUS_APPLICATION_RESTRICTED_LOWDELAY);
             opus.setBitrate(VOICE_BIT_RATE);
             opus.setComplexity(0);
-            return new Output(block -> encode(opus, block));
+            return new Output(Concentus.encodingBy(opus)::encode);
         } catch (OpusException e) {
             throw new IllegalStateException(e);
         }
@@ -40,14 +39,5 @@ final class Output {
     byte[] encode(float[] sum) {
         limiter.limit(sum, block);
         return encoder.apply(block);
-    }
-
-    private static byte[] encode(OpusEncoder opus, short[] block) {
-        byte[] packet = new byte[Frame.MAX_PAYLOAD_BYTES];
-        try {
-            return Arrays.copyOf(packet, opus.encode(block, 0, block.length, packet, 0, packet.length));
-        } catch (OpusException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

@@ -7,6 +7,8 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,5 +34,25 @@ class MixTest {
                 nowNs);
 
         assertThat(mix.next(grant, nowNs + Mix.BLOCK_NS) != null).isEqualTo(isMixed);
+    }
+
+    /** After 3 s, this noise overflows a sum in the encoder. */
+    @Test
+    void theMixGoesOnThroughAVoiceOfRandomBytesAtFullGain() {
+        Mix mix = new Mix();
+        mix.setVoices(List.of(new Cast.Voice(1, "ann", 20, false, 0), new Cast.Voice(2, "bo", 0, true, 0)));
+        Random random = new Random(7919);
+        int sounding = 0;
+        for (int i = 0; i < 300; i++) {
+            long nowNs = Timing.SECOND + i * Mix.BLOCK_NS;
+            byte[] packet = new byte[random.nextInt(100)];
+            random.nextBytes(packet);
+            boolean startsTake = random.nextInt(50) == 0;
+            mix.offer(1, new Frame(1, i + 1, startsTake, i * 20_000L, 20_000, nowNs, Lane.A, 1, packet), nowNs);
+            Mix.Block block = mix.next(1, nowNs);
+            sounding += block != null && block.packet().length > 20 ? 1 : 0;
+        }
+
+        assertThat(sounding).isGreaterThan(290);
     }
 }

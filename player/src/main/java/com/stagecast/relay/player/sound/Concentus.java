@@ -49,12 +49,18 @@ public final class Concentus implements Opus {
         opus.setUseInbandFEC(true);
         opus.setPacketLossPercent(expectedLossPercent);
         opus.setComplexity(complexity);
+        return encodingBy(opus);
+    }
+
+    /** Some loud sounds overflow the library's arithmetic, and it throws. Such a block is sent as 20 ms of silence. */
+    public static Encoding encodingBy(OpusEncoder opus) {
         byte[] packet = new byte[Frame.MAX_PAYLOAD_BYTES];
         return sound -> {
             try {
                 return Arrays.copyOf(packet, opus.encode(sound, 0, sound.length, packet, 0, packet.length));
-            } catch (OpusException e) {
-                throw new IllegalStateException(e);
+            } catch (OpusException | RuntimeException | AssertionError e) {
+                opus.resetState();
+                return Encoder.silence();
             }
         };
     }

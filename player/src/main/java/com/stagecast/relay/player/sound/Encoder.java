@@ -27,6 +27,10 @@ public final class Encoder {
         return new short[BLOCK];
     }
 
+    public static byte[] silence() {
+        return new byte[] {(byte) 0xf8, (byte) 0xff, (byte) 0xfe};
+    }
+
     /** When the block that was read just now was complete. Call it for every block, sent or not. */
     public long captureNs(long nowNs) {
         return clock.startOf(BLOCK, nowNs);
