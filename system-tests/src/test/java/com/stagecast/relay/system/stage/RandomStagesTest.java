@@ -3,6 +3,8 @@ package com.stagecast.relay.system.stage;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fleet;
@@ -68,6 +70,50 @@ class RandomStagesTest {
         assertThat(booth.heard.repeats()).isEmpty();
         assertThat(booth.heard.longestGapMs(booth.heard.pieces.getFirst().playedNs()))
                 .isLessThan(500);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theLastOfChangesThatOverlapDecidesWhoIsHeard(long seed) throws OpusException {
+        Booth booth = new Booth(seed);
+        Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+        for (int i = 0; i < TONES.length; i++) {
+            booth.new Caster(NAMES.get(i), TONES[i]);
+        }
+        booth.run(1000);
+        for (int round = 0; round < 6; round++) {
+            for (int i = 0; i < 3; i++) {
+                String speaker = NAMES.get(random.nextInt(NAMES.size()));
+                String id = round + "-" + i;
+                if (random.nextInt(4) == 0) {
+                    booth.cluster.call(id, new Write.GrantFloor(Booth.ROOM, speaker), _ -> {});
+                } else {
+                    booth.cluster.call(id, new Write.SetStage(Booth.ROOM, someVoices(random)), _ -> {});
+                }
+                booth.run(random.nextLong(30, 400));
+            }
+            List<StageVoice> voices = someVoices(random);
+            List<Integer> tones = voices.stream()
+                    .map(voice -> TONES[NAMES.indexOf(voice.participant())])
+                    .toList();
+
+            booth.stage(voices.toArray(StageVoice[]::new));
+            long answeredNs = booth.now();
+            booth.run(1500);
+
+            assertThat(booth.heard.since(answeredNs))
+                    .noneMatch(piece -> IntStream.of(TONES).anyMatch(hz -> !tones.contains(hz) && piece.has(hz)));
+            assertThat(booth.heard.hears(TONES)).isEqualTo(tones);
+        }
+        assertThat(booth.heard.repeats()).isEmpty();
+    }
+
+    private static List<StageVoice> someVoices(Random random) {
+        int chosen = 1 + random.nextInt(7);
+        return IntStream.range(0, NAMES.size())
+                .filter(i -> ((chosen >> i) & 1) == 1)
+                .mapToObj(i -> new StageVoice(NAMES.get(i)))
+                .toList();
     }
 
     private static void harm(SimCluster cluster, SimNode victim, Random random) {

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 /** What the leader decides about a call as it goes into the log, so that every member applies it alike. */
 public final class Decisions implements Proposer.Decider {
     /** Mixing them takes about one core of the slot's broker. */
-    public static final int MOST_STAGES_PER_SLOT = 16;
+    public static final int MOST_STAGES_PER_SLOT = 4;
 
     private final NodeContext context;
     private final Catalog catalog;
