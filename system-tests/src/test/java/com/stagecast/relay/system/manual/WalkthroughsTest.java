@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the shell blocks that a newcomer types first, in a folder that looks like a checkout. */
 @RealTime
 class WalkthroughsTest {
-    private static final int NODES = 7;
+    private static final int NODES = 9;
 
     /** The sample is so short that a listener which starts beside the speaker would miss a single copy. */
     private static final int COPIES_OF_THE_SAMPLE = 40;
