@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -27,6 +28,7 @@ class RehearsalTest {
     Path folder;
 
     @Test
+    @Timeout(600)
     void aShowIsHeardAndRecordedWhileServersComeAndGoAndAMixerAndARecorderDie() throws Exception {
         assumeTrue(System.getenv("FFMPEG") != null, "$FFMPEG names no ffmpeg");
 
