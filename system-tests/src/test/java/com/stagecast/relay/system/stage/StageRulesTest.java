@@ -70,7 +70,7 @@ class StageRulesTest {
                 new Write.EndRoom("room-1"),
                 new Write.RevokeFloor("room-2"),
                 new Write.GrantFloor("room-3", "bo"),
-                new Write.RemoveParticipant(Booth.ROOM, "ann"))) {
+                new Write.RemoveParticipant("after room-1", "ann"))) {
             String next = "after " + ending.room();
             cluster.ok(new Write.CreateRoom(next));
             assertThat(cluster.call(new Write.SetStage(next, ANN))).asString().contains("LIMIT_REACHED");
