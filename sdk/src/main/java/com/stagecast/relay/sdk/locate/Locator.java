@@ -35,6 +35,11 @@ public final class Locator {
     /** A round grows by one part in this many of the silence so far. */
     private static final int SLOWING = 50;
 
+    /** A silence that outlasts a rush is more likely the client's own link, so from then on rounds grow far more slowly. */
+    private static final long RUSH_NS = 3 * Timing.SECOND;
+
+    private static final int SLOWING_AFTER_RUSH = 100;
+
     /** Short enough to be in within a second of a link's return. */
     private static final long LONGEST_DOOR_ROUND_NS = 500 * Timing.MS;
 
@@ -337,13 +342,18 @@ public final class Locator {
         }
         long roundNs =
                 Math.max(Budgets.DOOR_ROUND_NS, SAME_DOOR_AFTER_NS / Math.max(doors.size(), learnedDoors.size()));
-        roundNs = Math.min(LONGEST_DOOR_ROUND_NS, roundNs + (nowNs - current.startedNs) / SLOWING);
+        roundNs = slowedNs(roundNs, nowNs - current.startedNs);
         dueNs = nowNs + Math.max(roundNs + Math.floorMod(current.nonce, roundNs / 4), leastRoundNs);
         if (isOverdue) {
             current.verdictNs = verdictNs(nowNs);
             hasFailed = true;
             events.onDelayed(null);
         }
+    }
+
+    private static long slowedNs(long roundNs, long silenceNs) {
+        long inRushNs = roundNs + Math.min(silenceNs, RUSH_NS) / SLOWING;
+        return Math.min(LONGEST_DOOR_ROUND_NS, Math.max(inRushNs, silenceNs / SLOWING_AFTER_RUSH));
     }
 
     /** Doors that earlier answers named take turns with the URL's, in case those are gone. */

@@ -190,6 +190,24 @@ class LocatorTest {
         assertAllFind("c0", 5 * SECOND);
     }
 
+    @Test
+    void outlastsABurstOfEightyLostQuestionsWithinTwentySeconds() {
+        clients.subList(1, clients.size()).clear();
+        questionsLost = 80;
+        assertAllFind("c0", 20 * SECOND);
+    }
+
+    @Test
+    void asksAtMostTwiceASecondAfterAMinutesSilence() {
+        answers.clear();
+        clients.forEach(Client::search);
+        world.runFor(60 * SECOND);
+        questions = 0;
+        world.runFor(10 * SECOND);
+
+        assertThat(questions).isBetween(15 * clients.size(), 20 * clients.size());
+    }
+
     private void giveEightyDoorsOfWhichTheFirstHalfIsDead() {
         List<Address> url =
                 IntStream.range(0, 80).mapToObj(i -> Address.ipv4(50, 1 + i)).toList();
