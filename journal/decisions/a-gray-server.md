@@ -60,8 +60,24 @@ A server with a quarter of its CPU already lost its listeners without a missed f
 - Slow pongs from one server had a listener ration its requests to a healthy standby too, and miss 5 to 10 frames. It now pings the standby, whose prompt answer ends the ration.
 - A server that shed in a calm network could turn gray, although it was making room for its neighbour. Only a delay now makes a server gray.
 - When every server's audio stalls for 80 ms and the reports of it are held up for 200, some seeds still thin. To a server that looks just like the start of an overload, and waiting longer costs gaps in a real one.
-  The test had passed by luck. It now stalls the audio for 55 ms, which is under the 60 that count as a queue, and fails without the rule.
+  The test had passed by luck. It is kept as a known issue. A second case stalls the audio for 55 ms, which is under the 60 that count as a queue, and fails without the rule.
 - `network-overload` has failed 0, 2, 2 and 1 of 50 seeds at four commits since, with gaps of up to 599 ms. Before this work it failed none in one such run, so we may have made it slightly worse.
+
+## Several slow servers
+
+We looked for a cascade with 280 simulated listeners on four servers, one seed each. A slow link carries 40% of its server's datagrams behind a queue of 1 s, for 12 s.
+Each entry is the worst listener's missed frames, and then the worst gap.
+
+| Slow servers | With this entry's rules switched off in the servers | With them |
+|---|---|---|
+| Two | 34, 473 ms | 31, 340 ms |
+| Two, with 100 seats a server | not run | 93, 900 ms |
+| Three | 443, 8.2 s | 490, 8.2 s |
+| One, and the other links have 20% to spare | 201, 3.6 s | the same: no server turned gray |
+| Two, with such links and 100 seats a server | 453, 8.9 s | the same: no server turned gray |
+| Each in turn for 1.5 s, with 100 seats a server | 233, 1.3 s | 196, 1.5 s |
+
+Six seconds after the links recovered, nobody missed a frame, and the room's count was right. The long gaps were not traced.
 
 ## On real machines
 

@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.Bottleneck;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,9 +82,19 @@ class GrayServerTest {
     }
 
     @Test
+    @KnownIssue("frames missed")
     void slowRequestsAfterAShortStallThinNothing() {
+        assertSlowRequestsCostNoFrameAfterStallsOf(80);
+    }
+
+    @Test
+    void slowRequestsThinNothingWhileTheAudioIsHardlyHeldUp() {
+        assertSlowRequestsCostNoFrameAfterStallsOf(55);
+    }
+
+    private void assertSlowRequestsCostNoFrameAfterStallsOf(int stallMs) {
         for (int i = 0; i < 3; i++) {
-            long endNs = show.world.nowNs() + 55 * MS;
+            long endNs = show.world.nowNs() + stallMs * MS;
             show.accessNs = (from, _) ->
                     show.byAddress.containsKey(from) ? 200 * MS : Math.max(25 * MS, endNs - show.world.nowNs());
             show.run(150);
@@ -91,7 +102,7 @@ class GrayServerTest {
         show.accessNs = (from, _) -> show.byAddress.containsKey(from) ? 0 : 25 * MS;
         show.run(5000);
 
-        assertThat(show.mostMissed()).isZero();
+        assertThat(show.mostMissed()).as("frames missed").isZero();
     }
 
     @Test
