@@ -41,6 +41,7 @@ class AdmissionQueueTest {
                 .isNotEmpty()
                 .allMatch(visitor -> visitor.awayNs >= 250 * MS);
         assertThat(visitors).allMatch(visitor -> visitor.wasServed() || visitor.awayNs > 0);
+        assertThat(visitors).filteredOn(Visitor::wasServed).allMatch(visitor -> visitor.waitedNs < 3100 * MS);
     }
 
     @Test

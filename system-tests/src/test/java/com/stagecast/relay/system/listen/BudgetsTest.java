@@ -8,6 +8,7 @@ import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.sdk.locate.Locator;
+import com.stagecast.relay.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The waits of each slowest way, one after another, fit its limit. */
@@ -34,6 +35,17 @@ class BudgetsTest {
         long rttNs = 50 * MS;
 
         assertThat(DEAD_DOOR_NS + Locator.shortWaitNs(rttNs) + joinPastADeadCellNs(rttNs))
+                .isLessThan(2 * SECOND);
+    }
+
+    @Test
+    @KnownIssue("the join's time")
+    void aNearListenerJoinsInTwoSecondsPastADeadDoorCellAndServerAndThroughAFullQueue() {
+        long rttNs = 50 * MS;
+        long restOfQueueNs = AdmissionQueue.LONGEST_WAIT_NS - SECOND;
+
+        assertThat(DEAD_DOOR_NS + Locator.shortWaitNs(rttNs) + joinPastADeadCellNs(rttNs) + restOfQueueNs)
+                .as("the join's time")
                 .isLessThan(2 * SECOND);
     }
 
