@@ -39,6 +39,8 @@ The busiest bridge's thread was 19% busy, and 50% at its peak, so more threads f
 
 The runs at 8,000 and 20,000 had `--talking 6000`, so the last is not like for like with those at 21,000. At 15,000 and 21,000, the whole machine was busy: 29 of 32 cores, of which 7,200 rooms' speakers and brokers took 15.
 The starved run at 5,000 printed `wrong=2771`, and its reasons were not kept. In a starved run elsewhere, those that were read all said that a holder never got to speak. All other runs had `wrong=0`.
+Such holders are now counted apart, as `silent_holders`. In two later runs with 500 talking rooms, every process was stopped for half of the time, in random spells of about 0.2 s.
+Only 3 or 4 hand-offs finished each second. No answer was wrong, none of 292,000 checked frames was fenced, and every holder spoke in the end.
 
 `--rooms 5000 --talking 5000 --rate 200 --broker-cpus 31` put the ten brokers of the small rooms on one core, in build 2. They admitted 34% of the frames.
 The final lost no frame. Its joins took 14 ms at the median and 114 at most. Its grants took 500 ms at the median, but the slowest took 1,944 ms, for a cause that was not found.

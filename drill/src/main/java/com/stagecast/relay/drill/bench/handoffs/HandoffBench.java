@@ -175,7 +175,7 @@ public final class HandoffBench {
                         > before.entriesByMember().get(member))
                 .count();
         long p99Ms = ofRest.tookMs.getValueAtPercentile(99);
-        boolean held = findings.wrong() + ofFinal.missed() + ofRest.missed() == 0
+        boolean held = findings.wrong() + findings.silentHolders() + ofFinal.missed() + ofRest.missed() == 0
                 && p99Ms < P99_LIMIT_MS
                 && leaders == 1
                 && framesPerS >= LEAST_FRAMES_ADMITTED * workload.framesPerSecond();
@@ -184,7 +184,7 @@ public final class HandoffBench {
                 "final_p50_ms=%d final_max_ms=%d final_missed=%d frames_admitted_per_s=%.0f frames_checked=%d"
                         + " registry_cores=%.2f broker_cores=%.2f%n"
                         + "rooms=%d talking=%d offered_per_s=%d held=%s completed_per_s=%d p50_ms=%d p99_ms=%d max_ms=%d"
-                        + " refused=%d failed=%d unsent=%d wrong=%d leaders=%d%n",
+                        + " refused=%d failed=%d unsent=%d silent_holders=%d wrong=%d leaders=%d%n",
                 ofFinal.tookMs.getValueAtPercentile(50),
                 ofFinal.tookMs.getMaxValue(),
                 ofFinal.missed(),
@@ -203,6 +203,7 @@ public final class HandoffBench {
                 ofRest.refused,
                 ofRest.failed,
                 ofRest.unsent,
+                findings.silentHolders(),
                 findings.wrong(),
                 leaders);
     }

@@ -57,7 +57,7 @@ final class Turns {
         if (!asAnswered && !(inDoubt && listed != null && isNext(listed))) {
             findings.onWrong(room.name() + " was last answered grant " + grant + ", but is listed with " + listed);
         } else if (!isReady()) {
-            findings.onWrong(room.name() + "'s holder never got to speak under grant " + grant);
+            findings.onSilentHolder();
         }
     }
 
