@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +63,11 @@ final class TortureProcess {
     String ask(String question) {
         tell(question);
         try {
-            return Objects.requireNonNull(answers.poll(1, TimeUnit.MINUTES), "no answer to " + question);
+            String answer = answers.poll(1, TimeUnit.MINUTES);
+            if (answer == null) {
+                throw new AssertionError("no answer to " + question + " from " + process);
+            }
+            return answer;
         } catch (InterruptedException e) {
             throw new IllegalStateException(e);
         }
