@@ -148,6 +148,18 @@ class CuedHandoffTest {
     }
 
     @Test
+    void aPlainGrantToTheCuedSuccessorTakesEffectAtOnce() {
+        Stage stage = new Stage(3, 1);
+        cue(stage, "bob", 5000);
+
+        assertThat(stage.grant("bob")).isLessThan(700 * MS);
+        stage.world.runFor(200 * MS);
+        assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
+        assertThat(cuesOf(stage, "bob")).containsExactly(Cue.GAINS_FLOOR, Cue.NONE);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    @Test
     void aRevocationCutsAtOnceAndWithdrawsTheCue() {
         Stage stage = new Stage(3, 1);
         cue(stage, "bob", 900);

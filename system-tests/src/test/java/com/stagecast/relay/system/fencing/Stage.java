@@ -57,6 +57,7 @@ final class Stage {
     final SimCluster cluster;
     final World world;
     final List<Cued> cues = new ArrayList<>();
+    final List<Told> told = new ArrayList<>();
     final List<Played> played = new ArrayList<>();
 
     private final Map<Address, String> clientNames = new HashMap<>();
@@ -86,6 +87,8 @@ final class Stage {
     }
 
     record Cued(String speaker, Cue cue, long forNs) {}
+
+    record Told(long atNs, String speaker, long grant) {}
 
     record Played(long atNs, String listener, String speaker, Frame frame) {}
 
@@ -134,6 +137,11 @@ final class Stage {
                 process,
                 process.run(new SpeakerMachine(
                         process, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {
+                            @Override
+                            public void onFloor(long grant) {
+                                told.add(new Told(world.nowNs(), name, grant));
+                            }
+
                             @Override
                             public void onCue(Cue cue, long atNs) {
                                 cues.add(new Cued(name, cue, world.nowNs() + atNs - process.nowNs()));

@@ -166,10 +166,17 @@ public final class RoomRules {
         assignedAt.defaultReturnValue(catalog.version());
     }
 
-    /** The empty speaker frees the floor. */
+    /** The empty speaker frees the floor. A cued successor keeps its grant, and need not wait for the cue. */
     Room setFloor(String name, String speaker, long expectedGrant, boolean announced, long atMs) {
         Room room = require(name, expectedGrant);
-        return room.floor().speaker().equals(speaker) ? room : moveFloor(room, speaker, announced, atMs);
+        if (!room.floor().speaker().equals(speaker)) {
+            return moveFloor(room, speaker, announced, atMs);
+        }
+        if (room.notice().isCued() && !room.notice().isScheduled()) {
+            room = room.with(room.notice().cuedAt(0));
+            feed.publish(room);
+        }
+        return room;
     }
 
     /** Even a free floor goes under notice, which is what holds the successor back. */
