@@ -67,3 +67,20 @@ Traces of single rooms show three causes.
 
 By arithmetic, mending the first two would have left about 740 ms when a broker is lost, and the second would make fencing depend on the registry's wall clock. Nothing was built.
 These runs came before successors were told of their turn a round trip early, which shortens the third. With that, the run of 250 rooms gave 671 ms.
+
+### Asking for the holdover earlier
+
+These are later runs of the same scenario, cut to 251 rooms with 60 clubs in each region, with one seed. They give the silence between two speakers over all listeners, in ms.
+
+| Change | Faults | Median | p99 | Worst | Rooms over 500 |
+|---|---|---|---|---|---|
+| None | none | 184 | 511 | 595 | 4 |
+| **The holdover is asked for a round trip earlier** | none | 252 | 379 | 652 | 2 |
+| None | the scenario's | 236 | 593 | 648 | 11 |
+| **The earlier holdover** | the scenario's | 262 | 482 | 598 | 5 |
+| A first deadline of at least two round trips to the registry, up to 400 ms | the scenario's | | | 768 | 4 |
+| Both | the scenario's | 277 | 476 | 535 | |
+
+The earlier holdover was kept. Without it, a slow registry cost 220 ms of silence between far brokers, and an answer that came too late to help still held the successor back. With regions 40 to 150 ms apart, the worst silence stayed at 217 ms.
+The worst cases without faults have a holder who pauses as the brokers promise, and so gets a short deadline.
+The later first deadline was left out. It still misses 500 ms, and it is not free: the countdown's trip comes on top of it, and a broker cannot tell a pause from a holder who has stopped.

@@ -150,7 +150,8 @@ public abstract class RoomService extends Service {
 
     private void onStatus(PlayerStatus next) {
         // Android drops a notification's updates if they come too fast, so it gets only those that show.
-        boolean shows = next.isStopped() != status.isStopped() || !next.speakerName().equals(status.speakerName());
+        boolean shows =
+                next.isStopped() != status.isStopped() || !next.speakerName().equals(status.speakerName());
         status = next;
         Notification notification = show();
         if (next.phase() == Phase.ENDED) {

@@ -26,6 +26,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class Airtime {
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** A holdover delays the successor, so none is asked for until a promise is nearly as old as a frame's life. */
+    /** A holdover delays the successor, so it is timed to arrive when a promise is nearly as old as a frame's life. */
     private static final long HOLDOVER_LEAD_NS = 100 * Timing.MS;
 
     private final Env env;
@@ -207,24 +208,24 @@ final class Airtime {
         return turnsOf(room).stream().anyMatch(turn -> turn.mayHoldOver);
     }
 
-    /** Names each room whose holder is talking, and is about to be cut off with no successor due. */
-    void forEachOverdue(Consumer<Room> action) {
+    /** Names each room whose holder is talking, and would soon after the given round trip be cut off with no successor due. */
+    void forEachOverdue(ToLongFunction<Room> roundTripNs, Consumer<Room> action) {
         long now = env.nowNs();
         byRoom.forEach((id, turns) -> {
             Room room = catalog.room(id);
             if (room != null
                     && !room.notice().isScheduled()
-                    && turns.stream().anyMatch(turn -> isOverdue(turn, room, now))) {
+                    && turns.stream().anyMatch(turn -> isOverdue(turn, room, roundTripNs, now))) {
                 action.accept(room);
             }
         });
     }
 
-    private static boolean isOverdue(Turn turn, Room room, long now) {
+    private static boolean isOverdue(Turn turn, Room room, ToLongFunction<Room> roundTripNs, long now) {
         return turn.mayHoldOver
                 && turn.fence == room.notice().fence()
                 && now - turn.offeredNs < HOLDOVER_LEAD_NS
-                && now - turn.promisedNs >= Timing.MAX_AGE_NS - HOLDOVER_LEAD_NS
+                && now + roundTripNs.applyAsLong(room) - turn.promisedNs >= Timing.MAX_AGE_NS - HOLDOVER_LEAD_NS
                 && turn.deadlineNs < now + Timing.MAX_AGE_NS;
     }
 

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a holder on the air past the promised deadline, while the registry has yet to commit the hand-off's wait. The successor
@@ -42,7 +43,7 @@ final class Holdover {
         long now = env.nowNs();
         if (now >= askAtNs) {
             askAtNs = now + ASK_INTERVAL_NS;
-            airtime.forEachOverdue(this::ask);
+            airtime.forEachOverdue(this::roundTripNs, this::ask);
         }
     }
 
@@ -61,9 +62,18 @@ final class Holdover {
         }
     }
 
-    private void ask(Room room) {
+    private long roundTripNs(Room room) {
+        Link link = linkToTwin(room);
+        return link == null ? 0 : link.clock().rttNs();
+    }
+
+    private @Nullable Link linkToTwin(Room room) {
         Node twin = mesh.catalog().broker(room, self.lane().other());
-        Link link = twin == null ? null : mesh.link(twin.name(), Role.BROKER);
+        return twin == null ? null : mesh.link(twin.name(), Role.BROKER);
+    }
+
+    private void ask(Room room) {
+        Link link = linkToTwin(room);
         if (link != null && carries(room.id(), room.notice().fence())) {
             link.send(new FenceMessage.HoldoverRequest(room.id(), room.notice().fence(), env.nowNs()).write(out));
         }

@@ -69,6 +69,19 @@ class HoldoverTest {
         assertThat(stage.fencedFrames()).isEmpty();
     }
 
+    @Test
+    void brokersThatAreFarApartAskInTimeToKeepTheHolderOnAir() {
+        Stage stage = new Stage(3, 1);
+        Harm apart = (from, to, _) -> from.startsWith("broker") && to.startsWith("broker") ? 110 * MS : 0;
+        stage.harm(apart);
+        stage.world.runFor(10 * SECOND);
+        grantUpToThePromises(stage, apart);
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.turns("cell-1")).containsExactly("ann");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(60 * MS);
+    }
+
     /** The broker that is left cannot tell whether the other has started the successor. */
     @Test
     @KnownIssue("with neither the registry nor the other broker")
@@ -84,8 +97,12 @@ class HoldoverTest {
                 .isLessThan(500 * MS);
     }
 
-    /** The registry gets the promises and commits the wait, but nobody hears of that. */
     private static List<Answer<RoomInfo>> grantUpToThePromises(Stage stage) {
+        return grantUpToThePromises(stage, Harm.NONE);
+    }
+
+    /** The registry gets the promises and commits the wait, but nobody hears of that. */
+    private static List<Answer<RoomInfo>> grantUpToThePromises(Stage stage, Harm besides) {
         boolean[] scheduled = {false};
         stage.harm((from, to, bytes) -> {
             scheduled[0] |= stage.cluster.nodes(Role.REGISTRY).stream()
@@ -94,7 +111,9 @@ class HoldoverTest {
                             .room(Stage.ROOM)
                             .notice()
                             .isScheduled());
-            return scheduled[0] ? REGISTRY_UNHEARD.delayNs(from, to, bytes) : 0;
+            return scheduled[0] && REGISTRY_UNHEARD.delayNs(from, to, bytes) == Harm.LOST
+                    ? Harm.LOST
+                    : besides.delayNs(from, to, bytes);
         });
         return stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
     }

@@ -80,7 +80,8 @@ class RandomCuesTest {
         return switch (random.nextInt(6)) {
             case 0 -> new Write.RevokeFloor(ROOM);
             case 1, 2 -> new Write.GrantFloor(ROOM, any(SPEAKERS));
-            case 3 -> new Write.GrantFloor(ROOM, any(SPEAKERS), Write.ANY_GRANT, 1 + random.nextLong(Notice.MAX_CUE_MS));
+            case 3 ->
+                new Write.GrantFloor(ROOM, any(SPEAKERS), Write.ANY_GRANT, 1 + random.nextLong(Notice.MAX_CUE_MS));
             default -> new Write.GrantFloor(ROOM, any(SPEAKERS), Write.ANY_GRANT, 1 + random.nextLong(1500));
         };
     }
