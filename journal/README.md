@@ -25,6 +25,10 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Main rooms get the spares](decisions/main-slots.md)
 - [The catalog for a million rooms](decisions/catalog-for-a-million-rooms.md)
 - [The player](decisions/the-player.md)
+- [The Android library](decisions/the-android-library.md)
+- [A C library by translation](decisions/a-c-library-by-translation.md)
+- [The C library uses libopus](decisions/the-c-library-uses-libopus.md)
+- [The player waits less](decisions/the-player-waits-less.md)
 
 ## The floor and the records
 
@@ -48,6 +52,11 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A base says when its source began](decisions/bases-carry-their-birth.md)
 - [Barriers and calls wait in queues](decisions/barrier-queues.md)
 - [The registry refuses overload in one line](decisions/registry-overload.md)
+- [A cued hand-off](decisions/cued-hand-off.md)
+- [Cheaper hand-offs, and refusals that cost the leader nothing](decisions/cheaper-hand-offs.md)
+- [Mixing several voices before the floor](decisions/mixing-before-the-floor.md)
+- [Two recorders whose copies meet in the store](decisions/recording.md)
+- [Timeouts, caps and totals from one feed of changed counts](decisions/rooms-that-clean-up.md)
 
 ## Finding and keeping a server
 
@@ -73,6 +82,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Racing the probes, and a door that makes an offer](decisions/racing-probes.md)
 - [Doors that know regions and dead cells](decisions/doors-know-regions.md)
 - [Can a listener do with fewer failover mechanisms?](decisions/fewer-failovers.md)
+- [One slow host among many](decisions/a-gray-server.md)
+- [Nobody rests while a server idles](decisions/work-conserving-admission.md)
 
 ## Speed
 
@@ -118,6 +129,10 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Refuse layouts that cannot keep the promises](decisions/refuse-small-layouts.md)
 - [Removed means distrusted](decisions/deny-list.md)
 - [Brokers hand retired token keys back to the registry](decisions/brokers-hand-back-retired-keys.md)
+- [A joined server's identity lasts while the catalog lists it](decisions/joined-servers.md)
+- [SIGTERM drains a voice server without the registry](decisions/drain-on-sigterm.md)
+- [DNS names are recorded, and a missing hairpin is emulated](decisions/names-and-hairpins.md)
+- [Quality by survey](decisions/quality-by-survey.md)
 
 ## Testing it
 
@@ -129,6 +144,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [An access network for a million simulated listeners](decisions/trunks.md)
 - [A quick test loop](decisions/quick-test-loop.md)
 - [A crowd whose audio is dropped](decisions/a-deaf-crowd.md)
+- [Simulated listeners on a core that is stolen](decisions/listeners-on-a-stolen-core.md)
+- [A large simulation runs on islands](decisions/simulation-on-islands.md)
 
 ## Measurements
 
@@ -156,6 +173,11 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The player beside Chromium](measurements/the-player-beside-chromium.md)
 - [What the fixes of 0.4.0 cost in speed](measurements/what-the-root-fixes-cost.md)
 - [Why runs of a full cell are void](measurements/why-full-cells-are-void.md)
+- [A whole show, and how many stages a broker can mix](measurements/a-whole-show.md)
+- [Finals night and hand-offs, by thread](measurements/finals-night.md)
+- [Servers that join and leave together](measurements/fleet.md)
+- [How far a voice server's core is from the roofline](measurements/how-far-the-roofline-is.md)
+- [What recording and the timers of empty rooms cost](measurements/recording-and-empty-rooms.md)
 
 ## Bugs
 

@@ -169,6 +169,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A hub that stood still passed for a silent speaker](listening/stalled-hub-passes-for-silence.md)
 - [In a cell that was being left, listeners redialled a standby without a pause](listening/standby-redial-storm.md)
 - [Wrong wall clocks, and the dating of frames](listening/wrong-wall-clocks.md)
+- [A burst of loss outlasted a join](listening/join-outlasted-by-a-burst.md)
 
 ## Operations
 
@@ -199,6 +200,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [While a cell's directory was down, its last fed bridge could be removed](operations/unfed-bridge-counts.md)
 - [The unit allowed fewer descriptors than the node allows connections](operations/unit-has-too-few-descriptors.md)
 - [Two `up` at once left nodes that `down` could not find](operations/up-twice-orphans-nodes.md)
+- [The first recorder cut some frames, and kept some time twice](operations/recordings-cut-or-doubled.md)
 
 ## The room page and the console
 
@@ -300,6 +302,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [RTP twins that had waited for the floor played packets twice](speakers/waiting-twins-count-apart.md)
 - [A repeated DTLS flight stopped ffmpeg's audio](speakers/whip-repeat-stops-ffmpeg.md)
 - [A WHIP encoder that kept restarting evicted a waiting RTP registration](speakers/whip-restarts-evict-rtp.md)
+- [A sound that ends a broker](speakers/a-sound-that-ends-a-broker.md)
 
 ## Raft and storage
 
@@ -337,3 +340,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The drill's judge reported an assignment lost that the directory had](testing/judge-takes-unlisted-for-lost.md)
 - [A test could wait for ever, and the build with it](testing/test-waits-for-ever.md)
 - [Two tests of joins passed by their seeds' luck](testing/two-tests-of-luck.md)
+- [The torture test copied a member that was still running](testing/copy-of-a-running-member.md)
