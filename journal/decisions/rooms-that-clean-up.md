@@ -28,3 +28,13 @@ None of the losing options was built.
 | Exact in each cell, and the registry tells the cells the sum | only in one cell | Chosen. A user who needs it exact names one cell |
 
 With the sum sent once a second, the cap would have failed the plainest use: a client that one cell refuses goes straight to the next, which has not heard yet. So changes of capped rooms are sent at once, at most every 50 ms.
+
+### A sudden crowd
+
+That still let a crowd fill every cell: 120 got into a room for 40 in three cells. Now a cell takes every other to have grown as much as it has itself since the registry's word before last, so it fills only its share of the free seats.
+The same crowd stays within 42, also if the registry dies as it comes. The bound is from tests, and is not proved. The cost is that a party of 8 takes 3 s to fill a room for 8 in two cells.
+Fixing each cell's share when its burst begins would let them in sooner, but on paper, shares of different ages can add up to a quarter over the cap.
+
+## A crowd of speakers
+
+The registry puts at most 512 speakers on record with each roll call. When 4,000 connected 1.5 s before their rooms' timeouts, 289 rooms were ended under them. So the leader now goes by what the brokers have told it, as well as by the records.

@@ -1,5 +1,10 @@
 package com.stagecast.relay.control.cell;
 
+import java.util.Objects;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.control.counts.CountCopy;
 import com.stagecast.relay.control.counts.CountMessage;
 import com.stagecast.relay.control.seating.CellSeats;
@@ -8,17 +13,28 @@ import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 
-/** Keeps rooms within their {@code max_listeners}. This cell's count is exact, and the registry says, a moment later, what all cells have. */
+/**
+ * Keeps rooms within their {@code max_listeners}. This cell's count is exact, and the registry says, a moment later, what all cells have.
+ * Until it has, every cell is taken to have grown as much as this one, so each fills only its share of the free seats.
+ */
 final class Caps {
+    /** Within this, a newcomer's count has reached the registry and the other cells. */
+    private static final long SETTLES_NS = 500 * Timing.MS;
+
     private final Mesh mesh;
     private final CellSeats table;
     private final CountCopy inAllCells;
+    /** The lowest count that each room's newcomers have found here in this period. A period ends only with a word from the registry. */
+    private Long2IntMap lowest = new Long2IntOpenHashMap();
+
+    private Long2IntMap lowestInLastPeriod = new Long2IntOpenHashMap();
+    private long periodBegunNs;
     private boolean knowsAllSeats;
 
     Caps(Mesh mesh, CellSeats table, long nowNs) {
         this.mesh = mesh;
         this.table = table;
-        inAllCells = new CountCopy(mesh.catalog(), nowNs, (_, _) -> {});
+        inAllCells = CountCopy.lasting(mesh.catalog(), nowNs);
     }
 
     /** Whoever has a seat here keeps it. One who comes with a receipt may be counted in the cell that they have just left. */
@@ -32,8 +48,21 @@ final class Caps {
                 || table.listed(report.seat()) != null) {
             return false;
         }
-        return table.listedCount(room) >= cap
-                || (!report.rejoins() && (!knowsAllSeats || inAllCells.listeners(room) >= cap));
+        return table.listedCount(room) >= cap || (!report.rejoins() && (!knowsAllSeats || !takeShare(room, cap)));
+    }
+
+    private boolean takeShare(long id, int cap) {
+        int here = table.listedCount(id);
+        int low = Math.min(here, lowest.getOrDefault(id, here));
+        int settled = Math.min(low, lowestInLastPeriod.getOrDefault(id, here));
+        List<String> named = Objects.requireNonNull(mesh.catalog().room(id)).cells();
+        long cells = named.isEmpty() ? mesh.catalog().cells().size() : named.size();
+        long unheard = cells == 1 ? 0 : cells * (here - settled);
+        if (Math.max(settled, inAllCells.listeners(id)) + unheard >= cap) {
+            return false;
+        }
+        lowest.put(id, low);
+        return true;
     }
 
     /** 0 if it has none. */
@@ -51,6 +80,14 @@ final class Caps {
     }
 
     long onTick(long nowNs) {
+        if (inAllCells.freshNs() >= periodBegunNs + SETTLES_NS) {
+            periodBegunNs = nowNs;
+            lowestInLastPeriod = lowest;
+            lowest = new Long2IntOpenHashMap();
+        }
+        if (!lowest.isEmpty() || !lowestInLastPeriod.isEmpty()) {
+            inAllCells.askAt(periodBegunNs + SETTLES_NS);
+        }
         return inAllCells.onTick(nowNs, () -> mesh.links(Role.REGISTRY), true, false);
     }
 }

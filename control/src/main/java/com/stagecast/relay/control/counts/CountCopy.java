@@ -31,6 +31,7 @@ public final class CountCopy {
     private long askAtNs;
     private long freshNs;
     private long confirmedNs;
+    private boolean lapses = true;
     private boolean hasLapsed;
 
     public interface Watcher {
@@ -42,6 +43,23 @@ public final class CountCopy {
         this.catalog = catalog;
         this.watcher = watcher;
         freshNs = nowNs;
+    }
+
+    /** One that never lapses, but keeps the last counts that it heard. */
+    public static CountCopy lasting(Catalog catalog, long nowNs) {
+        CountCopy copy = new CountCopy(catalog, nowNs, (_, _) -> {});
+        copy.lapses = false;
+        return copy;
+    }
+
+    /** It has every change that the source had at this time. */
+    public long freshNs() {
+        return freshNs;
+    }
+
+    /** Brings the next question forward, unless one has been asked since that time. */
+    public void askAt(long atNs) {
+        askAtNs = askedNs < atNs ? Math.min(askAtNs, atNs) : askAtNs;
     }
 
     public int listeners(long room) {
@@ -60,7 +78,7 @@ public final class CountCopy {
     /** Asks all who may be the source, if that is due, and returns when to call again. */
     public long onTick(long nowNs, Supplier<List<Link>> sources, boolean stands, boolean confirms) {
         if (nowNs >= askAtNs) {
-            if (!hasLapsed && nowNs - freshNs >= LAPSES_AFTER_NS) {
+            if (lapses && !hasLapsed && nowNs - freshNs >= LAPSES_AFTER_NS) {
                 hasLapsed = true;
                 startOver(0, 0);
                 dropInherited();

@@ -1,5 +1,10 @@
 package com.stagecast.relay.system.cells;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,13 +56,7 @@ class RoomLimitsTest {
     @Test
     void aConnectedSpeakerKeepsARoomOpen() {
         create(5, 0);
-        SimProcess desk = cluster.client();
-        desk.run(new SpeakerMachine(
-                desk,
-                cluster.relay(),
-                cluster.token("ann", LOUNGE, Claims.Access.SPEAKER),
-                SpeakerOptions.DEFAULT,
-                new SpeakerEvents() {}));
+        SimProcess desk = connectAnn(LOUNGE);
         show.runFor(20 * SECOND);
         desk.kill();
         show.runFor(2 * SECOND);
@@ -189,6 +188,57 @@ class RoomLimitsTest {
         assertThat(seated(fans)).isEqualTo(fans.subList(0, 5));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 40, false", "3, 40, false", "3, 5, false", "3, 40, true"})
+    void aCrowdThatReachesAllCellsAtOnceExceedsTheCapByLessThanOneForEachCell(int cells, int cap, boolean registryDies) {
+        Show wide = new Show(Scale.of(cells, 2, 400), cap);
+        wide.cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, cap));
+        List<Show.Fan> crowd = new ArrayList<>(wide.join(cap / 4, LOUNGE, "cell-1"));
+        wide.runFor(3 * SECOND);
+        if (registryDies) {
+            wide.nodes(Role.REGISTRY, "").forEach(wide.cluster.fleet()::kill);
+        }
+        for (int cell = 1; cell <= cells; cell++) {
+            crowd.addAll(wide.join(cap, LOUNGE, "cell-" + cell));
+        }
+        wide.runFor(20 * SECOND);
+        assertThat(seated(crowd).size()).isBetween(registryDies ? cap / 2 : cap, cap + cells - 1);
+
+        wide.nodes(Role.REGISTRY, "").forEach(wide.cluster.fleet()::start);
+        wide.runFor(20 * SECOND);
+
+        assertThat(seated(crowd).size()).isBetween(cap, cap + cells - 1);
+    }
+
+    @Test
+    void aPartyThatFillsItsRoomAtOnceAllGetsIn() {
+        create(0, 8);
+        show.runFor(SECOND);
+        List<Show.Fan> party = show.join(8, LOUNGE, "cell-1");
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(party)).isEqualTo(party);
+    }
+
+    @Test
+    void noRoomEndsWhileItsHolderWaitsInACrowdOfSpeakersToBePutOnRecord() {
+        SimNode member = cluster.node(registryLeader().name());
+        List<String> rooms = IntStream.range(0, 4000).mapToObj(i -> "room-" + i).toList();
+        long dueNs = cluster.world().nowNs() + 10 * SECOND;
+        for (boolean grants : List.of(false, true)) {
+            dueNs = cluster.world().nowNs() + 10 * SECOND;
+            for (String room : rooms) {
+                show.send(member, grants + room, grants ? new Write.GrantFloor(room, "ann") : new Write.CreateRoom(room).withLimits(10, 0));
+                show.runFor(MS / 5);
+            }
+        }
+        show.runFor(dueNs - 1500 * MS - cluster.world().nowNs());
+        rooms.reversed().forEach(this::connectAnn);
+        show.runFor(8 * SECOND);
+
+        assertThat(rooms.stream().filter(room -> member.machine(Registry.class).catalog().room(room) == null).count()).isZero();
+    }
+
     @Test
     void aLimitOutOfRangeIsRefusedByName() {
         assertThat(cluster.call(new Write.CreateRoom(LOUNGE).withLimits(-1, 0)))
@@ -212,6 +262,17 @@ class RoomLimitsTest {
         assertThat(cluster.ok(new Read.ListRooms("room", 1000)).rooms())
                 .hasSize(200)
                 .allMatch(room -> Integer.parseInt(room.name().substring(5)) % 3 == 0);
+    }
+
+    private SimProcess connectAnn(String room) {
+        SimProcess desk = cluster.client();
+        desk.run(new SpeakerMachine(
+                desk,
+                cluster.relay(),
+                cluster.token("ann", room, Claims.Access.SPEAKER),
+                SpeakerOptions.DEFAULT,
+                new SpeakerEvents() {}));
+        return desk;
     }
 
     private void create(int emptyTimeoutS, int maxListeners) {

@@ -107,7 +107,7 @@ public final class EmptyRooms {
             return false;
         }
         long atNs = Math.max(ownDueNs, seenSinceNs + timeoutNs(room));
-        boolean ends = atNs <= provenNs && speakers.oversees(room);
+        boolean ends = atNs <= provenNs && speakers.isSureOfNoneIn(room);
         if (ends) {
             proposer.propose(new Command.EndEmpty(room.id(), clock.nowMs(), turnout.totalsOf(room, true)));
         }

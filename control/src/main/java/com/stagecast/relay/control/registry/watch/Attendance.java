@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.watch;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
@@ -48,6 +49,9 @@ public final class Attendance {
 
     /** Those that each call looks at: all but the speakers who are on record, and connected straight to two brokers. */
     private final Map<Speaker, Sighting> watched = new LinkedHashMap<>();
+
+    /** How many sightings each room has, less those of a stage's mixers. */
+    private final Long2IntOpenHashMap sightedByRoom = new Long2IntOpenHashMap();
 
     private Speaker sweptTo = ConnectedSpeakers.BEFORE_ALL;
 
@@ -154,6 +158,11 @@ public final class Attendance {
         return !witnesses.apply(room).isEmpty();
     }
 
+    /** Whether the brokers have named no speaker of the room. The records can be many seconds behind them, when a crowd connects. */
+    public boolean isSureOfNoneIn(Room room) {
+        return oversees(room) && !sightedByRoom.containsKey(room.id()) && sightings.size() < ConnectedSpeakers.MAX;
+    }
+
     /** A stage whose mixer is connected is as good as the best of its voices that are not muted. */
     public Read.Air air(Room room) {
         Read.Air holder = air(room, room.floor().speaker());
@@ -250,6 +259,7 @@ public final class Attendance {
             if (room == null || (sighting.reports.isEmpty() && !recorded.has(speaker))) {
                 all.remove();
                 sightings.remove(speaker);
+                count(speaker, -1);
             } else if (sighting.reports.isEmpty() || !sighting.absentAt.isEmpty()) {
                 for (Link broker : witnesses.apply(room)) {
                     if (!sighting.absentAt.contains(broker.node()) && queriesLeft-- > 0) {
@@ -315,9 +325,18 @@ public final class Attendance {
     }
 
     private Sighting watch(Speaker speaker) {
-        Sighting sighting = sightings.computeIfAbsent(speaker, _ -> new Sighting());
+        Sighting sighting = sightings.computeIfAbsent(speaker, _ -> {
+            count(speaker, 1);
+            return new Sighting();
+        });
         watched.put(speaker, sighting);
         return sighting;
+    }
+
+    private void count(Speaker speaker, int change) {
+        if (!speaker.participant().equals(Names.STAGE) && sightedByRoom.addTo(speaker.room(), change) + change == 0) {
+            sightedByRoom.remove(speaker.room());
+        }
     }
 
     private boolean hasLeft(Speaker speaker) {
