@@ -1,5 +1,8 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.server.config.Table;
+import com.stagecast.relay.server.config.StoreSettings;
+import java.nio.file.Path;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
@@ -59,6 +62,9 @@ public final class InitCommand implements Callable<Integer> {
             description = "For development: allow two hosts for a cell. Such a cluster does not keep the promises.")
     private boolean development;
 
+    @Option(names = "--recordings", paramLabel = "FILE", description = "A file with a [recordings] table. It adds two recorders, which use that store.")
+    private @Nullable Path recordings;
+
     @Parameters(
             arity = "1..*",
             paramLabel = "HOST",
@@ -86,10 +92,16 @@ public final class InitCommand implements Callable<Integer> {
                             + ips.size() + ". Add hosts, or give --dev to run without the promises");
         }
         ClusterFile file = new ClusterFile(
-                HostPlan.deal(ips, cells, seats == null ? VoiceTuning.seatsFor(cores) : seats, port).stream()
+                HostPlan.deal(ips, cells, seats == null ? VoiceTuning.seatsFor(cores) : seats, port, recordings != null).stream()
                         .map(node -> configure(node, ips))
                         .toList(),
                 development);
+        if (recordings != null) {
+            file = file.with(Table.parse(Table.load(recordings), top -> {
+                top.allow(List.of("recordings"));
+                return top.table("recordings", StoreSettings::read);
+            }));
+        }
         InstallFiles.write(ClusterDir.create(dir.path(), file));
         printNextSteps(dir, file);
         return 0;
@@ -128,6 +140,9 @@ public final class InitCommand implements Callable<Integer> {
                         "%-20s %s%n",
                         host,
                         String.join(", ", nodes.stream().map(NodeConfig::name).toList())));
+        if (recordings == null) {
+            out.println("There are no recorders, since they need a store: see --recordings, and docs/recording.md.");
+        }
         if (seats == null) {
             out.printf(
                     "Each voice server has %d seats, for a host of %d cores. For other hosts, change seats in cluster.toml.%n",

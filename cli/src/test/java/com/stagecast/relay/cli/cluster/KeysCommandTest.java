@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.server.config.StoreSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,6 +112,23 @@ class KeysCommandTest {
         init.command().add("--dev");
         assertThat(init.start().waitFor()).isZero();
         assertThat(small.read().development()).isTrue();
+    }
+
+    @Test
+    void initLaysOutRecordersOnTwoHostsIfItIsGivenAStore() throws Exception {
+        ClusterDir taped = new ClusterDir(folder.resolve("taped"));
+        Path store = Files.writeString(folder.resolve("store.toml"), "[recordings]\nfolder = \"\"\n");
+        ProcessBuilder init = Jvm.LIGHT.running(Main.class).builder("init", "--recordings", store.toString(), "--dir", taped.path().toString(), "192.0.2.1", "192.0.2.2", "192.0.2.3");
+
+        Process refused = init.start();
+        assertThat(refused.waitFor()).isNotZero();
+        assertThat(refused.getErrorStream()).asString(UTF_8).contains("folder");
+        assertThat(taped.exists()).isFalse();
+
+        Files.writeString(store, "[recordings]\nfolder = \"recordings\"\n");
+        assertThat(init.start().waitFor()).isZero();
+        assertThat(taped.read().recordings()).contains(StoreSettings.LOCAL);
+        assertThat(taped.read().nodes(Role.RECORDER)).extracting(each -> each.node().machine()).containsExactly("192.0.2.3", "192.0.2.2");
     }
 
     @Test

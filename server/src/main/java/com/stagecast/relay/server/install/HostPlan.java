@@ -28,6 +28,11 @@ public final class HostPlan {
      * What they cannot hold shares the next hosts, which are in different cells as far as possible.
      */
     public static List<Node> deal(List<InetAddress> hosts, int cells, int seats, int firstPort) {
+        return deal(hosts, cells, seats, firstPort, false);
+    }
+
+    /** If it {@code records}, the last two hosts get a recorder each. They are in two cells, if there are two. */
+    public static List<Node> deal(List<InetAddress> hosts, int cells, int seats, int firstPort, boolean records) {
         if (cells < 1 || hosts.size() < (long) MIN_HOSTS_PER_CELL * cells) {
             throw new IllegalArgumentException("there must be at least one cell, and two hosts for each, so that its"
                     + " lanes share none; this is " + hosts.size() + " hosts for " + cells + " cells");
@@ -54,6 +59,10 @@ public final class HostPlan {
             layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
         }
         addBrokers(layout, hosts, Math.min(hosts.size(), apart == 5 ? 4 : 3), laneOfBridge);
+        for (int i = 1; records && i <= 2; i++) {
+            int at = cellHosts.size() - i;
+            layout.add("recorder-" + i, cellHosts.get(at), "cell-" + (at % cells + 1), Lane.A, false, List.of(Role.RECORDER));
+        }
         return layout.nodes();
     }
 
