@@ -6,7 +6,6 @@ import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.recording.RecorderMessage;
-import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -151,7 +150,7 @@ final class Jobs {
             awaited = job.end;
         } else if (job.tape != null) {
             job.tape.recording = job.recording;
-        } else {
+        } else if (!job.recording.isStopped()) {
             Room room = mesh.catalog().room(job.recording.room());
             job.tape = room == null ? null : tapes.start(job.recording, room);
         }
@@ -188,12 +187,11 @@ final class Jobs {
         switch (job.step) {
             case SHIPPING -> run(job, () -> pieces.handIn(self), () -> job.step = Step.HANDED_IN);
             case HANDED_IN -> {
-                List<RecordingFile> made = new ArrayList<>();
+                List<RecorderMessage.Assembled> made = new ArrayList<>();
                 run(
                         job,
                         () -> made.add(Assembly.make(store, recording)),
-                        () -> job.assembled = new RecorderMessage.Assembled(
-                                recording.id(), recording.edition(), recording.handedIn(), made.getFirst()));
+                        () -> job.assembled = made.getFirst());
             }
             case FINISHED -> run(job, pieces::deleteAll, () -> byId.remove(recording.id()));
             case RECORDING -> {}

@@ -51,6 +51,13 @@ final class Tape {
         }
     }
 
+    /** It is noted even as a second copy, so that it also shows what the spool has lost before it. */
+    void onLastFrame(FrameBuffer frame, long capturedAtUs) {
+        if (capturedAtUs >= 1000 * recording.startedAtMs() && !isOfReplacedSource(frame)) {
+            add(Note.writeAudio(note.clear(), frame, capturedAtUs));
+        }
+    }
+
     void onRoom(Room now) {
         room = now;
         Floor floor = now.floor();

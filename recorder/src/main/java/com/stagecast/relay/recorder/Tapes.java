@@ -88,6 +88,11 @@ final class Tapes implements FrameSink {
     }
 
     @Override
+    public void onLastFrame(long room, FrameBuffer frame) {
+        tapesOf(room).forEach(tape -> tape.onLastFrame(frame, frame.captureNs() / 1000 + clockOffsetUs));
+    }
+
+    @Override
     public void onSpeakerPresent(long room) {}
 
     @Override

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Background {
     /** The compilers, the collector, the carriers of handshakes and our workers, as the kernel names them. */
     private static final List<String> NAMES =
-            List.of("C1 Compiler", "C2 Compiler", "ZWorker", "ForkJoinPool", "worker-");
+            List.of("C1 Compiler", "C2 Compiler", "ZWorker", "ForkJoinPool", "worker-", "recorder-io");
 
     private static final int NICE = 15;
     private static final AtomicBoolean STARTED = new AtomicBoolean();

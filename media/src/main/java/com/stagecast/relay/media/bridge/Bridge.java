@@ -116,6 +116,11 @@ public final class Bridge implements Machine, FrameSink {
     }
 
     @Override
+    public void onLastFrame(long room, FrameBuffer frame) {
+        voiceServers.repeatForRecorders(room, frame);
+    }
+
+    @Override
     public void onSpeakerPresent(long room) {
         voiceServers.vouchForSpeaker(room);
     }

@@ -46,6 +46,7 @@ public final class Broker implements Machine {
     private final Witness witness;
     private final Filing filing;
     private final Publisher bridges;
+    private final LastFrames lastFrames;
     private final Flows flows;
     private final Stages stages;
     private final Speakers speakers;
@@ -69,7 +70,8 @@ public final class Broker implements Machine {
         RoomSizes sizes = new RoomSizes(env, mesh);
         bridges = new Publisher(
                 env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
-        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges);
+        lastFrames = new LastFrames(bridges);
+        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, lastFrames);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
         stages = new Stages(env, mesh.catalog(), microphones);
         speakers = new Speakers(
@@ -113,6 +115,7 @@ public final class Broker implements Machine {
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             speakers.collect();
+            lastFrames.repeat(env.nowNs());
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
@@ -153,6 +156,9 @@ public final class Broker implements Machine {
         }
         admitted.increment();
         bridges.publish(roomId, frame.via(self.lane(), tenure.epoch), !room.isMain());
+        if (LastFrames.areKeptFor(room)) {
+            lastFrames.onAdmitted(roomId, frame);
+        }
         return true;
     }
 

@@ -46,6 +46,10 @@ final class Flow {
     private Tenures.@Nullable Tenure tenure;
 
     private Link[] bridges = {};
+    private @Nullable LastFrames lastFrames;
+    /** Only of a recorded room. */
+    private @Nullable FrameBuffer newest;
+
     private long grant;
     private long creditNs;
     private long heardNs;
@@ -84,7 +88,8 @@ final class Flow {
     }
 
     /** For the hub, between {@link #suspend} and {@link #resume}. */
-    void open(long underGrant, Tenures.Tenure inTenure, Link[] subscribers) {
+    void open(long underGrant, Tenures.Tenure inTenure, Link[] subscribers, @Nullable LastFrames ifRecorded) {
+        lastFrames = ifRecorded;
         grant = underGrant;
         tenure = inTenure;
         bridges = subscribers;
@@ -138,6 +143,10 @@ final class Flow {
             mayPlayUntil(expiresNs);
             hasForwarded = false;
             bytes = 0;
+        }
+        if (newest != null) {
+            Objects.requireNonNull(lastFrames).onAdmitted(room, newest);
+            newest = null;
         }
     }
 
@@ -221,5 +230,8 @@ final class Flow {
         bytes += frame.payloadBytes();
         sounded = sounded || !frame.isSilent();
         hasForwarded = true;
+        if (lastFrames != null && frame.sequence() == admitted.highest()) {
+            newest = Objects.requireNonNullElseGet(newest, FrameBuffer::new).set(frame);
+        }
     }
 }

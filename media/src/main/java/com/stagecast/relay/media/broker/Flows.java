@@ -38,6 +38,7 @@ final class Flows {
     private final Catalog catalog;
     private final Lane lane;
     private final Publisher bridges;
+    private final LastFrames lastFrames;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, Flow> byRoomName = new LinkedHashMap<>();
     private final Counter shed;
@@ -58,12 +59,13 @@ final class Flows {
     private record Shard(Forwarder forwarder, Mailbox mailbox) {}
 
     /** With one thread, the only forwarder shares the hub's. */
-    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges) {
+    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges, LastFrames lastFrames) {
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
         this.lane = lane;
         this.bridges = bridges;
+        this.lastFrames = lastFrames;
         shed = env.counters().dropped("broker_behind");
         malformed = env.counters().dropped("malformed");
         Triage triage = new Triage(env);
@@ -116,7 +118,7 @@ final class Flows {
         if (former != null) {
             former.close();
         }
-        flow.open(room.floor().grant(), tenure, bridges.subscribers(room.id()));
+        flow.open(room.floor().grant(), tenure, bridges.subscribers(room.id()), LastFrames.areKeptFor(room) ? lastFrames : null);
     }
 
     /** For the hub's own sockets. */

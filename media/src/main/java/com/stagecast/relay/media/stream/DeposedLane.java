@@ -61,6 +61,11 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
+    public void onLastFrame(long room, FrameBuffer frame) {
+        sink.onLastFrame(room, frame);
+    }
+
+    @Override
     public void onSpeakerPresent(long room) {
         sink.onSpeakerPresent(room);
     }

@@ -9,6 +9,9 @@ public interface FrameSink {
     /** A frame that is too old to be played. */
     default void onLateFrame(long room, FrameBuffer frame) {}
 
+    /** A broker repeats the last frame of a source that has stopped in a recorded room. It is not to be played. */
+    default void onLastFrame(long room, FrameBuffer frame) {}
+
     /** A broker has just said that the room's floor holder is connected. */
     void onSpeakerPresent(long room);
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.stream;
 
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
@@ -213,6 +214,16 @@ public final class Publisher {
             }
         }
         (isBulk ? bulk : urgent).add(room, frame, links, now + lingerNs());
+    }
+
+    /** Sends a source's last frame again, however old it is. */
+    public void repeatForRecorders(long room, FrameBuffer frame) {
+        for (Link link : linksByRoom.get(room)) {
+            if (link.role() != Role.VOICE) {
+                frame.write(StreamMessage.LAST_FRAME.start(out).varint(room));
+                link.send(out);
+            }
+        }
     }
 
     /** Tells the room's subscribers, with the next tick, that its floor holder is connected. */

@@ -15,7 +15,9 @@ enum StreamMessage {
     /** Downstream: ids of rooms whose floor holder is connected to the broker. */
     ROLL_CALL,
     /** Either way: room ids, each with a {@link Bookmark} that the other end does not have. */
-    BOOKMARKS;
+    BOOKMARKS,
+    /** Downstream, for recorders: a room id, and a frame after which its source has sent nothing. */
+    LAST_FRAME;
 
     static final int HEADER_BYTES = 2;
 

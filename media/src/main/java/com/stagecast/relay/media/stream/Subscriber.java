@@ -122,6 +122,11 @@ public final class Subscriber {
                     sink.onSpeakerPresent(in.varint());
                 }
             }
+            case LAST_FRAME -> {
+                long room = in.varint();
+                readFrame(from, Publisher.NO_LEASE, in, env.nowNs());
+                sink.onLastFrame(room, frame);
+            }
             case BOOKMARKS -> onBookmarks(from, in);
             case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.recorder.assembly;
 
+import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.listen.Mark;
@@ -47,13 +48,19 @@ public final class Assembly {
         cutAtNs = recording.toEnd() ? Long.MAX_VALUE : recording.stoppedAtMs() * Timing.MS;
     }
 
+    /** It names the copies that the file was made from. Others may have been handed in since. */
+    public static RecorderMessage.Assembled make(Store store, Recording recording) throws IOException {
+        RecordingIndex index = findOrMake(store, recording);
+        return new RecorderMessage.Assembled(recording.id(), recording.edition(), index.recorders(), index.file());
+    }
+
     /** The index is written last. So if it is there, an earlier run has made this edition, and the pieces may have gone since. */
-    public static RecordingFile make(Store store, Recording recording) throws IOException {
+    private static RecordingIndex findOrMake(Store store, Recording recording) throws IOException {
         String audio = nameOf(recording) + ".opus";
         String index = nameOf(recording) + ".json";
         byte[] made = store.get(index);
         if (made != null) {
-            return RecordingIndex.parse(made).file();
+            return RecordingIndex.parse(made);
         }
         Pieces pieces = new Pieces(store, recording);
         List<String> keys = pieces.list(recording.handedIn());
@@ -61,7 +68,7 @@ public final class Assembly {
         store.put(audio, out -> assembly.merge(keys, out));
         RecordingIndex result = assembly.index(store.locate(audio), store.locate(index));
         store.put(index, out -> out.write(result.toJson()));
-        return result.file();
+        return result;
     }
 
     /** A room's name is any text, so only its plainest characters go into a path. The edition tells rooms apart that look alike there. */
@@ -140,6 +147,7 @@ public final class Assembly {
                 recording.startedAtMs(),
                 recording.stoppedAtMs(),
                 file,
+                recording.handedIn(),
                 speech.turns(),
                 holes,
                 unwatched);

@@ -27,11 +27,11 @@ final class Gaps {
     private static final long ONE_HOLE_WITHIN_MS = 1000;
 
     private final Recording recording;
-    private final long lengthMs;
     private final Spans watched = new Spans();
     private final Spans unbroken = new Spans();
     private final List<RecordingIndex.Hole> holes = new ArrayList<>();
     private @Nullable Frame last;
+    private long lengthMs;
     private long unbrokenSinceMs;
     private long setbackMs;
 
@@ -73,6 +73,9 @@ final class Gaps {
     /** Frames come in their order, with those just after the stop. */
     void onFrame(Frame frame) {
         long atMs = timeOf(frame);
+        if (recording.toEnd()) { // a room goes on for as long as the call to end it waits
+            lengthMs = Math.max(lengthMs, atMs);
+        }
         if (last != null && last.grant() == frame.grant() && last.sequence() + 1 == frame.sequence()) {
             last = frame;
             return;

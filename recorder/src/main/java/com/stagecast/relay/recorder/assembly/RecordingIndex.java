@@ -19,6 +19,7 @@ public record RecordingIndex(
         long startedAtMs,
         long stoppedAtMs,
         RecordingFile file,
+        List<String> recorders,
         List<Turn> speech,
         List<Hole> missing,
         List<Span> unwatched) {

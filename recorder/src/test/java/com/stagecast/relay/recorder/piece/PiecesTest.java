@@ -59,12 +59,12 @@ class PiecesTest {
         pieces.add("a", Note.writeWatch(new Writer(), 1000, 4000).toBytes());
         pieces.handIn("a");
         pieces.handIn("b");
-        RecordingFile first = Assembly.make(store, RECORDING);
+        RecordingFile first = Assembly.make(store, RECORDING).file();
         pieces.deleteAll();
         assertThat(folder.resolve(".pieces")).isEmptyDirectory();
         pieces.handIn("a");
         pieces.handIn("b");
 
-        assertThat(Assembly.make(store, RECORDING)).isEqualTo(first).matches(RecordingFile::whole);
+        assertThat(Assembly.make(store, RECORDING).file()).isEqualTo(first).matches(RecordingFile::whole);
     }
 }

@@ -1,5 +1,8 @@
 package com.stagecast.relay.system.recording;
 
+import com.stagecast.relay.control.ops.RoomInfo;
+import org.junit.jupiter.params.provider.CsvSource;
+import com.stagecast.relay.core.catalog.Tier;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.recording.Taping.ROOM;
@@ -96,6 +99,130 @@ class RecordingFaultsTest {
     }
 
     @Test
+    void aFileThatWasMadeBeforeARecorderCameBackDoesNotPassForOneWithItsFrames() throws IOException {
+        Taping taping = new Taping(19, 2);
+        loseOnlyCopyAndEnd(taping);
+        // The assembler dies between storing the index and telling the registry.
+        taping.cluster.world().setNetwork((from, _, _, arrive) -> {
+            if (!from.equals(taping.recorders.getFirst().addressOf(Role.RECORDER)) || !hasIndex(taping)) {
+                arrive.accept(MS / 10);
+            }
+        });
+        taping.cluster.world().runUntil(() -> hasIndex(taping), 15 * SECOND);
+        taping.kill(0);
+        taping.cluster.world().setNetwork((_, _, _, arrive) -> arrive.accept(MS / 10));
+        assertThat(taping.announced()).isEmpty();
+
+        taping.start(1);
+        taping.run(SECOND);
+        taping.start(0);
+
+        taping.assertWhole();
+    }
+
+    private static boolean hasIndex(Taping taping) {
+        return taping.storage.objects().keySet().stream().anyMatch(key -> key.endsWith(".json"));
+    }
+
+    enum Sequel {
+        SILENCE,
+        HAND_OFF,
+        END
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "RECORDER, SILENCE, STANDARD",
+        "RECORDER, HAND_OFF, MAIN",
+        "RECORDER, END, STANDARD",
+        "BRIDGE, SILENCE, MAIN",
+        "BRIDGE, HAND_OFF, STANDARD",
+        "BRIDGE, END, MAIN"
+    })
+    void lastWordsThatAreLostInABlinkOfTheNetworkAreCounted(Role deaf, Sequel sequel, Tier tier) throws IOException {
+        Taping taping = new Taping(20, 2);
+        taping.cluster.ok(new Write.CreateRoom(ROOM, List.of(), RoomInfo.Handoff.BARRIER, "", tier, true, 0, 0));
+        Taping.Caster last = taping.giveFloor(ROOM, "ann");
+        taping.run(3 * SECOND);
+        loseLastWords(taping, last, addressesOf(taping, deaf));
+        if (sequel == Sequel.HAND_OFF) {
+            last = taping.giveFloor(ROOM, "bob");
+        }
+        if (sequel == Sequel.END) {
+            taping.cluster.ok(new Write.EndRoom(ROOM));
+        } else {
+            taping.run(4 * SECOND);
+            taping.end(last);
+        }
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().whole()).isFalse();
+        assertThat(info.file().missingFrames())
+                .isEqualTo(taping.sent.size() - taping.captures(info).size());
+    }
+
+    @Test
+    void lastWordsThatOnlyADeadRecorderGotAreWaitedFor() throws IOException {
+        Taping taping = new Taping(21, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        loseLastWords(taping, ann, List.of(taping.recorders.getFirst().addressOf(Role.RECORDER)));
+        taping.run(SECOND);
+        taping.kill(1);
+        taping.end(ann);
+        taping.run(10 * SECOND);
+
+        taping.start(1);
+
+        taping.assertWhole();
+    }
+
+    private static void loseLastWords(Taping taping, Taping.Caster caster, List<Address> deaf) {
+        deafen(taping, deaf, 200 * MS);
+        taping.run(150 * MS);
+        caster.talking = false;
+        taping.run(50 * MS);
+    }
+
+    private static List<Address> addressesOf(Taping taping, Role role) {
+        return taping.cluster.nodes(role).stream().map(each -> each.node().addressOf(role)).toList();
+    }
+
+    private static void deafen(Taping taping, List<Address> deaf, long forNs) {
+        long untilNs = taping.cluster.world().nowNs() + forNs;
+        taping.cluster.world().setNetwork((_, to, _, arrive) -> {
+            if (!deaf.contains(to) || taping.cluster.world().nowNs() >= untilNs) {
+                arrive.accept(MS / 10);
+            }
+        });
+    }
+
+    @Test
+    void whatIsSaidAfterTheStopIsNotMissedByARecorderThatRestartsThen() throws IOException {
+        Taping taping = new Taping(22, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        ann.talking = false;
+        taping.run(2 * SECOND);
+        taping.storage.setDown(true);
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+        List<Long> beforeStop = List.copyOf(taping.sent);
+        taping.run(3 * SECOND);
+        ann.talking = true;
+        taping.kill(0);
+        taping.run(SECOND);
+        taping.start(0);
+        taping.run(3 * SECOND);
+        taping.storage.setDown(false);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(taping.captures(info)).isEqualTo(beforeStop);
+        assertThat(info.file().whole()).as("%s", info.file()).isTrue();
+    }
+
+    @Test
     void removingAnAwaitedRecorderMakesTheFileFinal() {
         Taping taping = new Taping(4, 2);
         endWithOnlyCopyOnDeadRecorder(taping);
@@ -106,6 +233,11 @@ class RecordingFaultsTest {
     }
 
     private static RecordingInfo endWithOnlyCopyOnDeadRecorder(Taping taping) {
+        loseOnlyCopyAndEnd(taping);
+        return taping.await(State.PROVISIONAL);
+    }
+
+    private static void loseOnlyCopyAndEnd(Taping taping) {
         Taping.Caster ann = taping.open();
         taping.run(2 * SECOND);
         taping.kill(0);
@@ -114,7 +246,6 @@ class RecordingFaultsTest {
         taping.run(2 * SECOND);
         taping.kill(1);
         taping.end(ann);
-        return taping.await(State.PROVISIONAL);
     }
 
     @Test
@@ -306,6 +437,19 @@ class RecordingFaultsTest {
         assertThat(taping.captures(info))
                 .hasSize((int) cluster.nodes(Role.RECORDER).getFirst().counter("frames_received_total:a"));
         assertThat(info.file().durationMs()).isGreaterThan(info.stoppedAtMs() - info.startedAtMs() + 100);
+    }
+
+    @Test
+    void whatIsLostWhileARoomsEndWaitsForALeaderIsCounted() {
+        Taping taping = new Taping(17, 2);
+        taping.open();
+        taping.run(2 * SECOND);
+        SimCluster cluster = taping.cluster;
+        cluster.fleet().pause(cluster.node(cluster.ok(new Read.GetCluster()).leader()).node());
+        cluster.world().after(60 * MS, () -> deafen(taping, addressesOf(taping, Role.RECORDER), 40 * MS));
+        cluster.ok(new Write.EndRoom(ROOM));
+
+        assertThat(taping.await(State.FINISHED).file().missingFrames()).isEqualTo(2);
     }
 
     @Test
