@@ -32,7 +32,8 @@ With the sum sent once a second, the cap would have failed the plainest use: a c
 ### A sudden crowd
 
 That still let a crowd fill every cell: 120 got into a room for 40 in three cells. Now a cell takes every other to have grown as much as it has itself since the registry's word before last, so it fills only its share of the free seats.
-The same crowd stays within 42, also if the registry dies as it comes. The bound is from tests, and is not proved. The cost is that a party of 8 takes 3 s to fill a room for 8 in two cells.
+The same crowd stays within 42, also if the registry dies as it comes. The bound is from tests, and is not proved. The cost is that the last of a party that fills its room at once must try again.
+With periods of 500 ms, that took 3 s for a party of 8, and of listeners who came 200 ms apart a later one took the last seat. So a period is 175 ms and a round trip.
 Fixing each cell's share when its burst begins would let them in sooner, but on paper, shares of different ages can add up to a quarter over the cap.
 
 ## A crowd of speakers

@@ -18,8 +18,8 @@ import com.stagecast.relay.protocol.wire.Role;
  * Until it has, every cell is taken to have grown as much as this one, so each fills only its share of the free seats.
  */
 final class Caps {
-    /** Within this, a newcomer's count has reached the registry and the other cells. */
-    private static final long SETTLES_NS = 500 * Timing.MS;
+    /** A period is this and a round trip to the registry. Two outlast the way of a far cell's count to here. */
+    private static final long SETTLES_NS = 175 * Timing.MS;
 
     private final Mesh mesh;
     private final CellSeats table;
@@ -29,6 +29,7 @@ final class Caps {
 
     private Long2IntMap lowestInLastPeriod = new Long2IntOpenHashMap();
     private long periodBegunNs;
+    private boolean wasSettled = true;
     private boolean knowsAllSeats;
 
     Caps(Mesh mesh, CellSeats table, long nowNs) {
@@ -80,12 +81,15 @@ final class Caps {
     }
 
     long onTick(long nowNs) {
-        if (inAllCells.freshNs() >= periodBegunNs + SETTLES_NS) {
+        if (wasSettled) {
+            periodBegunNs = nowNs;
+        } else if (inAllCells.freshNs() >= periodBegunNs + SETTLES_NS) {
             periodBegunNs = nowNs;
             lowestInLastPeriod = lowest;
             lowest = new Long2IntOpenHashMap();
         }
-        if (!lowest.isEmpty() || !lowestInLastPeriod.isEmpty()) {
+        wasSettled = lowest.isEmpty() && lowestInLastPeriod.isEmpty();
+        if (!wasSettled) {
             inAllCells.askAt(periodBegunNs + SETTLES_NS);
         }
         return inAllCells.onTick(nowNs, () -> mesh.links(Role.REGISTRY), true, false);
