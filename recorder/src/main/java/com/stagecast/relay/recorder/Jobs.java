@@ -188,10 +188,7 @@ final class Jobs {
             case SHIPPING -> run(job, () -> pieces.handIn(self), () -> job.step = Step.HANDED_IN);
             case HANDED_IN -> {
                 List<RecorderMessage.Assembled> made = new ArrayList<>();
-                run(
-                        job,
-                        () -> made.add(Assembly.make(store, recording)),
-                        () -> job.assembled = made.getFirst());
+                run(job, () -> made.add(Assembly.make(store, recording)), () -> job.assembled = made.getFirst());
             }
             case FINISHED -> run(job, pieces::deleteAll, () -> byId.remove(recording.id()));
             case RECORDING -> {}

@@ -1,8 +1,5 @@
 package com.stagecast.relay.cli.cluster;
 
-import com.stagecast.relay.server.config.Table;
-import com.stagecast.relay.server.config.StoreSettings;
-import java.nio.file.Path;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
@@ -10,6 +7,8 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.StoreSettings;
+import com.stagecast.relay.server.config.Table;
 import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.install.HostPlan;
 import com.stagecast.relay.server.install.InstallFiles;
@@ -18,6 +17,7 @@ import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -62,7 +62,10 @@ public final class InitCommand implements Callable<Integer> {
             description = "For development: allow two hosts for a cell. Such a cluster does not keep the promises.")
     private boolean development;
 
-    @Option(names = "--recordings", paramLabel = "FILE", description = "A file with a [recordings] table. It adds two recorders, which use that store.")
+    @Option(
+            names = "--recordings",
+            paramLabel = "FILE",
+            description = "A file with a [recordings] table. It adds two recorders, which use that store.")
     private @Nullable Path recordings;
 
     @Parameters(
@@ -92,7 +95,8 @@ public final class InitCommand implements Callable<Integer> {
                             + ips.size() + ". Add hosts, or give --dev to run without the promises");
         }
         ClusterFile file = new ClusterFile(
-                HostPlan.deal(ips, cells, seats == null ? VoiceTuning.seatsFor(cores) : seats, port, recordings != null).stream()
+                HostPlan.deal(ips, cells, seats == null ? VoiceTuning.seatsFor(cores) : seats, port, recordings != null)
+                        .stream()
                         .map(node -> configure(node, ips))
                         .toList(),
                 development);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.cli.cluster;
 
-import com.stagecast.relay.server.config.StoreSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.StoreSettings;
 import com.stagecast.relay.server.install.HostPlan;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.testing.RealTime;
@@ -118,7 +118,17 @@ class KeysCommandTest {
     void initLaysOutRecordersOnTwoHostsIfItIsGivenAStore() throws Exception {
         ClusterDir taped = new ClusterDir(folder.resolve("taped"));
         Path store = Files.writeString(folder.resolve("store.toml"), "[recordings]\nfolder = \"\"\n");
-        ProcessBuilder init = Jvm.LIGHT.running(Main.class).builder("init", "--recordings", store.toString(), "--dir", taped.path().toString(), "192.0.2.1", "192.0.2.2", "192.0.2.3");
+        ProcessBuilder init = Jvm.LIGHT
+                .running(Main.class)
+                .builder(
+                        "init",
+                        "--recordings",
+                        store.toString(),
+                        "--dir",
+                        taped.path().toString(),
+                        "192.0.2.1",
+                        "192.0.2.2",
+                        "192.0.2.3");
 
         Process refused = init.start();
         assertThat(refused.waitFor()).isNotZero();
@@ -128,7 +138,9 @@ class KeysCommandTest {
         Files.writeString(store, "[recordings]\nfolder = \"recordings\"\n");
         assertThat(init.start().waitFor()).isZero();
         assertThat(taped.read().recordings()).contains(StoreSettings.LOCAL);
-        assertThat(taped.read().nodes(Role.RECORDER)).extracting(each -> each.node().machine()).containsExactly("192.0.2.3", "192.0.2.2");
+        assertThat(taped.read().nodes(Role.RECORDER))
+                .extracting(each -> each.node().machine())
+                .containsExactly("192.0.2.3", "192.0.2.2");
     }
 
     @Test

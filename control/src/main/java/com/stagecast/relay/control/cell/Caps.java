@@ -1,10 +1,5 @@
 package com.stagecast.relay.control.cell;
 
-import java.util.Objects;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.control.counts.CountCopy;
 import com.stagecast.relay.control.counts.CountMessage;
 import com.stagecast.relay.control.seating.CellSeats;
@@ -12,6 +7,11 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * Keeps rooms within their {@code max_listeners}. This cell's count is exact, and the registry says, a moment later, what all cells have.

@@ -118,7 +118,11 @@ final class Flows {
         if (former != null) {
             former.close();
         }
-        flow.open(room.floor().grant(), tenure, bridges.subscribers(room.id()), LastFrames.areKeptFor(room) ? lastFrames : null);
+        flow.open(
+                room.floor().grant(),
+                tenure,
+                bridges.subscribers(room.id()),
+                LastFrames.areKeptFor(room) ? lastFrames : null);
     }
 
     /** For the hub's own sockets. */

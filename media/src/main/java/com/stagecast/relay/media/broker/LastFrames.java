@@ -1,7 +1,7 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;

@@ -1,7 +1,7 @@
 package com.stagecast.relay.recorder.assembly;
 
-import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;

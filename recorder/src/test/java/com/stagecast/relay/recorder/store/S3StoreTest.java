@@ -1,10 +1,11 @@
 package com.stagecast.relay.recorder.store;
 
-import com.stagecast.relay.testing.RealTime;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.testing.RealTime;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -19,12 +20,13 @@ class S3StoreTest {
 
     @Test
     void anObjectThatBreaksOffOnTheWayIsAFailureAndNotAShorterObject() throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
-            exchange.sendResponseHeaders(200, 1000);
-            exchange.getResponseBody().write(new byte[500]);
-            exchange.getResponseBody().flush();
-            exchange.close();
-        });
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+                    exchange.sendResponseHeaders(200, 1000);
+                    exchange.getResponseBody().write(new byte[500]);
+                    exchange.getResponseBody().flush();
+                    exchange.close();
+                });
         server.start();
         try {
             URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());

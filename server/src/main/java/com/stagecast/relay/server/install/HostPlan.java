@@ -61,7 +61,13 @@ public final class HostPlan {
         addBrokers(layout, hosts, Math.min(hosts.size(), apart == 5 ? 4 : 3), laneOfBridge);
         for (int i = 1; records && i <= 2; i++) {
             int at = cellHosts.size() - i;
-            layout.add("recorder-" + i, cellHosts.get(at), "cell-" + (at % cells + 1), Lane.A, false, List.of(Role.RECORDER));
+            layout.add(
+                    "recorder-" + i,
+                    cellHosts.get(at),
+                    "cell-" + (at % cells + 1),
+                    Lane.A,
+                    false,
+                    List.of(Role.RECORDER));
         }
         return layout.nodes();
     }

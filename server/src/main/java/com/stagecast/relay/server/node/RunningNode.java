@@ -218,7 +218,8 @@ public final class RunningNode implements AutoCloseable {
                     ? ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours, RunningNode::logAside)
                     : Sending.UDP;
             MachineLoop loop = loop(label(role), config.bindOf(role), sending);
-            if (hooks.putsAudioFirst() && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER || role == Role.RECORDER)) {
+            if (hooks.putsAudioFirst()
+                    && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER || role == Role.RECORDER)) {
                 loop.putFirst();
             }
             switch (role) {

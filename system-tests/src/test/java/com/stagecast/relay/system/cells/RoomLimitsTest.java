@@ -1,10 +1,5 @@
 package com.stagecast.relay.system.cells;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import com.stagecast.relay.control.registry.Registry;
-import com.stagecast.relay.drill.rig.sim.SimNode;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +10,12 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -27,7 +24,10 @@ import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RoomLimitsTest {
     private static final String LOUNGE = "lounge";
@@ -190,7 +190,8 @@ class RoomLimitsTest {
 
     @ParameterizedTest
     @CsvSource({"2, 40, false", "3, 40, false", "3, 5, false", "3, 40, true"})
-    void aCrowdThatReachesAllCellsAtOnceExceedsTheCapByLessThanOneForEachCell(int cells, int cap, boolean registryDies) {
+    void aCrowdThatReachesAllCellsAtOnceExceedsTheCapByLessThanOneForEachCell(
+            int cells, int cap, boolean registryDies) {
         Show wide = new Show(Scale.of(cells, 2, 400), cap);
         wide.cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, cap));
         List<Show.Fan> crowd = new ArrayList<>(wide.join(cap / 4, LOUNGE, "cell-1"));
@@ -228,7 +229,10 @@ class RoomLimitsTest {
         for (boolean grants : List.of(false, true)) {
             dueNs = cluster.world().nowNs() + 10 * SECOND;
             for (String room : rooms) {
-                show.send(member, grants + room, grants ? new Write.GrantFloor(room, "ann") : new Write.CreateRoom(room).withLimits(10, 0));
+                show.send(
+                        member,
+                        grants + room,
+                        grants ? new Write.GrantFloor(room, "ann") : new Write.CreateRoom(room).withLimits(10, 0));
                 show.runFor(MS / 5);
             }
         }
@@ -236,7 +240,10 @@ class RoomLimitsTest {
         rooms.reversed().forEach(this::connectAnn);
         show.runFor(8 * SECOND);
 
-        assertThat(rooms.stream().filter(room -> member.machine(Registry.class).catalog().room(room) == null).count()).isZero();
+        assertThat(rooms.stream()
+                        .filter(room -> member.machine(Registry.class).catalog().room(room) == null)
+                        .count())
+                .isZero();
     }
 
     @Test

@@ -1,8 +1,5 @@
 package com.stagecast.relay.system.recording;
 
-import com.stagecast.relay.control.ops.RoomInfo;
-import org.junit.jupiter.params.provider.CsvSource;
-import com.stagecast.relay.core.catalog.Tier;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static com.stagecast.relay.system.recording.Taping.ROOM;
@@ -12,10 +9,12 @@ import static org.assertj.core.api.Assertions.within;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordingFaultsTest {
@@ -186,7 +186,9 @@ class RecordingFaultsTest {
     }
 
     private static List<Address> addressesOf(Taping taping, Role role) {
-        return taping.cluster.nodes(role).stream().map(each -> each.node().addressOf(role)).toList();
+        return taping.cluster.nodes(role).stream()
+                .map(each -> each.node().addressOf(role))
+                .toList();
     }
 
     private static void deafen(Taping taping, List<Address> deaf, long forNs) {
@@ -445,7 +447,8 @@ class RecordingFaultsTest {
         taping.open();
         taping.run(2 * SECOND);
         SimCluster cluster = taping.cluster;
-        cluster.fleet().pause(cluster.node(cluster.ok(new Read.GetCluster()).leader()).node());
+        cluster.fleet()
+                .pause(cluster.node(cluster.ok(new Read.GetCluster()).leader()).node());
         cluster.world().after(60 * MS, () -> deafen(taping, addressesOf(taping, Role.RECORDER), 40 * MS));
         cluster.ok(new Write.EndRoom(ROOM));
 

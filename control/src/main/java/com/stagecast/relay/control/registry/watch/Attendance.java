@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.registry.watch;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
@@ -14,6 +13,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
