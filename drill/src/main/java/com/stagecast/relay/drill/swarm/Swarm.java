@@ -178,11 +178,7 @@ public final class Swarm extends Loop {
         emptyNs = drained ? startNs : 0;
         runPosted();
         long timersUpToNs = runTimers(drained, startNs);
-        if (drained) {
-            runChores();
-        } else if (!chores.isEmpty()) { // A short backlog that never ends shows in no lag.
-            worstChoreWaitNs.accumulateAndGet(nowNs() - chores.element().askedNs(), Math::max);
-        }
+        runChores(drained ? CHORES_FOR_NS : 0);
         refused.add(wire.flush());
         long endNs = nowNs();
         long lagNs = endNs - Math.min(waitingSinceNs, timersRanNs);
@@ -220,12 +216,16 @@ public final class Swarm extends Loop {
         return timersRanNs;
     }
 
-    private void runChores() {
-        long untilNs = nowNs() + CHORES_FOR_NS;
-        while (!chores.isEmpty() && nowNs() < untilNs) {
+    /** Runs at least one, because a backlog can last for many seconds, and a client stands still until its turn. */
+    private void runChores(long forNs) {
+        long untilNs = nowNs() + forNs;
+        for (boolean hasTime = true; hasTime && !chores.isEmpty(); hasTime = nowNs() < untilNs) {
             Chore chore = chores.remove();
             worstChoreWaitNs.accumulateAndGet(nowNs() - chore.askedNs(), Math::max);
             runSafely(chore.work());
+        }
+        if (!chores.isEmpty()) { // The run may end before its turn.
+            worstChoreWaitNs.accumulateAndGet(nowNs() - chores.element().askedNs(), Math::max);
         }
     }
 

@@ -19,6 +19,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +78,7 @@ class SwarmTest {
     }
 
     @Test
-    void workThatABacklogNeverLetsRunCountsAsWaiting() throws Exception {
+    void workThatABacklogHoldsUpCountsAsWaiting() throws Exception {
         try (Swarm swarm = new Swarm("behind", new NeverEmpty())) {
             swarm.post(() -> swarm.inSpareTime(() -> {}));
             for (int turn = 0; turn < 3; turn++) {
@@ -85,6 +86,16 @@ class SwarmTest {
             }
 
             assertThat(swarm.takeWorstSpareTimeWaitNs()).isPositive();
+        }
+    }
+
+    @Test
+    void aBacklogThatNeverEndsStarvesNoKeyExchange() throws Exception {
+        try (Swarm swarm = new Swarm("behind", new NeverEmpty())) {
+            FutureTask<Integer> exchange = new FutureTask<>(() -> 0);
+            swarm.post(() -> swarm.inSpareTime(exchange));
+
+            assertThat(exchange).succeedsWithin(Duration.ofSeconds(20));
         }
     }
 
