@@ -83,3 +83,41 @@ Both were void. The middle one of these 50 machines was a fifth slower than befo
 | By token | 4.3, 3.1 and 5.5 s, with listeners up to 882 ms behind and a gap of 4.5 s |
 
 So a full cell has not passed, and the full size was not run.
+
+### What was the machines'
+
+- **One listeners' host collapsed, not two.** It was 267 ms behind after 14 s, with a quarter of its listeners, so fewer listeners would not have saved the run. About three of its eight cores went to something other than the drill's threads, which we take for stolen time.
+  The second host was sound until 116 s. It fell at most 414 ms behind, and its key exchanges waited 182 ms.
+- **That collapse did not hurt the other hosts' listeners.** In its three long spells (44 to 68, 89 to 108 and 116 to 125 s), the 180,000 listeners on steady hosts missed 25 settled frames in all.
+  They missed 35,066 at 114 s, when one voice host's trunks were 510 ms late, and 26,762 in the five seconds after the rejoin.
+- **Slow voice hosts did.** All 37 gray episodes were on six of the 20, which had 4.3 to 5.3 cores busy. Four of those did all the thinning, and had every steady host's worst listener. Twelve never saw a full network, though they had the same share of the stalled listeners.
+- Servers were covered as absent or gray about 440 times, against 70 in the run before. That is the likely source of most of the standbys' 7%.
+
+### What was the rig's
+
+- **Key exchanges starved.** A thread ran them only when it had read everything, and a client's timers stand still until its turn. That explains the wait of 17 s, and probably the 1,105 half joins, which were all on that host. Each turn now runs at least one.
+- **A backlog feeds itself, but ends.** That host's listeners sent up to ten times their usual requests, and were sent up to twice the audio. They recovered three times. Hiding the backlog from the SDK would also hide it from the SDK's check of age, so this stays.
+- **Nothing shows that leaving a stolen core does harm.** Hosts that lost about three cores fell up to 5.8 to 13.5 s behind in the first four runs, and 0.6 to 1.5 s in these two. Their trunks were later, though: 2.1 s against 1.2.
+  Threads that leave home may crowd the cores that carry the network. The builds differ in much else, and this was not tried alone.
+
+### What was the relay's
+
+In the simulation, a random 5 to 33% of listeners behind one full network cost the others no frame and no move.
+But when that network had the 20% who had joined first, a server turned gray, left out 18,041 deliveries and sent 80 sound listeners away. Its panel was still whoever had pinged first, since draws replaced them only over 15 s.
+This is not fixed. [Drawing a successor for every volunteer in each round](panel-volunteers.patch) cures that case, but one case each of `GrayServerTest` and `JamTest` then failed, and we have not found out why.
+
+A rejoin opens the same window, and listeners in trouble ping most. Whether that added to the thinning after 135 s is not known, because the records do not say who was on a panel.
+We did not reproduce that thinning otherwise. A server whose link carried 30% just after a crowd joined, or after a stall of the whole cell, turned gray and thinned nothing, though its worst listener missed 11 to 13 frames.
+
+### Which hosts void a run
+
+These are the listeners' hosts of all twelve runs. *Other work* is a host's busy cores less those of the drill's listener and trunk threads, from 5 to 25 s.
+
+| Other work | Hosts | Fell over 200 ms behind |
+|---|---|---|
+| under 0.5 cores | 181 | 6 |
+| 0.5 to 2 | 57 | 7 |
+| 2 or more | 18 | 12 |
+
+So a short run under load finds the worst hosts, but stolen time also comes later. If 3% of picked hosts fail independently, 20 of them give a valid run one time in two, and 121 one time in 60.
+Most of these runs were of older builds, so that is on the gloomy side. Still, the full size needs cores that are not shared.
