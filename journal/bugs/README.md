@@ -328,6 +328,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Two members of three wait for the third](storage/two-of-three-wait.md)
 - [A follower left its group for 2 s over a snapshot that it did not need](storage/unneeded-snapshot.md)
 - [A node that had refused to start still wrote to its folder](storage/write-after-refused-start.md)
+- [Recordings that lost frames, or were wrong about them](storage/recordings-that-lost-frames.md)
 
 ## Tests and drills
 
