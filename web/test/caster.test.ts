@@ -94,6 +94,11 @@ test("a page that is out of touch is not heard when its floor is taken and grant
   await zoe.press("Take the floor");
   await zoe.sees(/You are on air.*WebRTC/s);
   const participant = await zoe.page.locator("#identity").innerText();
+  // The page closes its microphone after 15 s out of touch, which slow commands can use up. It is the relay that is tested.
+  await zoe.page.evaluate(() => {
+    const stoppedMs = Date.now();
+    Date.now = () => stoppedMs;
+  });
   proxy.cut();
   await ear.hearsMore(25);
 
