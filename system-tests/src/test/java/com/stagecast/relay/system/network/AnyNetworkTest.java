@@ -8,6 +8,7 @@ import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,7 @@ class AnyNetworkTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"tcp", "udp"})
+    @Tag("alone")
     void aPlayerAndAMicrophoneThatAreToldOfANewAddressAreSilentForUnder500Ms(String blocked) throws Exception {
         hosts.startCluster(IPV4);
         hosts.onPhone(GET_IPV4);
@@ -124,6 +126,7 @@ class AnyNetworkTest {
     }
 
     @Test
+    @Tag("alone")
     void aPlayerAndAMicrophoneThatAreToldOfANetworkWithoutUdpAreSilentForUnder1500Ms() throws Exception {
         hosts.startCluster(IPV4);
         hosts.onPhone(GET_IPV4);
