@@ -50,8 +50,9 @@ export interface Status {
   ready?: boolean;
   /** For a speaker: the only grant under which its server lets it be heard, or 0 if it is not bound to one yet. */
   boundTo?: number;
-  /** For a speaker: the machine that its server is on, and the URLs of a few servers on others. */
+  /** For a speaker: the machine that its server is on. */
   machine?: string;
+  /** The URLs of a few servers on other machines. */
   otherMachines?: string[];
 }
 
@@ -93,6 +94,8 @@ export class Line {
   #hurriedMs = -Infinity;
   /** How much longer an answer may take if all the server's browsers ask at once. */
   #slackMs = 0;
+  /** Most of a listener's statuses leave these out. */
+  #otherMachines: string[] | undefined;
   #watchdog: ReturnType<typeof setTimeout> | undefined;
 
   constructor(url: URL, credential: string, events: LineEvents, standsBy = false) {
@@ -180,7 +183,8 @@ export class Line {
       // Asking in reply, rather than on a timer, goes on working in a background tab.
       this.#ask();
       this.#watch(this.#patienceMs);
-      this.#events.onStatus(message);
+      this.#otherMachines = message.otherMachines ?? this.#otherMachines;
+      this.#events.onStatus({ ...message, otherMachines: this.#otherMachines });
     }
   }
 

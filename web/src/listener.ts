@@ -13,7 +13,7 @@ import { SocketPair } from "./socket-pair.js";
 import { SocketPlayer } from "./socket-player.js";
 import { type Transport, Transports } from "./transports.js";
 import { watchUdp } from "./udp-watch.js";
-import { baseUrls } from "./urls.js";
+import { baseUrls, canonical, isBehindProxy } from "./urls.js";
 import { delayMeter, negotiate, packetsReceived, peerConnection, readings } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
@@ -45,6 +45,12 @@ export class Listener extends Keeper {
   readonly #urls: string[];
   readonly #transports: Transports;
   #turn: number;
+  /** The other machines that a server named last. */
+  #named: string[] = [];
+  /** It starts anywhere, so that a lost server's listeners do not all turn to the same machine. */
+  #namedTurn = Math.floor(Math.random() * 2 ** 16);
+  /** Attempts in a row that nobody has answered. */
+  #unanswered = 0;
   /** Where it last got in, and as whom. */
   #seat: { url: string; room: string; participant: string } | undefined;
   /** The resumption that it began from, so that a second reload in an outage loses nothing. */
@@ -107,9 +113,17 @@ export class Listener extends Keeper {
     return this.link?.latencyMs();
   }
 
+  /** After each round in which none of the application's URLs has answered, it tries one machine that was named. */
   protected override nextUrl(): string {
-    this.#dialled = this.#urls[this.#turn++ % this.#urls.length] ?? "";
+    const isRoundOver = this.#unanswered % (this.#urls.length + 1) === this.#urls.length;
+    const named = isRoundOver ? this.#nextNamed() : undefined;
+    this.#dialled = named ?? this.#urls[this.#turn++ % this.#urls.length] ?? "";
     return this.#dialled;
+  }
+
+  #nextNamed(): string | undefined {
+    const inReach = this.#named.filter((url) => !this.#urls.some((given) => isBehindProxy(url, given)));
+    return inReach.map(canonical)[this.#namedTurn++ % inReach.length];
   }
 
   protected override nextTransport(): Transport {
@@ -117,6 +131,7 @@ export class Listener extends Keeper {
   }
 
   protected override onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" | "retry now" {
+    this.#unanswered = refusal.isUnanswered ? this.#unanswered + 1 : 0;
     const tried = this.#transports.next;
     this.#transports.onTrouble(refusal);
     if (this.#transports.next === tried) return isFinal ? "end" : "retry";
@@ -166,6 +181,7 @@ export class Listener extends Keeper {
 
   protected override onStatus(link: Link, status: Status): void {
     this.#seat = { url: this.#entered, room: status.room, participant: status.participant };
+    if (status.otherMachines?.length) this.#named = status.otherMachines;
     const meter = this.#meter;
     // A peer that has been closed meanwhile may refuse to give its counters.
     link.takeReading().then(
@@ -197,6 +213,7 @@ export class Listener extends Keeper {
   }
 
   protected override onLink(link: Link | undefined): void {
+    this.#unanswered = 0;
     this.#unfedSinceMs = undefined;
     this.#standbyDueMs = link?.standbyOffered ? performance.now() + this.#standbyWaitMs : Infinity;
     if (link) this.#meter.onConnected(performance.now());

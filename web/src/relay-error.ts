@@ -27,6 +27,11 @@ export class RelayError extends Error {
     return this.reason === "bad_token" || this.reason === "token_expired";
   }
 
+  /** Whether the connection failed or broke with no word from a server. */
+  get isUnanswered(): boolean {
+    return this.reason === "connection_lost" || this.reason === "unreachable";
+  }
+
   /** Whether trying again cannot help. */
   get isFinal(): boolean {
     return FINAL.has(this.reason);

@@ -35,12 +35,12 @@ export class Transports {
   }
 
   /** A path that has gone silent is replaced by a WebSocket first, which takes half the round trips. */
-  onTrouble({ reason }: RelayError): void {
+  onTrouble({ reason, isUnanswered }: RelayError): void {
     this.#udpBlocked ||= reason === "udp_blocked";
     const webRtcMayWork = this.#webRtcHasWorked || !this.#udpBlocked;
     if (reason === "udp_blocked" || reason === "no_answer") this.#useSockets();
     else if (reason === "unsupported_browser" && webRtcMayWork) this.#socketAttempts = 0;
-    else if (reason === "connection_lost" || reason === "unreachable") this.#socketAttempts--;
+    else if (isUnanswered) this.#socketAttempts--;
   }
 
   #useSockets(): void {

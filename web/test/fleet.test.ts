@@ -37,11 +37,17 @@ test("browsers listen on a joined server, and go on elsewhere when it gets SIGTE
   const room = await studio.room();
   await studio.cast(t, room, "ana", "cell-1-1");
   const pages = [];
-  for (const transport of ["webrtc", "websocket"] as const) {
+  for (const [name, transport] of [
+    ["prompt", "webrtc"],
+    ["late", "webrtc"],
+    ["socket", "websocket"],
+  ] as const) {
     const page = await studio.page(t);
-    const access = { url: `http://${joined.address}`, token: await cluster.token(room, transport) };
+    const access = { url: `http://${joined.address}`, token: await cluster.token(room, name) };
     await studio.listenAt(page, joined.name, { ...access, transport });
     await studio.hears(page, "ana");
+    // A listener waits up to 3 s before it moves, and its server may be gone by then. This one always finds it gone.
+    if (name === "late") await page.route(`${access.url}/v1/whep`, (route) => route.abort());
     pages.push(page);
   }
 

@@ -17,7 +17,7 @@ before(async () => {
 
 after(() => studio.close());
 
-/** A listener that knows only one URL, so that nothing but its standby can save it. */
+/** A listener that knows only one URL, and is protected by a standby. */
 async function listener(t: TestContext): Promise<Page> {
   const room = await studio.room();
   await studio.cast(t, room, "ana", "cell-1-1");

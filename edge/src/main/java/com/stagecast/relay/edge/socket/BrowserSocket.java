@@ -19,6 +19,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -59,6 +60,7 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     private String credential = "";
     private @Nullable Session session;
+    private List<String> namedMachines = List.of();
     private boolean gone;
     private long room;
     private long renewAtNs;
@@ -236,9 +238,12 @@ final class BrowserSocket extends SocketHandler implements Client {
         }
         if (sockets.env.nowNs() >= renewAtNs) {
             renewAtNs = sockets.env.nowNs() + RENEW_AGAIN_NS;
+            namedMachines = List.of(); // The status that named them may have been dropped.
             session.renew(this::onRenewed);
         }
-        String report = Statuses.write(sockets, session.status(), last);
+        List<String> machines = sockets.otherMachines.urls();
+        String report = Statuses.write(sockets, session.status(), last, !machines.equals(namedMachines));
+        namedMachines = machines;
         SocketListener listener = session instanceof SocketListener each ? each : null;
         standsBy = listener != null && listener.standsBy();
         boolean waits = listener != null && !standsBy && !isUrgent; // audio or a beacon follows soon

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Where a speaker who comes in through this node may send a second source. Use it on the voice server's thread. */
+/**
+ * Where this node's speakers may send a second source, and where its listeners may turn once it is gone. Use it on the
+ * voice server's thread.
+ */
 final class OtherMachines {
     /** Of this cell, and of the others. */
     private static final int NAMED = 2;

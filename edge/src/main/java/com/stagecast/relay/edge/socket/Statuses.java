@@ -23,7 +23,8 @@ final class Statuses {
 
     private Statuses() {}
 
-    static String write(Sockets sockets, Session.Status status, Question question) {
+    /** A listener is told of the other machines only when they are news to it, or when it must move. */
+    static String write(Sockets sockets, Session.Status status, Question question, boolean machinesAreNews) {
         Room room = sockets.voice.mesh().catalog().room(status.room());
         Floor floor = room == null ? Floor.FREE : floorFor(status, room);
         StringWriter text = new StringWriter(USUAL_CHARS);
@@ -72,6 +73,8 @@ final class Statuses {
                 json.writeBooleanField("ready", status.ready());
                 json.writeNumberField("boundTo", status.boundTo());
                 json.writeStringField("machine", sockets.self.machine());
+            }
+            if (status.speaks() || status.mustMove() || machinesAreNews) {
                 json.writeArrayFieldStart("otherMachines");
                 for (String url : sockets.otherMachines.urls()) {
                     json.writeString(url);
