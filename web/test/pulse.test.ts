@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { setImmediate as settle } from "node:timers/promises";
 import { Link } from "../src/link.js";
 import { watchPulse } from "../src/pulse.js";
+import { pass, simulateTime } from "./support/simulated-time.js";
 import { Socket } from "./support/socket.js";
 
 const STEP_MS = 10;
@@ -11,7 +11,7 @@ const STEP_MS = 10;
 async function outlastsSilence(t: TestContext, audioAfterCloseMs: number): Promise<boolean> {
   Object.assign(globalThis, { WebSocket: Socket });
   Socket.opened = [];
-  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  simulateTime(t);
   const link = new Link("webrtc");
   void link.openLine(new URL("http://one/v1/follow"), "session");
   const socket = Socket.opened[0]?.accept("one", { standby: true });
@@ -21,18 +21,17 @@ async function outlastsSilence(t: TestContext, audioAfterCloseMs: number): Promi
     () => packets,
     () => [link.line],
   );
-  const pass = async (ms: number, withAudio: boolean) => {
+  const play = async (ms: number) => {
     for (let passedMs = 0; passedMs < ms; passedMs += STEP_MS) {
-      if (withAudio) packets++;
-      t.mock.timers.tick(STEP_MS);
-      await settle();
+      packets++;
+      await pass(t, STEP_MS);
     }
   };
 
-  await pass(500, true);
+  await play(500);
   socket?.onclose?.();
-  await pass(audioAfterCloseMs, true);
-  await pass(1000, false);
+  await play(audioAfterCloseMs);
+  await pass(t, 1000);
   return link.plays;
 }
 

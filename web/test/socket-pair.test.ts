@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Link } from "../src/link.js";
 import { SocketPair } from "../src/socket-pair.js";
-import { sleep } from "./support/cluster.js";
+import { pass, simulateTime } from "./support/simulated-time.js";
 import { Socket } from "./support/socket.js";
 
 function newest(): Socket {
@@ -13,12 +13,13 @@ function newest(): Socket {
 async function listener(t: TestContext): Promise<{ link: Link; server: Socket; standby: Socket }> {
   Object.assign(globalThis, { WebSocket: Socket });
   Socket.opened = [];
+  simulateTime(t);
   const link = new Link("websocket");
   t.after(() => link.close());
   new SocketPair(link, new URL("https://a.example/v1/listen"), "token", () => {});
   const server = newest().accept("a");
   server.tell({ type: "standby", url: "https://b.example", ticket: "first" });
-  await sleep(1);
+  await pass(t, 10);
   return { link, server, standby: newest() };
 }
 
@@ -49,7 +50,7 @@ test("a listener keeps its old seat, by which it is listed, until the new server
   standby.accept("b");
   server.tell({ type: "yield" });
   server.tell({ type: "standby", url: "https://c.example", ticket: "stale" });
-  await sleep(1);
+  await pass(t, 10);
 
   assert.deepEqual(standby.orders(), ["!take"]);
   assert.ok(!server.closed);
@@ -70,7 +71,7 @@ test("a listener does not yield to a standby that its server has given up, which
   standby.accept("b");
   server.tell({ type: "standby", url: "https://c.example", ticket: "second" });
   server.tell({ type: "yield" });
-  await sleep(1);
+  await pass(t, 10);
   server.tell({ type: "yield" });
 
   assert.ok(!server.closed);
@@ -86,12 +87,13 @@ async function behindAProxy(t: TestContext, given: string[]): Promise<Socket> {
   t.mock.method(Math, "random", () => 0);
   Object.assign(globalThis, { WebSocket: Socket });
   Socket.opened = [];
+  simulateTime(t);
   const link = new Link("websocket");
   t.after(() => link.close());
   new SocketPair(link, new URL(`${given[0]}/v1/listen`), "token", () => {}, given);
   const server = newest().accept("a");
   server.tell({ type: "standby", url: "https://10.0.0.8:7400", ticket: "first" });
-  await sleep(1);
+  await pass(t, 10);
   return server;
 }
 
@@ -99,7 +101,7 @@ test("a listener that cannot reach the named standby finds one at its own URLs",
   const server = await behindAProxy(t, ["https://a.example", "https://b.example/"]);
   assert.equal(newest().url, "wss://10.0.0.8:7400/v1/standby?places");
   newest().onclose?.();
-  await sleep(1);
+  await pass(t, 10);
   const standby = newest().accept("b");
   server.tell({ type: "yield" });
 
@@ -115,7 +117,7 @@ test("under a path prefix, a listener calls no address of the network behind the
   await behindAProxy(t, ["https://example.com/a", "https://example.com/b"]);
   for (let i = 0; i < 2; i++) {
     newest().onclose?.();
-    await sleep(1);
+    await pass(t, 10);
   }
 
   assert.deepEqual(

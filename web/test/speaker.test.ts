@@ -4,6 +4,7 @@ import { setImmediate as settle } from "node:timers/promises";
 import { Speaker, type SpeakerOptions } from "../src/speaker.js";
 import { offerWebRtc, Peer } from "./support/peer.js";
 import { AUDIO, MICROPHONE } from "./support/silent-audio.js";
+import { pass as passSilently, simulateTime } from "./support/simulated-time.js";
 import { Socket } from "./support/socket.js";
 
 const PROMISED_GAP_MS = 500;
@@ -13,7 +14,7 @@ const STEP_MS = 10;
 async function cast(t: TestContext, options: Partial<SpeakerOptions> = {}, lacking = {}): Promise<Speaker> {
   Object.assign(globalThis, { WebSocket: Socket, ...AUDIO, ...lacking });
   Socket.opened = [];
-  t.mock.timers.enable({ apis: ["setTimeout"] });
+  simulateTime(t);
   const url = ["http://one", "http://two"];
   const speaker = new Speaker(MICROPHONE, { url, token: "t", transport: "websocket", ...options });
   t.after(() => speaker.close());
@@ -27,10 +28,11 @@ async function accept(index: number, server: string, status: object = {}): Promi
   return socket;
 }
 
+/** Meanwhile each server gives signs of life. */
 async function pass(t: TestContext, ms: number): Promise<void> {
   for (let passedMs = STEP_MS; passedMs < ms; passedMs += STEP_MS) {
-    t.mock.timers.tick(STEP_MS);
-    await settle();
+    for (const socket of Socket.opened) socket.tell({ type: "beacon" });
+    await passSilently(t, STEP_MS);
   }
 }
 

@@ -25,8 +25,9 @@ export function press(page: Page, name: string): Promise<void> {
 export async function onScreen(page: Page, selector: string, text: string | RegExp): Promise<void> {
   const found = page.locator(selector).getByText(text);
   await found.waitFor();
-  const box = await found.boundingBox();
-  assert.ok(box && box.y >= 0 && box.y + box.height <= SCREEN.height, `${text} is out of view`);
+  // A line that a refresh replaces at that moment has no box.
+  const box = await eventually(`the place of ${text}`, () => found.boundingBox());
+  assert.ok(box.y >= 0 && box.y + box.height <= SCREEN.height, `${text} is out of view`);
 }
 
 export async function diagnosis(page: Page, room: string, participant: string, expected: RegExp): Promise<string> {
