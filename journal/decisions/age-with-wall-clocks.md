@@ -65,3 +65,42 @@ At first the history of bounds ended with the session. Two live copies of a brid
 - A broker was stopped for 4 s, and a preloaded library hid that from its clocks. The last release played 65 fenced frames, and this design none.
 - With regions 220 ms apart and phones at 190 ms, old and new listeners played 500 frames of 500, also through the near broker's death.
 - With the last release's speaker they played 346. Its copies by the far lane look 110 ms older, and win the merge about a third of the time. A merge that prefers the better-dated copy [has since mended that](../bugs/listening/wrong-wall-clocks.md).
+
+## The exact rules in 0.4.0
+
+Every frame carries its capture time, on the monotonic clock of whoever sent it last. Each receiver regularly asks its
+sender for that clock. The answer was read after the question left, so the receiver can work out the earliest moment
+at which the frame can have been captured. That holds however the delay is split between the two directions, and it
+counts the time that a frame spends in any queue.
+
+The price is that a frame looks too old by the time that the question took. By this bound alone, each hop is charged
+its whole round trip.
+
+### Wall clocks shorten the long hops
+
+Servers also tell each other their wall clocks, which measure how long the question took. That time is credited to the
+frame, up to half of the round trip.
+
+A speaker has no clock that can be trusted. So it [asks the nearest voice server for the time](../../docs/protocol-door.md#the-time-of-day), and passes that on to its
+brokers. A broker in another region then charges it the round trip to that voice server, and only one way for the rest.
+The speaker's own link is never credited, whatever time that server tells.
+
+A frame therefore looks as old as its true delay, plus the way from the nearest voice server to the speaker, plus the way from the
+listener to its server. The SDK plays it if that is under 380 ms. With a true delay of 250 ms and a listener's round
+trip of 200 ms, this leaves about 50 ms for the speaker's round trip.
+
+A speaker that does not pass the time on is charged its whole round trip to each broker. That is so for the SDK of 0.3.0, and for a
+speaker whose UDP is blocked. Listeners on slow links then hear it only while one of its brokers is near it.
+
+### When the two lanes disagree
+
+A voice server sends its listeners one copy of each frame, which is usually the first to arrive. If one lane's copies look over 20 ms older on arrival
+than the other's, and only because of how they were dated, the server waits for the other lane's. It waits 20 ms longer than that lane last needed, and never over 120 ms.
+So one lane that has lost its credit costs listeners nothing while the other works.
+
+A hypervisor can stop a machine and hide that from its clocks. A broker that wakes so believes that its [lease](../../docs/fencing.md#leases) is
+still good. Its bridges know better, as long as they do not correct their bound on its clock. So a broker says with its frames when it
+asked for its lease, and a bridge dates them only by answers from before that. Frames under the stale lease look as
+old as the pause, and expire.
+
+A bridge and a broker that meet for the first time therefore carry audio from the broker's next lease on, which takes up to 200 ms and a round trip.

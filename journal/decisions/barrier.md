@@ -119,3 +119,38 @@ gate, and the rule on a candidate's log, which `GateTest` pins.
 `RandomPartitionTest` (40 random cuts, restarts, pauses and hand-offs a seed) found no fenced frame in 900 seeds. That says
 less than the table: the four seeds that run by default noticed only two of the first 13 removals that we tried on the barrier.
 The others need a cut in one particular place, which is why those tests are written out.
+
+## The exact rules in 0.4.0
+
+The floor then stops being `pending`. The API answers a change of a room once enough voters of either lane have it, or the room's brokers do.
+
+Step 1 takes 1 voter of 2, or 2 of 3. From four cells on it takes one more than is strictly needed, in case one is lying: 3 of 4, 4 of 5, or 4 of 6. With one or two cells it may [also need the other lane's voters](#a-voter-that-restarts).
+
+A new leader starts each open barrier over. At most 4,096 barriers of rooms' fences run at once, oldest first, because asking about more would leave no time to read the answers. Hand-offs and main rooms do not count towards that limit.
+
+Removing a listener, or ending a room whose floor is free, needs only steps 1 and 2. The registry does not wait for voice servers, so a removed listener may still get the frames that were on their way, or that overtake the removal on a lossy link.
+
+A voter reports its catalog version through its cell's directory, five times a second and at each new version. New versions are reported at least 3 ms apart, plus 0.3 ms for each cell, so hand-offs cannot flood the registry.
+
+A bridge gets every entry of the catalog, also for rooms that its cell does not carry. With the registry down, it may be the only node that can bring a broker up to the version in its vote.
+
+A new cell gets its vote in a lane when its bridge first reports. If that bridge is silent for 10 s and the cell has another in the lane, the vote moves to that one.
+
+After any change of voters, the former set could still grant a lease. So barriers need reports from both sets until enough former voters have confirmed the change, and the lane's voters cannot change again until then.
+For that reason the API refuses to remove a voting bridge, or its cell, unless it hears enough of the others. Remove the dead ones first. If too few are left for that, [recover](../../docs/storage.md#recover) the registry without them.
+
+### A cluster of one cell
+
+A lone voter would be a single point of failure. So each lane's bridge has two *seconds*, voice servers on two other machines that vote beside it.
+A lease needs the bridge and either second. A barrier needs a report from the bridge or from both seconds. The leader replaces a second that drains or is silent for 10 s.
+
+Without two such machines, the bridge votes alone. A broker's confirmation of a fence, or of a change of voters, is then enough without the bridge's report.
+A broker that restarts would forget what it confirmed, so it must take its first lease from the registry.
+
+### A voter that restarts
+
+Voters keep no catalog on disk, so one that starts does not vote until it has caught up. It catches up with the registry or, after 3 s, with a broker that has a lease from the other voters.
+The second way can lose a version that the voter had reported and the others had yet to get. So the registry counts together only reports that were sent in the last 2 s.
+
+With one or two cells, the other voters may be too few to grant that lease. The voter then catches up from two sources together: any other voter of its lane, and a broker that holds a slot and a lease in the other lane.
+So step 1 of the barrier also waits for enough of the other lane's voters. It need not if all of its own lane's voters report, or if the other lane has no broker or only one voter.

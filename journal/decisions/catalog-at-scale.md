@@ -99,3 +99,17 @@ It has only 500 listeners, to spare each run the sound check's 17 s; it was writ
 | With the two changes, and the [barrier's rest](../measurements/ten-thousand-rooms.md#on-many-hosts) | 6.9, 5.1, 4.3 | 107, 69, 10 |
 
 The host withheld much time from the first pair. Audio had no gap over 36 ms in any run. So 3 s is met by an idle group with cores of its own, and missed here.
+
+## The exact rules in 0.4.0
+
+The catalog is the registry's table of nodes, cells, broker slots and rooms. Every role holds every room, in about 100 bytes each, so nothing has to be looked up to admit a listener or to fail over.
+A role takes new entries from its quickest source, and the others send only their version. A voice server asks only for the floors of the rooms that it carries. Each change raises the catalog's version
+by one. A room's id, a grant and a slot's epoch are the versions that made them, so they only rise.
+
+A role that starts fetches a compressed copy, at up to 130 Mbit/s. It has *caught up* once it holds all that its sources
+claim, and one of them has caught up itself; that begins at the registry's leader. It stays so if its sources go away,
+but not if it fails for a second to get a version that it has heard of. Until then the node is not ready, and answers
+`UNAVAILABLE` for a room that it does not know. It answers so too while its sources bring no word of the registry's leader, which may be opening rooms beyond a cut.
+
+A token names its room, and a name can be used again. So a role that has heard of a version which it lacks admits nobody until it has that version, and answers `UNAVAILABLE` if that takes a second.
+A source tells even a follower that it cannot hear of each new version, and a bridge tells its voice servers what it lacks itself. Standbys and failover ask for none of this.

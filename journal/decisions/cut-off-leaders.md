@@ -33,3 +33,19 @@ From the cut to the hand-over takes 820 to 990 ms in eight simulated runs. With 
 
 A cell that answers one member at a time, in turns of several seconds, can move the registry's lead at that pace. Each move starts the open barriers again.
 A voice server that is cut from every member of its directory looks dead, and is unlisted while its listeners hear. If all of a cell's servers are, the cell is named as silent.
+
+## The exact rules in 0.4.0
+
+A leader can keep its followers and lose the nodes that it serves. When such a peer has been silent for 700 ms, the leader asks the other members which peers they reach.
+It passes the lead to a healthy member that would gain more peers than it loses. That takes about a second on idle machines.
+
+| Group | Its peers, the most important first |
+|---|---|
+| Registry | The cells; the other members; the brokers |
+| Directory | Its voice servers; the registry's members |
+
+Three rules keep the lead from moving needlessly:
+
+- A lossy peer is missed by every member now and then. So it counts only if the leader has missed it four times as long as the other member has in the last 3 to 6 s.
+- One cell alone can move the lead only once in ten minutes, while the leader reaches half of the cells.
+- A leader that is over 90% busy waits 3 s longer. It may be dropping the answers itself, and its successor would inherit the load.

@@ -40,3 +40,10 @@ The first socket is bound before it is shared. Otherwise a second copy of a node
 
 - With shards, a frame is copied to the heap once, and each shard that has listeners of its room gets a task. A server with one thread allocates nothing for a frame, as before.
 - One stalled shard starts the standbys of all the server's listeners, and does so about 100 ms later than the death of the process would.
+
+## The threads in 0.4.0
+
+A voice server has one *hub* thread and several *shards*. The hub keeps the links to other nodes, the merged frames and the seats. Each shard serves a share of the listeners: their handshakes, their requests and their audio.
+The threads share no state, and send each other mail. They do share one port, where the kernel picks a socket by each datagram's session number. Links between nodes have a socket of their own, so frames never wait behind clients.
+
+A broker that is alone on its node has a hub and up to eight forwarders. The hub decides who may speak, and gives a forwarder a *flow*: the leave to pass on one holder's frames until it is taken back. Stages are mixed on threads that do nothing else. Every other role has one thread.

@@ -41,3 +41,15 @@ but a socket holds about 6,000 datagrams, which is less than 50 ms at this broke
 
 `MainRoomTest` grows a room to 600 listeners while it and 20 small rooms talk. Both lanes move, and no room loses a frame. With the full link, the large room then plays every frame.
 A standard room of 101 listeners is not promoted, and still shares a full link's losses. That stays a known issue, with its test.
+
+## The exact rules in 0.4.0
+
+When a [main room](../../docs/api.md#main-rooms) shares a slot with standard rooms, the registry gives a spare in the same lane and region a *main slot*, which takes no standard rooms.
+It moves the room there, one lane at a time. Rooms that are later created as main rooms go straight into that slot.
+
+Such a broker still serves as the spare for one that drains, has sent the bridges nothing for 0.7 s, or has not answered for 5 s. It does not take the rooms of a broker that is merely overloaded.
+After a takeover, its main rooms share it until another broker has been idle for 30 s. A second spare avoids that.
+
+In a lane with no spare in the region, a main room stays where it is. That broker [drops standard rooms' audio first](../../docs/architecture.md#overload) when it is short of CPU, but it cannot protect any room if its network link is full.
+
+Main rooms also have a share of each bridge. Standard rooms' frames reach a bridge on a second socket of the same port, so only they queue or are lost when it is short of CPU. The bridge's network link is shared, so size it for all of the cell's rooms.

@@ -131,3 +131,52 @@ slot's next broker, changes of voters, the rule for a lone voter, lying cells, R
 | `deadline-one-leader` | `NoticeTest.letsNoOtherLeaderMoveADeadline` |
 | `whep-life` | `WhepFailoverTest.sendsNothingOfTheLastHolderOnceTheNextCanBePlayedElsewhere` |
 | `socket-life` | `EdgesTest.datesAHoldersLastFramesSoThatABrowserDropsThemOnceTheNextIsHeard` |
+
+## The exact rules in 0.4.0
+
+A hand-off has these steps:
+
+1. The voters report that they have the notice, and both of the room's brokers answer a probe.
+2. Each broker promises a *deadline*, the moment when the frames that it has already admitted expire. It goes on admitting the holder's frames,
+   but shortens their [life](../../docs/protocol.md#frames) so that listeners drop them from the deadline on.
+3. If one broker does not promise, the registry keeps postponing the other's deadline. After 0.6 s it [deposes](../../docs/fencing.md#replacing-brokers) the silent broker, and waits for that barrier instead.
+4. The registry takes the later deadline, and commits the *wait*, which is the time left until then. The brokers count the wait down and then admit the new speaker, even if the registry has stopped.
+5. When the wait is over and one broker has confirmed it, the call is answered.
+
+A broker tells the new speaker one round trip before the wait is over, so that the first frame arrives just as it may be admitted.
+With a [cue](../../docs/api.md#a-cued-hand-off), step 2 starts a second before the cue's time, and each broker promises that time as its deadline. It reads the time from the cluster's clock, so a wrong clock moves the hand-off and breaks no promise.
+
+In a `fast` room the deadline is immediate, and frames keep their full life.
+
+### Restarts and races
+
+Two rules keep a promise safe from restarts and changes of leader:
+
+- A broker lets the holder talk on only if it had its lease and its [slot](../../docs/fencing.md#replacing-brokers) when the notice came. So a broker that restarts cannot break a promise that it has forgotten.
+- Only the leader that asked for a deadline can move it, and nobody can once a second leader has asked.
+
+Either rule could cut the holder off early. So if one applies before step 4, the leader withdraws the notice and gives it again. That cancels every promise, and the holder talks on.
+
+Other changes may come during a hand-off:
+
+- Grants that arrive before step 4 share the notice, and the highest wins. A later grant starts another hand-off. If a broker is lost or has restarted just then, the first hand-off's new speaker is heard until the second finishes.
+- A revocation does not wait. Each broker cuts the holder off as soon as it learns of it.
+- The first grant in a room waits for the barrier of any ended room of the same name.
+
+### Voices of a stage
+
+Taking a voice off [the stage](../../docs/stage.md) is a hand-off from the stage to itself, under a new grant. A broker labels each voice's frames with the floor's grant, and a mixer mixes only frames of one grant.
+So every mix with the old voice in it has the old grant, even if a paused mixer sends it late, and the barrier covers it. A voice that comes on in the same call waits for the new grant.
+
+### When the registry is late
+
+If no wait has been committed 300 ms after a broker's promise, and the holder is still talking, the two brokers keep the holder on the air by themselves.
+Each asks the other for a *holdover*, which is permission to carry the holder for 400 ms more. It asks one round trip early, so that the answer is there by then.
+
+This is safe because the new speaker can be heard only through these two brokers, and neither admits that speaker until the holdovers that it has granted or taken are over. A broker that has the wait grants and takes no more.
+One that restarts assumes that it has just granted one. The barrier for a deposed broker also waits for its last holdover.
+
+### When a far listener's server fails
+
+A far listener loses more of the holder's last words, and also takes longer to reach its standby. To keep those two silences from adding up, its standby sends it [up to two frames of the hand-off](../../docs/protocol-listen.md#the-standby).
+That happens when the listener warns that its server is late. With a round trip over 160 ms a warning could come too late, so such a listener always gets the first frame.

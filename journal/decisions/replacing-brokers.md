@@ -58,3 +58,38 @@ The successor must be a broker of the same lane that answers and reaches a cell.
 5. is not the broker just deposed;
 6. holds the fewest slots;
 7. is in the region of the slot's last broker.
+
+## The exact rules in 0.4.0
+
+A room names a *slot* in each lane, and the slot names its broker. To *depose* a broker is to take its slot away. The registry's leader probes each broker every 100 ms, and each bridge reports which brokers answer it.
+
+| Reason to depose a broker | Further condition |
+|---|---|
+| It has not answered for 0.6 s | The other lane has a broker that answers. Also, either a successor has answered for 2 s, or a hand-off is waiting for the silent broker |
+| It has not answered for 5 s | The other lane has a broker that answers, or a successor has answered for 2 s |
+| No bridge has reached it for 2 s | A successor has answered for 2 s |
+| A planned move: it is drained, or [shares a region](../../docs/fencing.md#lanes-and-regions) with its rooms' other lane, or holds two slots while another broker has been idle for 30 s | Every slot's broker has answered for 2 s, and no floor holder is connected to this broker alone. A drain stops waiting for such a holder at its deadline |
+
+Deposing a broker must never silence a room, so these rules come first:
+
+- A broker that may be carrying a room keeps its slot unless the room's other broker can carry it alone. That one must answer, and must for 2 s have held its slot and reached the same cells.
+- A silent broker is assumed to be carrying its rooms until most cells report that they miss it too.
+- Bridges report through their cell's directory, so a move waits while a cell's bridges run and its directory is down. Repair the directory, or drain the cell. A cell that is wholly down delays nothing.
+- No broker is deposed while too few cells are reachable for the barrier to pass. Planned moves go one at a time.
+
+A deposed broker that returns becomes a *spare*, a broker with no slot.
+
+### Moving a slot
+
+1. The registry deposes the broker. If that broker is running, it goes on forwarding, but each new frame expires together with the last one
+   that it forwarded before. The barrier has to wait for that moment anyway, so the lane stays in use at no cost.
+2. The registry names the successor at once. Speakers and bridges connect to it, but it forwards nothing yet.
+3. The barrier passes, and the successor starts under a new *epoch*, the number that orders a slot's brokers.
+
+The other lane carries the audio meanwhile, so a move loses no frame. If that lane fails too, voice servers fall back on the deposed broker's last frames.
+Listeners then hear a gap of about 100 ms, plus their own round trip, plus up to two and a half round trips to the moving lane's brokers.
+
+When a broker dies, no frame is lost, and both lanes are back after about 2.1 s. With thousands of rooms it [takes longer](../../docs/sizing.md#many-rooms).
+
+The successor is a broker of the same lane that answers and reaches a cell. The registry [prefers](#the-choice-of-a-successor-in-040) one that is not draining, and shares no machine or region with the other lane.
+If there is none, the slot stays vacant and its rooms run on one lane.

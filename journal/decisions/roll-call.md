@@ -87,3 +87,15 @@ Numeric constants in `media/voice`, `media/roster`, `media/roll` and `sdk/listen
 ## What is still missed
 
 [spare.md](spare.md) mends second losses and failed standbys. [The README](../../docs/known-issues.md) has what is left.
+
+## The exact rules in 0.4.0
+
+Each bridge calls the roll of its cell's voice servers every 18 ms. A server that misses two calls is *absent*. It may be dead, paused, cut off or slow, have no audio to send, or have a shard that has stood still for 100 ms.
+When the bridges agree on that, its listeners' standbys start to play, from the first frame that it may still have owed them.
+
+A standby ignores a bridge that has fallen silent, or that reports the standby itself as absent. So trouble in one bridge, or in the whole cell, starts no failover.
+If the absent server answers again, the standbys play on for up to 200 ms and then stop, and its listeners keep their seats.
+Servers cannot see every fault: one may answer the roll call while its audio is lost. For those cases, the listener [asks its standby to play](../../docs/protocol-listen.md#the-standby).
+
+A server also tells each listener of a third server, on another machine, and gives it a *voucher* that opens a session there in one round trip.
+The listener dials it when it moves to its standby, when its standby stops answering, or when neither plays. Until then the third server keeps nothing for it.

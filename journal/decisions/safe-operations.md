@@ -65,3 +65,8 @@ A commit's hash needs git, and says nothing of uncommitted changes. A time makes
 to know whether to build, so that became the version. The price is that versions have no order.
 
 The poms keep a fixed `-SNAPSHOT` version, and packaging writes the real one into the copies that it publishes. Maven's `${revision}` would have needed another plugin for `mvn install` to work.
+
+## The exact rules in 0.4.0
+
+A node that kept running also reports the removals that it knows in open rooms. The registry accepts these from a broker at any time. For ten minutes it also accepts them from one cell, if they carry the registry's own seal.
+A removal has no valid seal if it dates from before 0.3.0, from a retired cluster key, or from an earlier room of that name. Two cells must then report it, or the cluster's only cell.

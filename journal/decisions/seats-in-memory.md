@@ -63,3 +63,33 @@ Removing the sweep also took each listener's token out of its seat. That was not
 - A new leader starts the minute for which departed listeners are kept afresh, so leaders that each last under 70 s forget nobody.
 - A rejoin that shares a batch with a first join waits for that join's commit.
 - A stock player shows no receipt, so each of its joins is a new device.
+
+## The exact rules in 0.4.0
+
+A cell's *directory* is a [Raft group](../../docs/storage.md). It commits an *assignment* for each listener, which names the room, the participant and a [generation](../../docs/cells.md#devices-and-generations).
+
+Which voice server has each listener is kept only in the leader's memory. Each server sends the leader heartbeats, and *claims* its listeners' seats by reporting them. A new leader learns the seats afresh from the servers.
+
+### Joins
+
+1. The listener's server asks the directory for an assignment. If it gets none within 3 s, the join is refused and holds no seat.
+2. Once a majority of the directory has synced the assignment, the server acknowledges the join with a signed *receipt*.
+3. The client answers the acknowledgement, with a ping, a DTLS handshake or the reply to a status.
+4. Only then does the participant's earlier session in that cell end, with `REPLACED`. So a join that is refused or abandoned ends nothing. In a stampede this step may wait for 1 s, behind the joins of others.
+
+A device that rejoins with its receipt, while the cell still has its assignment, needs no commit. Only the first such rejoin in each room is committed, and that covers the later ones.
+
+The rank is a number called the *generation*. It starts as the time of the device's first join, in microseconds, within 0.5 s of the cluster's clock. Its last two digits count the device's rejoins, in any cell. A failover does not change it.
+
+A join counts as a new device, and takes the cell's seat, in each of these cases:
+
+- It shows no receipt. A stock WHEP player never has one.
+- It comes from an app that has started afresh and restored what an earlier one saved. So a saved receipt can be restored twice, or late.
+- Its receipt has lapsed, or was issued for another token.
+- Its receipt is an old one of a device that has since used up its last two digits in this cell.
+- Its receipt is of a session that this cell has ended as `REPLACED`. That lets a user take the seat back.
+
+Cells never compare their listeners, which has two consequences:
+
+- Devices in two cells may be ranked wrongly if their first joins are within 1 s of each other, and the cells' clocks differ by more than the time between those joins.
+- Each cell is believed about its own listeners. One that invents a seat can hide the true one from lists and look-ups, though the listener still hears.

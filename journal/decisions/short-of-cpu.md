@@ -31,3 +31,27 @@ In the first second of an overload, before any promise has reached them, listene
 
 The SDK of 0.3.0 caps a promise at 400 ms, so a crowd of those gains only from the server's side of this.
 In the real runs, 16 to 23% of the frames were already too old when a server read them. The cause was not found.
+
+## The exact rules in 0.4.0
+
+One controller in each thread of a voice server, `Pace`, holds a *step* from 1 to 12.
+
+| Step | Is reached when | The server |
+|---|---|---|
+| 1 to 3 | its core is over 70% busy | bundles that many frames |
+| 4 to 6 | audio waits over 40 ms in it (20 on a full core), or 60 ms in the network | bundles that many frames |
+| 7 to 12 | that goes on at six | sends 6 frames in 7, and so on down to 2 in 8. If only CPU is short, small frames are bundled up to 8 instead. It repairs nothing, and refuses newcomers |
+
+The network's queue is what two thirds of a panel of 24 native listeners report, drawn at random, at two thirds of their addresses; if it holds their reports up too, that delay counts.
+A browser counts as waiting only if its round trip is over 300 ms, or it stalls or reports heavy loss. Unless those who wait are two thirds of all who are seated, only native listeners are thinned, and no newcomer is refused. The step falls when the load would fit one lower.
+Frames shorter than 20 ms count by their time: eight of 2.5 ms are one.
+A server also refuses newcomers when, at six frames and with the listeners that it would inherit from its worst machine, it would be over 80% busy, or over 73% with frames too large to bundle.
+
+Audio goes before requests. One that has waited 600 ms is dropped unopened, and a thread that thins for lack of CPU tells its listeners to ask less often. Joins wait in each thread's [admission queue](../../docs/cells.md#the-admission-queue), which slows while audio is late.
+
+The registry's leader begins a write only while earlier ones are getting through its log and out to the cells. The rest wait in line, and [are refused](../../docs/api.md#overload) if it does not empty. While that lasts, each member refuses most of the excess itself. Main rooms have a line of their own.
+A bridge reads main rooms' frames first, and drops others that have waited 150 ms.
+
+A broker that cannot empty its socket in a turn drops datagrams unopened, as `broker_behind`: those of speakers without the floor once they have waited 50 ms, and holders' from 80 ms,
+with 4 ms more for each doubling of the room. It drops no audio while idle speakers are most of the load, and never a main room's or its largest room's. Subscriptions tell it how many listen.
+With forwarders, it drops any standard room's datagram that has waited 150 ms for its hub.

@@ -48,3 +48,9 @@ An application that would replace another must now show by a ping that it has no
   The lanes' parity settles it with no clock: a base of a broker's own lane that it did not give out is from before its run, and so older than a device that began there.
   If that broker never heard the newer device, or restarts again before the registry is back, no node knows the order, and the older device still wins.
 - Sequences now start near 2^25 and not 2^50, so each frame's header is about four bytes shorter. Speed was not measured.
+
+## The exact rules in 0.4.0
+
+**Sequences only rise under one grant**, however often the speaker's source changes. The registry keeps a *checkpoint* for each speaker: the highest sequence so far, and the newest application.
+A broker reads it before it answers the speaker, numbers each new source above it, and files the change. A device that was replaced therefore stays out.
+While the registry is down, brokers count on from their own copy, and from a sealed one that the room's cells keep.

@@ -11,3 +11,11 @@ Rows were chosen, and Protocol Buffers were not built. A row costs two or three 
 
 `OldSnapshot` cuts the old sections into rows, so the state's classes know one format. To check it, builds 0.1.0, 0.2.0 and 0.3.0 each restored a backup, took more writes and were killed.
 `ReleasedRecordsTest` opens their folders and backups, and compares them with what their APIs had answered.
+
+## When a snapshot is taken in 0.4.0
+
+A member takes a snapshot at the first of these, and keeps its log back to the snapshot before:
+
+- 8 MiB of log, or the last snapshot's size if that is more;
+- 500 entries, or one for each 2 KiB of the last snapshot if that is more;
+- a minute with any change.

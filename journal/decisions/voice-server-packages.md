@@ -27,3 +27,15 @@ The packages now depend one way: `remote` and `local`, then `admission`, `seat`,
 **Cost.** One more object for each native session, about 32 bytes by arithmetic. The send loop reads the same flat arrays as before.
 
 **Left for the threads.** A room still owns its `Broadcast`, where each thread will need its own. `Pace` still does three jobs.
+
+## A map of the packages in 0.4.0
+
+| To find | Look in |
+|---|---|
+| Tests of several roles together | `system-tests`, by subject: `listen`, `speak`, `fencing`, `cells`, `web` and `hostile`. They run in the simulation. Unit tests are beside their code |
+| How a drill works | `drill`'s packages, in this order: `scenario` reads the file, `programme` draws what the seed fixes, `rig` starts the cluster, `play` runs the clients, `fault` harms nodes, `record` and `history` keep what clients saw, `judge` decides, and `report` prints |
+| The voice server | `media`'s package `voice`. Its parts depend one way: `remote` and `local`, `shard`, `admission`, `seat`, `credential` and `room`, `delivery`, `load` |
+| The registry | `control`'s package `registry`. Its parts depend one way: `recovery`, `calls`, `reports`, `drain`, `fencing`, `placement`, `watch`, `log` and `load`, `state` |
+| A client and a judge that share no code with the relay | [`conformance/`](../../conformance/README.md) |
+| Alert rules and the dashboard | `ops/` |
+| Long checks that are run by hand | `tools/`: a deploy under load, the alerts, the comparisons of fan-out and of players, and mutants of the safety mechanisms |
