@@ -58,3 +58,17 @@ A cell was killed while the other had seats for only 10 of 14 listeners. In 25 s
 | Also, a server that was silent already when another answered does not count towards "all are silent" | 0 | 0 |
 
 Between two searches a listener asks only its dead server, which looked like a network without UDP.
+
+## The exact rules in 0.4.0
+
+It starts at the *doors*, the voice servers that the relay URL names, and tries them in [both IP families](../../docs/configuration.md#both-ip-families), 130 ms apart.
+If an IPv4 address has no route or is silent for 250 ms, it also tries the network's NAT64, whose prefix it learns from `ipv4only.arpa`.
+
+Where UDP is blocked, it opens a *tunnel* over HTTPS, through a door or another server that it knows. It tries UDP again every second, and returns to it when it works.
+
+| It opens a tunnel to a server when | After asking for |
+|---|---|
+| The platform has no route to it | no wait |
+| No server has answered by UDP since the client started | 0.5 s |
+| No server answers by UDP any more | 1.5 s |
+| It has never answered by UDP, though others do | 3 s |

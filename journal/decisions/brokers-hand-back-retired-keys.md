@@ -34,3 +34,8 @@ A voice server without a bridge of its own then shut out its bridges, on its dis
 
 Now a node that the catalog denies adopts no removals, like one that it does not list. The registry publishes bridges' removals last, so a voice server learns of its own first.
 Not to publish the removal of a listed node is simpler, but a node on a new disk would then trust it.
+
+## The exact rules in 0.4.0
+
+Brokers hand their lists back to a registry that has lost its own, and a restore does not finish until they have. Until the first broker has done so, the restored registry answers every call with 503.
+A broker on a new disk has no list either, so give new hosts the current `jwks.json`. The registry never takes back the removal of a node that its `cluster.toml` names as a member of the registry.

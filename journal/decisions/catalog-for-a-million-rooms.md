@@ -93,3 +93,21 @@ With 30,000 rooms the same nodes restarted in 2.3 to 5.7 s. A whole copy is pack
 Of 2,000 hand-offs offered a second, 1,437 were done: p50 87 ms, p99 2.0 s, the worst 5.1 s. The leader's worst stall was 537 ms. These cores cannot tell a snapshot's share of that from starvation.
 
 The voice thread was 2.72% busy, and 2.33% when idle, so other rooms' hand-offs took 0.39%. With 30,000 rooms and about 950 hand-offs a second they took 0.53%, and 2.24% before this design.
+
+## Sizing beyond one cluster
+
+### Half a million rooms
+
+One cluster is meant for about 50,000 open rooms, of which 28,000 talk, with 2,000 hand-offs a second. Ten times that has not been run, and these layouts are calculated from the figures above.
+
+| Part | Ten times the load needs | Fits in one cluster |
+|---|---|---|
+| Catalog | 500,000 rooms, or about 110 MiB by weight | Yes |
+| Brokers | 112 cores in each lane, such as 14 brokers of eight cores. Each would receive 500,000 datagrams a second, or about 1.6 Gbit/s | Yes |
+| Bridges | 56 in each lane, over all cells | Yes |
+| Connected speakers | 500,000 or more | No. The registry lists only 100,000, and has no events for the rest |
+| Hand-offs | 20,000 a second | No. The registry's leader finishes about 7,000, and every broker, bridge and directory applies each one |
+
+So run ten clusters of the usual size, which leaves each registry more than half idle. Let your backend choose a room's cluster when it creates the room, for example by a hash of its name, and give clients that cluster's URL with their token.
+Rooms share nothing, so the clusters need no link between them. Where a room's people are in one region, prefer a cluster whose registry is there too, because [distance lengthens hand-offs](../../docs/known-issues.md#hand-offs-and-distance).
+Give the final a cluster of its own.

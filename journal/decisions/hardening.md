@@ -98,3 +98,21 @@ The full texts were not all at hand. "Read" means the named part itself; "quoted
 | Ratis's `StateMachine` | read | | Nothing differed |
 
 The relay uses neither Noise nor server-sent events.
+
+## The exact rules in 0.4.0
+
+**Connections.** A connection with a session is never closed to make room. A WebSocket has a session once its token is accepted.
+A tunnel has one once it has carried audio to its client, or over 16 encrypted answers for each hello. Plain HTTP never has one.
+
+When a newcomer finds the port full, the port looks for the address with the most connections that have no session. It closes the oldest of those
+if that one is over 10 s old, or if the address has at least two more of them than the newcomer's address. Otherwise it closes the newcomer.
+
+**Memory.** The metric `http_held_bytes` adds up the following:
+
+- A connection without a session counts for 4 KiB, or 16 KiB with TLS. Its unfinished request, its unread answers and up to 32 KiB of buffers from earlier requests are added, with 160 bytes for each header, chunk or fragment.
+- A WebSocket with a session counts only for the part of an unfinished message that is beyond 64 KiB.
+
+When the sum passes its limit, the port closes the connection that has gone longest without finishing a request, if that is over 10 s.
+Otherwise it closes the oldest connection of the address that holds the most memory.
+
+To judge a request, the registry adds up what every room holds, counting no room as more than the asking one. The request succeeds only if more than that sum is free.

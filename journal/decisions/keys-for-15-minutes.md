@@ -28,3 +28,15 @@ The limit follows the heap that the catalog leaves, so no existing registry need
 
 `KeyBudgetTest` takes 11.4 million writes in 19 simulated minutes, with the wall clock stepped by an hour, and refuses none. That ran in 46 s on one shared core, about 4 µs a write with a log in memory.
 The snapshot of about 75 MB that nine million keys make was not timed on real disks.
+
+## The exact rules in 0.4.0
+
+**Every key is remembered for at least 15 minutes.**
+
+| The first try is | The retry |
+|---|---|
+| Among the last 200,000 writes ([fewer with very long names](../../docs/limits.md)), which is 20 s at 10,000 writes a second | Changes nothing, and gets the first answer again, even if that was a refusal |
+| Older, but its key is still remembered | Changes nothing, and gets 422 `answer_forgotten` |
+| Over 15 minutes old | May be applied again, though about the last two million keys are kept whatever their age |
+
+The registry refuses writes with 503 `overloaded` rather than forget a key early. It can remember 10,500 writes a second with 200 MiB of heap [to spare](../../docs/sizing.md#memory), which a 1 GiB heap has by default. With none to spare, it can remember 1,700.

@@ -180,3 +180,7 @@ One that restarts assumes that it has just granted one. The barrier for a depose
 
 A far listener loses more of the holder's last words, and also takes longer to reach its standby. To keep those two silences from adding up, its standby sends it [up to two frames of the hand-off](../../docs/protocol-listen.md#the-standby).
 That happens when the listener warns that its server is late. With a round trip over 160 ms a warning could come too late, so such a listener always gets the first frame.
+
+- If the registry's leader and one of the room's brokers are both lost between steps 2 and 3 of a hand-off, the other broker cannot tell whether the new speaker has started.
+  The room is then silent from the deadline until there is a new leader. Those steps are one round trip and one commit apart.
+- A registry that takes a second over that commit also causes a silence, if a broker is lost or has only just been replaced.

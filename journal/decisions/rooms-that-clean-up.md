@@ -39,3 +39,18 @@ Fixing each cell's share when its burst begins would let them in sooner, but on 
 ## A crowd of speakers
 
 The registry puts at most 512 speakers on record with each roll call. When 4,000 connected 1.5 s before their rooms' timeouts, 289 rooms were ended under them. So the leader now goes by what the brokers have told it, as well as by the records.
+
+## The exact rules in 0.4.0
+
+Every cell must confirm that the room is empty, so no room times out while a cell's directory is down. Nor does any while 100,000 speakers are connected, which is as many as the registry follows. The wait starts again after a cell has been silent for 5 s, and when the registry gets a new leader.
+
+**`max_listeners`** refuses further listeners as `OVERLOADED`, and their clients keep trying until somebody leaves. Speakers do not count. Nobody is put out to meet the cap, and failover is never refused.
+
+- No cell admits a listener once it has that many itself. So the cap is exact for a room whose `cells` names one cell.
+- In a room with several cells, each cell fills only its share of the free seats, and then waits up to a second to hear what the others have admitted.
+  So a sudden crowd exceeds the cap by about one listener for each further cell at most.
+- The price is that the last seats of such a room fill slowly: when 8 join a room for 8 at once, the last may be refused for a few seconds. Name few `cells` for a small room.
+- While a cell does not hear the registry, it goes by the last sum that it heard, and fills one share at most. After 5 s the other cells stop counting its listeners, so the cap can be exceeded by that many.
+  A cell whose directory also changes its leader then counts only its own listeners.
+- A device that comes back with its receipt, as when its cell is drained, is held only to its new cell's own count.
+- A cell whose directory may lack some listeners, as for a moment after it changes its leader, admits no newcomer to a room with a cap.

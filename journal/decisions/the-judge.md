@@ -78,3 +78,8 @@ Lateness alone does not turn a void run into a failure.
 
 - A new cell never served: its voice servers took a catalog from before the cell existed, found no bridge in it, and dropped every link.
 - A paused voice server read old renewals on waking, and sent to a departed listener for 10.3 s.
+
+## Judging WHEP players in 0.4.0
+
+- For WHEP, age and fencing are judged [as a frame leaves the server](../../docs/promises.md#which-promises-hold-for-which-client). The judge uses the time at which the listener's kernel received it, and drops copies.
+  That time excludes the simulated link and the clients' lag. It includes the delay of a real network or a trunk, which counts against the old speaker and could hide an overlap as short as the smallest delay.

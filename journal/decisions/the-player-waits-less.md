@@ -42,3 +42,16 @@ A cell has the mean delay from mouth to ear in ms, and the concealed share in pe
 
 With bursts it conceals under half as much as Chromium on average, and is 30 to 40 ms later. With random loss it is within 12 ms, but conceals more.
 What is left there is about 0.1%, or three frames a minute. Its cause was not looked for.
+
+## The exact rules in 0.4.0
+
+- Each frame waits at least 60 ms, which hides a failover on a near link. After a slow frame, the wait grows to cover it, and falls by 20 ms a second once the link has been steady for 4 to 8 s.
+- A device that takes much sound at once, as a Bluetooth headset may, gets it that much later. It may take up to 300 ms at a time on a near link, and less on a far one, since the 400 ms below still hold.
+- The player changes the wait by repeating or dropping single periods of the voice's pitch. That also takes up the drift between the speaker's device and the listener's.
+- A lost frame is played from the rough copy in the next one, if the encoder sends in-band FEC. Otherwise Opus makes sound up, which fades out over 120 ms.
+- No frame goes to the device more than 400 ms after its capture, or after its speaker's turn. The device's own buffer comes on top: 60 ms with `JavaSound`.
+  So a speaker who is still talking at a hand-off loses what was waiting in the player.
+
+On a link that loses over 2% of its datagrams, the player asks for a copy of each frame 60 ms behind it, which doubles that listener's traffic. It then waits for no frame longer than for its copy.
+With fewer losses it leaves a single lost frame to FEC, and asks for the others again, which lengthens the wait by a round trip. So have your encoder send FEC.
+Where losses come in bursts, it conceals less than Chromium does and plays a little later. [The comparison](the-player-waits-less.md#beside-chromium) has the figures.

@@ -87,3 +87,27 @@ The reports of [the first](../measurements/failed/trunks-240k-shared-hosts.json)
 | A sleeping thread on each core that wakes 100 ms late | chosen |
 
 The second figures leave out whole hosts, and not seconds, because a record keeps only the longest gap of each second and cannot say what that hid.
+
+## Trunks in 0.4.0
+
+- The voice server still sends each listener its own datagram, to an address in 127.0.0.0/8. The drill picks it up on the server's host.
+- Link models and faults act on each datagram, as without trunks. A real partition cuts the trunks too.
+- Nothing is sent again. A trunk's delay and loss count against the relay.
+- A full trunk leaves at once. A host sends eight others in each millisecond, so a datagram waits up to 3 ms among 20 hosts and 15 ms among 120.
+- Traffic between nodes, and that of the large rooms' speakers, does not use trunks.
+
+| In the report | Meaning |
+|---|---|
+| `datagrams_in_trunks`, `datagrams_per_trunk` | absent without trunks |
+| `lost_in_trunks` | a share, which includes what a real partition took |
+| `trunk_delay_ms`, `trunk_delay_ms_in_median_period` | from packing to unpacking: the longest of the run, and the longest in a host's median period |
+| `client_us_per_datagram`, `trunk_us_per_datagram` | the CPU time of the clients' threads for each datagram received, joins included; and of the trunks' threads for each one carried |
+| `busiest_host_percent` | of its cores, in one period |
+
+`NAME.host.json` has these figures for each period. Give listeners hosts of their own, with 8 cores for every 10,000.
+
+A host has *stalled* if one of the drill's watchdog threads, one on each core, wakes 100 ms late or more. That points to the hypervisor or a pause of the drill itself.
+A busy relay cannot cause it, provided that the drill may raise thread priorities (root, or `RLIMIT_NICE`).
+
+Each thread of listeners has a core of its own. If it falls 40 ms behind, it moves to the host's other cores for a second, because a hypervisor may be taking that core's time.
+That does not help on a host that loses much time on all of its cores, so give the listeners the hosts with the least stolen time.

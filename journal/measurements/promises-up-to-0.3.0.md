@@ -45,3 +45,17 @@ The bugs that are open are in [the known issues](../../docs/known-issues.md). Th
 - 10,000 rooms have passed [once, on one machine](../../docs/performance.md#many-rooms).
 - In the simulation, a network that carries half of the need behind a [shallow queue](../decisions/a-full-network.md#shallow-queues-are-still-missed) gives gaps of 519 to 724 ms behind 250 ms (9 runs), and of 1.3 to 2.7 s behind 100 ms (15 runs).
 
+## Programs that were tried
+
+Each failover is a `kill -9` of the listener's server. All ran on Linux, and those that are not in the tests ran once, over TLS.
+The rows for Firefox, WebKitGTK and GStreamer were measured on 0.1.0. Firefox has since played [packed audio](../decisions/webrtc-packing.md#real-browsers) through a drain and a kill.
+
+| Program | Tried | Through a failover |
+|---|---|---|
+| Chromium 156 | WHEP, WHIP, both WebSockets and a hand-off, in every run of `./stagecast test browser` | A stock player stays connected, and conceals 0 to 42 ms. On WebSocket the client waits about 70 ms for a frame, 85 if the server is paused, and 305 if only its own path fails |
+| Firefox ESR 153 | WHEP as a stock player, and the browser client's listener on both transports | The stock player loses and conceals nothing, but gives the connection up 29 s later. The client has a new server within 5 s and a new standby within 10 s, and stays `connected` |
+| WebKitGTK 2.50 | The browser client's listener, which falls back to WebSocket since Debian's build has no WebRTC | It reconnects |
+| GStreamer 1.22 (`webrtcbin`) | WHIP and WHEP | It loses no frame and stays connected, but pauses for 259 ms with its default jitter buffer of 200 ms |
+| ffmpeg 9 | WHIP and RTP, in every run of the browser tests | A second encoder, and an RTP twin |
+| OBS | Only an offer in its shape, in a unit test. Debian builds OBS without WHIP | |
+| Safari, phones, real NATs, IPv6 | Not tried | |
