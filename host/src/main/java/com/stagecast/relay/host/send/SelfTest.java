@@ -65,7 +65,9 @@ final class SelfTest {
         verdict = arrived ? Verdict.PASSES : misses >= MISSES ? Verdict.FAILS : verdict;
         turn += arrived ? 0 : 1;
         dueNs = nowNs + (arrived || (misses == 0 && verdict == Verdict.UNDECIDED) ? ROUND_NS : QUICK_ROUND_NS);
-        probe(!arrived);
+        if (verdict != Verdict.FAILS) { // Its outlet is then closed, and nothing awaits the answers.
+            probe(!arrived);
+        }
         return verdict;
     }
 

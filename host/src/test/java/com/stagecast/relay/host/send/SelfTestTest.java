@@ -21,6 +21,7 @@ class SelfTestTest implements SelfTest.Prober {
     private Predicate<Address> getsXdp = _ -> true;
     private Predicate<Address> getsUdp = _ -> true;
     private long nowNs;
+    private int probes;
 
     @Test
     void itDoesNotPassUntilAnotherNodeHasAnsweredWhatWentThroughXdp() {
@@ -39,6 +40,18 @@ class SelfTestTest implements SelfTest.Prober {
         getsXdp = _ -> false;
 
         assertThat(run(400)).contains(Verdict.FAILS);
+    }
+
+    @Test
+    void theRoundInWhichItFailsLeavesNoProbeToBeAnswered() {
+        getsXdp = _ -> false;
+        int before;
+
+        do {
+            before = probes;
+        } while (!run(20).contains(Verdict.FAILS));
+
+        assertThat(probes).isEqualTo(before);
     }
 
     @Test
@@ -74,6 +87,7 @@ class SelfTestTest implements SelfTest.Prober {
 
     @Override
     public boolean probeByXdp(Address witness) {
+        probes++;
         if (isRouted.test(witness) && getsXdp.test(witness)) {
             test.onAnswer(true);
         }
