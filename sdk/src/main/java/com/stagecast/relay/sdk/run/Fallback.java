@@ -72,12 +72,35 @@ final class Fallback {
         final long openedNs;
         long heardNs;
 
+        /** The try that this one overtakes, which may be only slow. It goes on until either is open. */
+        @Nullable
+        Route earlier;
+
         Route(Address to, Address gateway, Tunnel tunnel, long nowNs) {
             this.to = to;
             this.gateway = gateway;
             this.tunnel = tunnel;
             openedNs = nowNs;
             heardNs = nowNs;
+        }
+
+        /** Once this or the earlier try is open, ends the other. Returns the one to use. */
+        Route settle() {
+            Route other = earlier;
+            if (tunnel.isOpen()) {
+                endEarlier();
+            } else if (other != null && other.tunnel.isOpen()) {
+                tunnel.close();
+                return other;
+            }
+            return this;
+        }
+
+        void endEarlier() {
+            if (earlier != null) {
+                earlier.tunnel.close();
+                earlier = null;
+            }
         }
 
         /** Through the node that carries it, by whatever address that was reached. */
@@ -169,10 +192,12 @@ final class Fallback {
      * This also parts those that one loss would end together.
      */
     void closeSilent(long nowNs) {
+        routes.entrySet().forEach(each -> each.setValue(each.getValue().settle()));
         spread(nowNs);
         for (Iterator<Route> each = routes.values().iterator(); each.hasNext(); ) {
             Route route = each.next();
             if (routes.size() > MAX_TUNNELS || nowNs - route.heardNs > UNANSWERED_NS) {
+                route.endEarlier();
                 route.tunnel.close();
                 each.remove();
             }
@@ -195,6 +220,7 @@ final class Fallback {
                     Way.saferThan(ways(), List.of(move.way().gateway())).contains(move.way());
             Route old = isSafer ? routes.put(move.to, move) : move;
             if (old != null) {
+                old.endEarlier();
                 old.tunnel.closeWhenSent();
             }
             move.heardNs = nowNs;
@@ -262,13 +288,19 @@ final class Fallback {
         if (move != null) {
             move.tunnel.close();
         }
+        routes.values().forEach(Route::endEarlier);
         routes.values().forEach(route -> route.tunnel.closeWhenSent());
     }
 
     private Tunnel tunnelTo(Address to, long nowNs) {
         Route route = routes.get(to);
+        if (route != null && route.earlier != null) {
+            route = route.settle();
+            routes.put(to, route);
+        }
         if (route == null || (route.tunnel.isClosed() && nowNs - route.openedNs > REOPEN_AFTER_NS)) {
             if (route != null) {
+                route.endEarlier();
                 reportDistrust(route.tunnel);
                 gateways.onTunnel(to, route.gateway, route.tunnel);
             }
@@ -292,8 +324,9 @@ final class Fallback {
         if (answering.isEmpty() || answering.contains(stuck.gateway)) {
             return stuck;
         }
-        stuck.tunnel.close();
+        stuck.endEarlier();
         Route next = open(stuck.to, answering.get(0), urls, nowNs);
+        next.earlier = stuck;
         routes.put(stuck.to, next);
         return next;
     }
