@@ -1,0 +1,2 @@
+/** Signs events and posts them to webhooks. */
+package com.stagecast.relay.api.webhook;

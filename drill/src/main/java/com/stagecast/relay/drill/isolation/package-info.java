@@ -1,0 +1,2 @@
+/** Gives a drill cores and network namespaces of its own. */
+package com.stagecast.relay.drill.isolation;

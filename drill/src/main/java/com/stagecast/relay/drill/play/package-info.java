@@ -1,0 +1,2 @@
+/** Plays a scenario's listeners, speakers and backend against a cluster. */
+package com.stagecast.relay.drill.play;

@@ -1,0 +1,2 @@
+/** Reads and checks scenario files. */
+package com.stagecast.relay.drill.scenario;

@@ -1,0 +1,2 @@
+/** Runs thousands of simulated clients on one thread, over real sockets. */
+package com.stagecast.relay.drill.swarm;

@@ -1,0 +1,2 @@
+/** Simulated browsers, which listen by WHEP or WebSocket. */
+package com.stagecast.relay.drill.web;

@@ -1,0 +1,2 @@
+/** The packet formats of RTP, RTCP, SRTP and Opus. */
+package com.stagecast.relay.edge.rtp;

@@ -1,0 +1,2 @@
+/** Runs state machines on real threads and UDP sockets. */
+package com.stagecast.relay.host;

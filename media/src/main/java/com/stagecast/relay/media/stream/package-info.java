@@ -1,0 +1,2 @@
+/** Publishes rooms' frames, subscribes to them, and merges the two lanes. */
+package com.stagecast.relay.media.stream;

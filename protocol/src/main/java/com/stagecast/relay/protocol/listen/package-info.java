@@ -1,0 +1,2 @@
+/** The messages and the audio datagrams between a listener and a voice server. */
+package com.stagecast.relay.protocol.listen;

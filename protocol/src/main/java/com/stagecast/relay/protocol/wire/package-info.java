@@ -1,0 +1,2 @@
+/** Frames, datagrams and their encoding, and the time budgets that clients and servers share. */
+package com.stagecast.relay.protocol.wire;

@@ -1,0 +1,2 @@
+/** The calls between a group's members, over mutual TLS. */
+package com.stagecast.relay.raft.net;

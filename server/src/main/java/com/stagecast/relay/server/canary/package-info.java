@@ -1,0 +1,2 @@
+/** The listener with which each cell tests itself. */
+package com.stagecast.relay.server.canary;

@@ -1,0 +1,2 @@
+/** Issues, stores and replaces a cluster's keys and certificates. */
+package com.stagecast.relay.server.keys;

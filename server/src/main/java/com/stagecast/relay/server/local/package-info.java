@@ -1,0 +1,2 @@
+/** Runs a whole cluster on this machine, for {@code stagecast up}. */
+package com.stagecast.relay.server.local;

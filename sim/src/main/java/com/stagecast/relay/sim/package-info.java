@@ -1,0 +1,2 @@
+/** Runs state machines in seeded virtual time, over simulated networks. */
+package com.stagecast.relay.sim;

@@ -1,0 +1,2 @@
+/** Tests of commands that run through the launcher script. */
+package com.stagecast.relay.system.launcher;

@@ -1,0 +1,2 @@
+/** Checks of the whole code base. The packages below this one test several roles together. */
+package com.stagecast.relay.system;

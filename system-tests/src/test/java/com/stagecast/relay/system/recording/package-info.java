@@ -1,0 +1,2 @@
+/** Tests of recording, with and without faults. */
+package com.stagecast.relay.system.recording;

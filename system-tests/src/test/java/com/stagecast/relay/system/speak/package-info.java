@@ -1,0 +1,2 @@
+/** Tests of speakers, brokers and lanes. */
+package com.stagecast.relay.system.speak;

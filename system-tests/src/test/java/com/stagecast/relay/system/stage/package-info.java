@@ -1,0 +1,2 @@
+/** Tests of stages and their mixers. */
+package com.stagecast.relay.system.stage;

@@ -1,0 +1,2 @@
+/** Tests of WHIP, WHEP, RTP and WebSocket clients. */
+package com.stagecast.relay.system.web;
