@@ -145,7 +145,11 @@ final class Backups {
         long atNs = spare.name().equals(standby.server())
                 ? Math.max(silentAtNs, standby.doubtAtNs())
                 : Math.min(silentAtNs, ifUntried((next == null ? standby : next).doubtAtNs()));
-        return next == null ? atNs : Math.max(atNs, silentAtNs(next)); // it would replace one that plays
+        if (next == null) {
+            return atNs;
+        }
+        // The spare would replace the next, which may be playing, or may not have had time to answer.
+        return Math.max(atNs, Math.max(silentAtNs(next), next.dialedNs + server.rttNs() + Covers.STEADILY_NS));
     }
 
     Reply.@Nullable Neighbour trySpare(long nowNs) {
