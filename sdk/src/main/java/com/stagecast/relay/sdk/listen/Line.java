@@ -400,7 +400,7 @@ final class Line implements Failover.Standby {
      * for each other's answers.
      */
     void readClockAgain(long nowNs) {
-        if (jam.settling.isCrowded(nowNs)) {
+        if (jam.settling.isStillCrowded(nowNs)) {
             pingAtNs = unansweredSinceNs == 0 ? Math.min(pingAtNs, pingedNs + Timing.MAX_AGE_NS) : pingAtNs;
         } else if (quickReadingsLeft > 0 && nowNs - pingedNs >= Covers.STEADILY_NS && !jam.isOn(nowNs)) {
             quickReadingsLeft--;

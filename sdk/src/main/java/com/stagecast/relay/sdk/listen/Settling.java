@@ -68,6 +68,11 @@ final class Settling {
         return nowNs < crowdedUntilNs;
     }
 
+    /** Whether the last delay bears that out. It does not if the handshake was slow only because it was lost. */
+    boolean isStillCrowded(long nowNs) {
+        return isCrowded(nowNs) && lastDelayNs - usualNs > Reception.FLAW_NS;
+    }
+
     boolean isOn(long nowNs) {
         return nowNs < lateUntilNs;
     }
