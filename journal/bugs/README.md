@@ -144,6 +144,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A wait for audio that never ended was in no histogram](listening/endless-gap-uncounted.md)
 - [A lane with a true delay of 220 ms carries nothing (open)](listening/far-lane-carries-nothing.md)
 - [A few listeners' reports thinned everybody's audio](listening/few-listeners-thin-everybody.md)
+- [A server's panel was whoever had joined first](listening/panel-of-the-first-to-join.md)
 - [A standby left out frames that were still in time](listening/first-burst-not-made-up.md)
 - [A process that has stood still plays some frames late (narrowed)](listening/late-frames-after-a-pause.md)
 - [A late hello ended a listener's standby without a word](listening/late-hello-ends-the-standby.md)

@@ -104,7 +104,7 @@ So a full cell has not passed, and the full size was not run.
 
 In the simulation, a random 5 to 33% of listeners behind one full network cost the others no frame and no move.
 But when that network had the 20% who had joined first, a server turned gray, left out 18,041 deliveries and sent 80 sound listeners away. Its panel was still whoever had pinged first, since draws replaced them only over 15 s.
-This is not fixed. [Drawing a successor for every volunteer in each round](panel-volunteers.patch) cures that case, but one case each of `GrayServerTest` and `JamTest` then failed, and we have not found out why.
+[That was fixed afterwards](../bugs/listening/panel-of-the-first-to-join.md).
 
 A rejoin opens the same window, and listeners in trouble ping most. Whether that added to the thinning after 135 s is not known, because the records do not say who was on a panel.
 We did not reproduce that thinning otherwise. A server whose link carried 30% just after a crowd joined, or after a stall of the whole cell, turned gray and thinned nothing, though its worst listener missed 11 to 13 frames.

@@ -348,8 +348,9 @@ final class Gate {
             copiedByAgeNs = nowNs - frame.captureNs() + head.holdMs() * Timing.MS + CLOSE_COPY_WAIT_NS;
             repeats.onFrame(itsLeftNs, head.holdMs() * Timing.MS, frame.durationUs(), from.clock.bestRttNs());
         }
+        boolean staysBusy = head.busy() && from.heard.wasBusy();
         boolean canBeFilled =
-                (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !head.busy() && !mark().equals(Mark.NONE);
+                (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !staysBusy && !mark().equals(Mark.NONE);
         long waitNs = canBeFilled ? itsLeftNs : Math.min(itsLeftNs, REORDER_NS);
         Mark awaited = previous;
         if (otherByNs > nowNs

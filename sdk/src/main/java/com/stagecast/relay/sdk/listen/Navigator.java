@@ -306,9 +306,11 @@ final class Navigator {
             return gate.repair(lines.former(), server, nowNs);
         }
         boolean covers = standby != null && hears(standby, nowNs) && (!hears(server, nowNs) || standby.isUnasked());
-        return covers
-                ? gate.repair(standby, hears(server, nowNs) ? server : null, nowNs)
-                : gate.repair(server, null, nowNs);
+        if (covers) {
+            return gate.repair(standby, hears(server, nowNs) ? server : null, nowNs);
+        }
+        boolean needsStandby = server != null && server.heard.hasJustTurnedBusy(nowNs);
+        return gate.repair(server, needsStandby && standby != null && standby.keys() != null ? standby : null, nowNs);
     }
 
     private Search.Goal goal(boolean moving, long nowNs) {

@@ -47,6 +47,7 @@ final class Reception {
     private long newFrameNs;
     private long gapSinceNs;
     private long missedNs;
+    private long notBusyNs;
     private long flawedUntilNs;
     private long quickestNs = Long.MAX_VALUE;
     private long queueNs;
@@ -77,6 +78,11 @@ final class Reception {
     /** Whether it has lately said that it is busy. */
     boolean isBusy(long nowNs) {
         return busy && nowNs - audioNs < Timing.SECOND;
+    }
+
+    /** Whether it has only now begun to say so. What is missing then was not shed, and its standby may have time to send it. */
+    boolean hasJustTurnedBusy(long nowNs) {
+        return busy && nowNs - notBusyNs < FLAW_NS;
     }
 
     /** Whether it was too short of CPU, when it was last heard, to play to everybody within a frame's life. */
@@ -255,6 +261,7 @@ final class Reception {
         stampUs = datagramStampUs;
         audioNs = nowNs;
         playing = head.nextMs() > 0;
+        notBusyNs = busy ? notBusyNs : nowNs;
         busy = head.busy();
         tight = head.tight();
         unasked = head.unasked();

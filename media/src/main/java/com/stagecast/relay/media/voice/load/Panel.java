@@ -3,11 +3,12 @@ package com.stagecast.relay.media.voice.load;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Random;
-import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -26,8 +27,15 @@ public final class Panel {
     /** No queue grows this many times as fast as time passes. A clock in microseconds seems to, ten times over. */
     private static final int IMPOSSIBLE_GROWTH = 100;
 
+    /** Stands for the lot of a listener who has been drawn, and beats any other. */
+    public static final int DRAWN = -1;
+
+    /** A newcomer has not seen its path without a queue, so it would take a member's place only to report none. */
+    private static final long NEW_FOR_NS = Timing.SECOND;
+
     private final RandomGenerator random;
-    private final SequencedMap<Object, Member> members = new LinkedHashMap<>(); // the next to be replaced first
+    private final Map<Object, Member> members = new LinkedHashMap<>(); // the longest serving first
+    private int highestLot;
     private int[] byMember = {};
     private int[] byHost = {};
     private boolean isCounted = true;
@@ -50,11 +58,13 @@ public final class Panel {
     }
 
     private static final class Member {
+        int lot;
         Report last;
         Report usual;
         int queueMs;
 
-        Member(Report first) {
+        Member(int lot, Report first) {
+            this.lot = lot;
             last = first;
             usual = first;
         }
@@ -83,29 +93,44 @@ public final class Panel {
         return random.nextInt(Math.max(1, reporters) * TERM_IN_ROUNDS) < SIZE;
     }
 
+    /** A listener keeps its lot while it is seated, so neither joining first nor pinging often betters its chance. */
+    public int newLot() {
+        return random.nextInt(Integer.MAX_VALUE);
+    }
+
+    /** What a listener's lot counts as, so long after it came. At first it wins only a vacancy. */
+    public static int lotAfter(long elapsedNs, int lot) {
+        return elapsedNs < NEW_FOR_NS ? Integer.MAX_VALUE : lot;
+    }
+
     /**
-     * Takes a listener's report if it is a member or now becomes one, and says whether it is. Whoever pings first fills a
-     * vacancy, but only until the next draw, so that nobody can keep a place by volunteering.
+     * Takes a listener's report if it is a member or now becomes one, and says whether it is. Places that no draw has filled
+     * go to the lowest lots, so that the panel is soon a fair sample: the first to join may all be behind one carrier.
+     *
+     * @param lot the listener's own, or {@link #DRAWN}
      */
-    public boolean onReport(Object listener, boolean wasDrawn, Report report) {
+    public boolean onReport(Object listener, int lot, Report report) {
         Member member = members.get(listener);
         if (member == null) {
             if (members.size() == SIZE) {
-                if (!wasDrawn) {
+                if (lot > highestLot || (lot == highestLot && lot != DRAWN)) {
                     return false;
                 }
-                members.pollFirstEntry();
+                members.values().remove(nextToLeave());
             }
-            member = new Member(report);
-            if (wasDrawn) {
-                members.putLast(listener, member);
-            } else {
-                members.putFirst(listener, member);
-            }
+            member = new Member(lot, report);
+            members.put(listener, member);
         }
+        member.lot = Math.min(member.lot, lot);
+        highestLot = nextToLeave().lot;
         member.onReport(report);
         isCounted = false;
         return true;
+    }
+
+    /** The member with the highest lot or, if all were drawn, the longest serving. */
+    private Member nextToLeave() {
+        return Collections.max(members.values(), Comparator.comparingInt(member -> member.lot));
     }
 
     /**

@@ -28,6 +28,8 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     private final Connection connection;
     private Address address;
     private Reply.@Nullable Advice toRepeat;
+    private final int lotForPanel;
+    private final long openedNs;
     private boolean drawnForPanel;
     private boolean plays;
     private boolean isHeard;
@@ -37,6 +39,8 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     RemoteSeat(Shared server, Pass pass, Connection connection, Address address) {
         super(server.seats(), pass);
         this.server = server;
+        lotForPanel = server.panel().newLot();
+        openedNs = server.env().nowNs();
         this.connection = connection;
         this.address = address;
         keyTurn = server.seats().credentials.keyTurn();
@@ -149,7 +153,8 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             advice =
                     new Reply.Advice(null, introduce(server.seats().standbys().spare(audience.room, ping.other(), "")));
         }
-        boolean onPanel = state() == State.SEATED && !isCanary && server.panel().onReport(this, drawnForPanel, strain);
+        int lot = drawnForPanel ? Panel.DRAWN : Panel.lotAfter(nowNs - openedNs, lotForPanel);
+        boolean onPanel = state() == State.SEATED && !isCanary && server.panel().onReport(this, lot, strain);
         drawnForPanel = false;
         send(new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
         if (keyTurn != server.seats().credentials.keyTurn()) {

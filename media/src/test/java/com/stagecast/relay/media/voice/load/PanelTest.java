@@ -29,15 +29,35 @@ class PanelTest {
     }
 
     @Test
-    void nobodyGetsOnAFullPanelWithoutBeingDrawn() {
+    void nobodyGetsOnAFullPanelWithoutALowerLotOrBeingDrawn() {
         report(0, 24, 0);
         report(100, 200, 300);
         assertThat(panel.sharedNs()).isZero();
 
-        assertThat(panel.onReport(100, true, at(100, 300))).isTrue();
-        assertThat(IntStream.range(0, 24).filter(listener -> !panel.onReport(listener, false, at(listener, 0))))
+        assertThat(panel.onReport(100, Panel.DRAWN, at(100, 300))).isTrue();
+        assertThat(IntStream.range(0, 24).filter(listener -> !panel.onReport(listener, listener, at(listener, 0))))
                 .as("the members who made way")
                 .hasSize(1);
+    }
+
+    @Test
+    void theFirstToReportMakeWayForLowerLots() {
+        report(100, 124, 300);
+        assertThat(panel.sharedNs()).isEqualTo(300 * Timing.MS);
+
+        report(0, 9, 0);
+        report(100, 124, 300);
+        assertThat(panel.sharedNs()).isZero();
+    }
+
+    @Test
+    void aNewcomerTakesNoMembersPlace() {
+        report(100, 124, 300);
+
+        assertThat(panel.onReport(0, Panel.lotAfter(900 * Timing.MS, 0), at(0, 0)))
+                .isFalse();
+        assertThat(panel.onReport(0, Panel.lotAfter(Timing.SECOND, 0), at(0, 0)))
+                .isTrue();
     }
 
     @Test
@@ -76,7 +96,7 @@ class PanelTest {
 
     @Test
     void aCrowdBehindOneLinkDoesNotSpeakForListenersElsewhere() {
-        IntStream.range(0, 20).forEach(listener -> panel.onReport(listener, false, at(0, 300)));
+        IntStream.range(0, 20).forEach(listener -> panel.onReport(listener, listener, at(0, 300)));
         assertThat(panel.sharedNs()).as("with nobody else").isEqualTo(300 * Timing.MS);
 
         assertThat(panel.sharedNs(20, 21)).as("with a browser").isZero();
@@ -105,7 +125,7 @@ class PanelTest {
                 panel.remove(plotter);
                 report(plotter, plotter + 1, 300);
             }
-            panel.onReport(200 + draw, true, at(200 + draw, 0));
+            panel.onReport(200 + draw, Panel.DRAWN, at(200 + draw, 0));
         }
         assertThat(panel.sharedNs()).isZero();
     }
@@ -125,7 +145,7 @@ class PanelTest {
     }
 
     private void reportAll(Panel.Report report) {
-        IntStream.range(0, 24).forEach(listener -> panel.onReport(listener, false, report));
+        IntStream.range(0, 24).forEach(listener -> panel.onReport(listener, listener, report));
     }
 
     private static Panel.Report at(int host, int ms) {
@@ -137,6 +157,6 @@ class PanelTest {
     }
 
     private void report(int from, int to, int ms) {
-        IntStream.range(from, to).forEach(listener -> panel.onReport(listener, false, at(listener, ms)));
+        IntStream.range(from, to).forEach(listener -> panel.onReport(listener, listener, at(listener, ms)));
     }
 }
