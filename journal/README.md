@@ -79,6 +79,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A resumption that an app can save](decisions/saved-resumption.md)
 - [An app that restores what it saved is a new device](decisions/restored-app-is-a-new-device.md)
 - [A crowd's requests for help kept a resumed stampede from ending](decisions/settling-after-a-join.md)
+- [A slow host in a stampede](decisions/a-slow-host-in-a-stampede.md)
 - [Racing the probes, and a door that makes an offer](decisions/racing-probes.md)
 - [Doors that know regions and dead cells](decisions/doors-know-regions.md)
 - [Can a listener do with fewer failover mechanisms?](decisions/fewer-failovers.md)

@@ -193,6 +193,11 @@ public final class Peers {
         return placement(true).hasSeatBesides(self.name());
     }
 
+    /** Whether the doors have stopped offering this server for lack of a feed, while others play this room and have seats. */
+    public boolean isPassedOver(long room) {
+        return !isLive(self.name()) && hasSeatElsewhere() && crowdsElsewhere.containsKey(room);
+    }
+
     /** Those of some servers that want one more newcomer, which is all of them unless joins are flooding in. */
     public List<Node> welcoming(List<Node> servers, RandomGenerator random) {
         if (!anyFlooded && queue.welcome() == 1) {

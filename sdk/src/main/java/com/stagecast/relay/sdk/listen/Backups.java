@@ -42,6 +42,16 @@ final class Backups {
                 && (standby == null || standby.keys() == null || !spare.name().equals(standby.server()));
     }
 
+    /** Whether the spare is a third server, which has not been tried since the listener's own was last heard in time. */
+    boolean hasThird(Line server) {
+        return spare != null
+                && standby != null
+                && next == null
+                && !spare.name().equals(standby.server())
+                && !spare.name().equals(server.server())
+                && spareTriedNs < server.heard.promisedByNs();
+    }
+
     @Nullable
     Address spareAddress() {
         return spare == null ? null : spare.address();

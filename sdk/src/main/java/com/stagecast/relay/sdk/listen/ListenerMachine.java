@@ -289,9 +289,9 @@ public final class ListenerMachine implements Machine {
             navigator.onAdvice(pong.advice(), nowNs);
         } else if (line == lines.standby()) {
             lines.backups.onSpareNamed(pong.advice().spare());
-            if (navigator.isSilent() && gate.jam.settling.isOn(nowNs)) {
-                gate.jam.settling.onStandbyAnswer(nowNs - pong.askedNs());
-            }
+        }
+        if (line == lines.standby() || line == lines.backups.next()) {
+            navigator.onBackupAnswer(nowNs - pong.askedNs(), nowNs);
         }
     }
 

@@ -45,6 +45,13 @@ final class Navigator {
         return silentSinceNs != 0;
     }
 
+    /** The standby or the spare has answered a ping after this long. */
+    void onBackupAnswer(long delayNs, long nowNs) {
+        if (silentSinceNs != 0 && gate.jam.settling.isOn(nowNs)) {
+            gate.jam.settling.onBackupAnswer(delayNs);
+        }
+    }
+
     /**
      * When the next look is needed, now that this line's audio has come. A promise that was kept needs none, so a calm
      * listener does not wake between its datagrams.
@@ -188,15 +195,37 @@ final class Navigator {
         if (server != null && !hears) {
             server.readClockAgain(nowNs); // it was read through the queue, which makes frames look older
         }
-        if (!hears && standby != null && standby.keys() != null && gate.jam.settling.tryAskStandby()) {
-            standby.pingSoon();
+        long nextNs = Long.MAX_VALUE;
+        if (hears) {
+            gate.jam.settling.onHearing();
+        } else if (server != null && standby != null) {
+            nextNs = soundOutBackups(server, standby, nowNs);
         }
-        long nextNs = Math.min(lines.onTick(nowNs), gate.repair(null, null, nowNs));
+        nextNs = Math.min(nextNs, Math.min(lines.onTick(nowNs), gate.repair(null, null, nowNs)));
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
         search.pursue(Search.Goal.NONE, null, nowNs);
         nextNs = Math.min(nextNs, search.onTick(nowNs));
         report(lines.server(), hears, nowNs);
         return nextNs;
+    }
+
+    /**
+     * Finds out whether any way is quicker than the server's, and asks for no audio. The standby may have a queue of its own, so the
+     * spare is asked too if that does not answer promptly. Returns when to call again.
+     */
+    private long soundOutBackups(Line server, Line standby, long nowNs) {
+        if (standby.keys() != null && gate.jam.settling.tryAskStandby()) {
+            standby.pingSoon();
+        }
+        if (!lines.backups.hasThird(server)) {
+            return Long.MAX_VALUE;
+        }
+        long leftNs = gate.jam.settling.promptNs() - standby.unansweredNs(nowNs);
+        if (leftNs > 0) {
+            return nowNs + leftNs;
+        }
+        dial(lines.backups.trySpare(nowNs), server.server(), true, nowNs);
+        return Long.MAX_VALUE;
     }
 
     private void report(@Nullable Line server, boolean hears, long nowNs) {
@@ -236,6 +265,11 @@ final class Navigator {
         String behind = server == null
                 ? ""
                 : isSpare ? lines.backups.behindForSpare(server, gate.isJammed(), nowNs) : server.server();
+        return dial(standby, behind, isSpare, nowNs);
+    }
+
+    private boolean dial(Reply.@Nullable Neighbour standby, String behind, boolean isSpare, long nowNs) {
+        Line server = lines.server();
         Line dialled = standby == null ? null : search.dial(standby, behind, server == null ? 0 : server.rttNs());
         if (dialled != null) {
             lines.backups.add(dialled, isSpare, nowNs);

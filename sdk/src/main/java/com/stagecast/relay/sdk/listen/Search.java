@@ -233,11 +233,16 @@ final class Search implements Locator.Events, Race.Owner {
     private void excuseWait(Line line) {
         foundFull |= line.isSentAway();
         lostPlace = line.isSentAway() ? lostPlace || line.wasKeptWaiting() : lostPlace && line.busyAnswers() == 0;
-        if ((line.wasKeptWaiting() || line.isSentAway()) && env.nowNs() - firstAskedNs < EXCUSED_FOR_NS) {
+        if (env.nowNs() - firstAskedNs >= EXCUSED_FOR_NS) {
+            return;
+        }
+        if (line.wasKeptWaiting() || line.isSentAway()) {
             excused = failures + 1;
             askedEarly = false;
             begunNs = env.nowNs();
             locator.recall(locator.learnedDoors(), line.isQueued() ? null : line.address);
+        } else if (line.busyAnswers() > 0) {
+            begunNs = line.busyUntilNs(); // The rest that it was given is its pause.
         }
     }
 
@@ -271,7 +276,12 @@ final class Search implements Locator.Events, Race.Owner {
             case NO_SUCH_ROOM -> retry(unknownRoomCause(), retryNs, isUnknownForGood(nowNs));
             case UNAVAILABLE, WRONG_SERVER, WRONG_VERSION -> {
                 locator.avoid(line.cell());
-                retry(Cause.of(reason), retryNs, false);
+                boolean hasWaited = line.wasKeptWaiting() && nowNs - firstAskedNs < EXCUSED_FOR_NS;
+                if (hasWaited) { // The queue has scattered the crowd, so the delay is for that server alone.
+                    begunNs = nowNs;
+                    race.bar(line.address, nowNs + retryNs);
+                }
+                retry(Cause.of(reason), hasWaited ? 0 : retryNs, false);
             }
             case OVERLOADED, DRAINING -> {
                 excuseWait(line);

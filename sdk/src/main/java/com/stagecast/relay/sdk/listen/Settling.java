@@ -5,8 +5,8 @@ import com.stagecast.relay.protocol.wire.Timing;
 /**
  * Whether a listener has just joined amid a crowd. Its server's audio then comes, but late, since all the joins stand in
  * one queue with it. That queue drains by itself unless the crowd adds to it, and a failover sends ten times as much as the
- * join did. So a listener that is settling asks nobody for help for as long as its server is heard at all, unless its standby shows
- * that the queue is not in front of every server.
+ * join did. So a listener that is settling asks nobody for help for as long as its server is heard at all, unless its standby or
+ * its spare shows that the queue is not in front of every server.
  */
 final class Settling {
     /** After this long, late audio is no longer put down to the joins. */
@@ -48,16 +48,25 @@ final class Settling {
         }
     }
 
-    /** Whether to ping the standby out of turn, which is so once for each join. */
+    void onHearing() {
+        hasAskedStandby = false;
+    }
+
+    /** Whether to ping the standby out of turn, which is so once for each silence. */
     boolean tryAskStandby() {
         boolean isFirst = !hasAskedStandby;
         hasAskedStandby = true;
         return isFirst;
     }
 
-    /** The standby of a listener who hears nothing has answered after this long. A crowd slows every server a little. */
-    void onStandbyAnswer(long delayNs) {
-        if (delayNs - usualNs <= Reception.FLAW_NS || 2 * delayNs < lastDelayNs) {
+    /** An answer that takes longer has stood in a queue. A crowd slows every server a little. */
+    long promptNs() {
+        return usualNs + Reception.FLAW_NS;
+    }
+
+    /** The standby or the spare of a listener who hears nothing has answered after this long. */
+    void onBackupAnswer(long delayNs) {
+        if (delayNs <= promptNs() || 2 * delayNs < lastDelayNs) {
             calmAtNs = 0;
             lateUntilNs = 0;
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -117,20 +118,44 @@ class DiallingTest {
             boolean isProbe = datagram[0] == Datagram.PROBE && from.equals(phone.process.address()) && to.equals(busy);
             if (isProbe) {
                 probes.add(datagram);
-                show.world.send(
-                        to,
-                        from,
-                        new Writer()
-                                .u8(Datagram.BUSY)
-                                .raw(datagram, 1, Long.BYTES)
-                                .u16(5000)
-                                .toBytes());
+                show.world.send(to, from, busy(datagram, 5000));
             }
             return isProbe;
         };
 
         assertThat(phone.awaitFirstFrameMs()).isLessThan(2000);
         assertThat(probes).hasSize(1);
+    }
+
+    @Test
+    void aRestThatAServerAskedForIsNotFollowedByALongPause() {
+        SimNode door = aDoorThatIsNotTheRoomsServer();
+        long busyUntilNs = show.world.nowNs() + 2500 * MS;
+        show.loses = (from, to, datagram) -> {
+            boolean isTurnedAway = datagram[0] == Datagram.PROBE
+                    && show.byAddress.containsKey(from)
+                    && show.world.nowNs() < busyUntilNs;
+            if (isTurnedAway) {
+                show.world.send(to, from, busy(datagram, 5000));
+            }
+            return isTurnedAway;
+        };
+        for (int n = 0; n < 20; n++) {
+            show.phoneAt(List.of(door), show.token("late" + n), ListenerOptions.DEFAULT, 20);
+        }
+
+        show.run(2 * Budgets.LONGEST_REST_NS / MS + 500);
+
+        assertThat(show.phones.stream().filter(phone -> phone.played == 0).count())
+                .isZero();
+    }
+
+    private static byte[] busy(byte[] probe, int forMs) {
+        return new Writer()
+                .u8(Datagram.BUSY)
+                .raw(probe, 1, Long.BYTES)
+                .u16(forMs)
+                .toBytes();
     }
 
     private SimNode aDoorThatIsNotTheRoomsServer() {

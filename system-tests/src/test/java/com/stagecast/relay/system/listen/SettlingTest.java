@@ -3,8 +3,12 @@ package com.stagecast.relay.system.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,9 +54,61 @@ class SettlingTest {
         assertThat(phone.gapMs()).isLessThan(500);
     }
 
-    private void queue(Address server, Address phone) {
+    @Test
+    void theSpareWillDoIfTheStandbyIsBehindAQueueToo() {
+        Set<Address> serverAndStandby = new HashSet<>();
         show.loses = (from, to, datagram) -> {
-            if (isReleasing || !from.equals(server) || !to.equals(phone)) {
+            if (datagram[0] == Datagram.HELLO && show.byAddress.containsKey(from)) {
+                serverAndStandby.add(to);
+            }
+            return false;
+        };
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, 20);
+        phone.awaitFirstFrameMs();
+        show.run(200);
+        assertThat(serverAndStandby).hasSize(2);
+        queue(serverAndStandby::contains, phone.process.address());
+
+        for (; queueMs < 450; queueMs += 25) {
+            show.run(50);
+        }
+        show.run(3000);
+
+        assertThat(phone.gapMs()).isLessThan(500);
+    }
+
+    /** The first queue stands in front of every server, and drains only so far that the audio can be played. */
+    @Test
+    void aStandbyThatWasSlowInOneSilenceIsAskedAgainInTheNext() {
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, 20);
+        phone.awaitFirstFrameMs();
+        show.run(200);
+        queue(_ -> true, phone.process.address());
+        for (; queueMs < 450; queueMs += 25) {
+            show.run(50);
+        }
+        for (; queueMs > 200; queueMs -= 25) {
+            show.run(50);
+        }
+        show.run(500);
+        phone.startCounting();
+
+        queue(show.serverOf(phone).process().address(), phone.process.address());
+        for (; queueMs < 450; queueMs += 25) {
+            show.run(50);
+        }
+        show.run(3000);
+
+        assertThat(phone.gapMs()).isLessThan(500);
+    }
+
+    private void queue(Address server, Address phone) {
+        queue(server::equals, phone);
+    }
+
+    private void queue(Predicate<Address> servers, Address phone) {
+        show.loses = (from, to, datagram) -> {
+            if (isReleasing || !servers.test(from) || !to.equals(phone)) {
                 return false;
             }
             show.world.after(queueMs * Timing.MS, () -> {

@@ -13,6 +13,8 @@ import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +54,25 @@ class SlowWayInTest {
         assertThat(crowd.stream().filter(phone -> phone.played == 0).count()).isZero();
         show.run(2000);
         assertThat(crowd.stream().mapToLong(Phone::gapMs).max().orElseThrow()).isLessThan(500);
+    }
+
+    /** The server still takes its turns at the usual pace, but it loses its feed, so that none of them can end in a seat. */
+    @Test
+    void aServerWhoseOwnCellReachesItLateDoesNotHoldUpItsShareOfTheCrowd() {
+        show.seat(LISTENERS, 20).forEach(phone -> phone.process.kill());
+        List<SimNode> servers = show.nodes(Role.VOICE, 0);
+        servers.forEach(server -> waver(server.process()));
+        Address late = servers.getFirst().process().address();
+        long lagsFromNs = show.world.nowNs() + 600 * MS;
+        show.delayNs =
+                (_, to) -> MS / 10 + (to.equals(late) ? Math.clamp(show.world.nowNs() - lagsFromNs, 0, 700 * MS) : 0);
+        List<Phone> crowd = IntStream.range(0, LISTENERS)
+                .mapToObj(n -> show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20))
+                .toList();
+
+        show.run(3000);
+
+        assertThat(crowd.stream().filter(phone -> phone.played == 0).count()).isZero();
     }
 
     private void waver(SimProcess server) {

@@ -228,7 +228,7 @@ public final class Admission {
             if (!join.hasFreeSeat()) {
                 seat.claim.requireEarlierSeat();
             }
-        } else if (nowNs >= join.untilNs()) {
+        } else if (nowNs >= join.untilNs() || roster.peers().isPassedOver(seat.audience.room)) {
             seats.close(seat, Reason.UNAVAILABLE);
         } else {
             unfed.add(join);
