@@ -73,6 +73,10 @@ class ChartTest {
                         .err())
                 .contains("replica");
         ok("helm", "install", "cell-1", "../ops/chart", "--set", values);
+        String tooMany = values + ",autoscaling.enabled=true,autoscaling.minReplicas=41";
+        assertThat(tool("helm", "upgrade", "cell-1", "../ops/chart", "--set", tooMany)
+                        .err())
+                .contains("minReplicas");
         assertThat(get("deployment/cell-1-voice").at("/spec/replicas").asInt()).isEqualTo(3);
         ok(
                 "helm",
