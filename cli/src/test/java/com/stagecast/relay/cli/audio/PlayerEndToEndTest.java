@@ -38,6 +38,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -203,6 +204,7 @@ class PlayerEndToEndTest {
     }
 
     @Test
+    @Tag("alone")
     void aPlayerWhoseServerIsKilledIsSilentForUnder500Ms() throws Exception {
         openRoom("crash", "ann", LOW_HZ);
         Phone fan = new Phone(token("crash", "fan", Access.LISTENER));
@@ -217,7 +219,9 @@ class PlayerEndToEndTest {
         assertThat(process.destroyForcibly()).isTrue();
 
         await(() -> fan.tuner.blocksOf(LOW_HZ) > 200);
-        assertThat(fan.tuner.notes).filteredOn(hz -> hz != LOW_HZ).hasSizeLessThan(50);
+        long silentMs = 10 * fan.tuner.notes.stream().filter(hz -> hz != LOW_HZ).count();
+        System.out.println("silent for " + silentMs + " ms");
+        assertThat(silentMs).isLessThan(500);
     }
 
     @Test

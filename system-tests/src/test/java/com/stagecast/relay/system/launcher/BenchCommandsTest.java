@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs each benchmark once, as small as it goes. It judges no figure that depends on the machine's speed. */
 @RealTime
+@Tag("benchmarks")
 class BenchCommandsTest {
     @AutoClose
     private final Launcher launcher = new Launcher();
@@ -34,6 +36,9 @@ class BenchCommandsTest {
             start --listeners 20                          | hearing=20 all_hear_ms
             """)
     void aBenchmarkRunsToItsEndAndReports(String arguments, String report, @TempDir Path folder) throws Exception {
-        assertThat(launcher.start(folder, "bench " + arguments).output()).containsPattern(report);
+        String output = launcher.start(folder, "bench " + arguments).output();
+        System.out.println(output);
+
+        assertThat(output).containsPattern(report);
     }
 }
