@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,8 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 @RealTime
 @Tag("benchmarks")
 class BenchCommandsTest {
+    /** In so short a run, the optimising compilers of a dozen nodes would only take the cores from them. */
     @AutoClose
-    private final Launcher launcher = new Launcher();
+    private final Launcher launcher = new Launcher(Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1"));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -7,10 +7,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Runs {@code ./stagecast} as a user does. Closing it ends the commands that still run. */
 final class Launcher implements AutoCloseable {
     private final List<Command> commands = new ArrayList<>();
+    private final Map<String, String> environment;
+
+    Launcher() {
+        this(Map.of());
+    }
+
+    Launcher(Map<String, String> environment) {
+        this.environment = environment;
+    }
 
     record Command(Process process, Path log) {
         /** Waits for the command, which must succeed. */
@@ -31,6 +41,7 @@ final class Launcher implements AutoCloseable {
                 .redirectOutput(log.toFile());
         builder.command().addAll(List.of(arguments.split(" ")));
         builder.environment().put("STAGECAST_CACHE", "none");
+        builder.environment().putAll(environment);
         commands.add(new Command(builder.start(), log));
         return commands.getLast();
     }
