@@ -57,9 +57,9 @@ final class Reachability {
     void onAsked(Address to, long nowNs) {
         Silence own = of(to);
         own.onAsked(nowNs);
-        // One that was silent already when another answered says nothing about the network.
+        // One that was silent already when another answered on this network says nothing about it.
         boolean isNews = own.firstAskedNs >= (ofAll.isAwaited ? ofAll.firstAskedNs : nowNs);
-        if (isNews || isCutOffFromAll(nowNs)) {
+        if (isNews || !ofAll.hasAnswered || isCutOffFromAll(nowNs)) {
             ofAll.onAsked(nowNs);
         }
         own.hasAnswered &= !isCutOffFromAll(nowNs); // It may be another network by now.

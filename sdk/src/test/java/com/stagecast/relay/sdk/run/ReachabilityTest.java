@@ -79,6 +79,18 @@ class ReachabilityTest {
         assertThat(reachability.isCutOff(LIVE, nowNs)).isTrue();
     }
 
+    /** A speaker's frames are not answered, so its brokers are nearly always awaited when a door tells it the time. */
+    @Test
+    void alsoWhenTheLastAnswerOnTheOldOneCameFromAThirdServer() {
+        askBoth(100, false);
+        reachability.onAnswered(Address.ipv4(3, 1));
+
+        reachability.onNewNetwork();
+        askBoth(600, false);
+
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isTrue();
+    }
+
     private void askBoth(int durationMs, boolean oneAnswers) {
         for (int passedMs = 0; passedMs < durationMs; passedMs += 100) {
             reachability.onAsked(LIVE, nowNs);
