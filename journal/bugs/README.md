@@ -147,6 +147,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A server's panel was whoever had joined first](listening/panel-of-the-first-to-join.md)
 - [A standby left out frames that were still in time](listening/first-burst-not-made-up.md)
 - [A process that has stood still plays some frames late (narrowed)](listening/late-frames-after-a-pause.md)
+- [A client without UDP could be slow to return after a change of network](listening/slow-return-without-udp.md)
 - [A late hello ended a listener's standby without a word](listening/late-hello-ends-the-standby.md)
 - [A phone on a train once heard nothing for 8 s (open)](listening/long-silence-of-a-phone.md)
 - [A lopsided link between regions had frames played late (narrowed)](listening/lopsided-link.md)
@@ -334,6 +335,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 
 ## Tests and drills
 
+- [The benchmarks' tests depended on their neighbours](testing/benchmarks-beside-other-tests.md)
 - [Four test classes failed now and then](testing/brittle-tests.md)
 - [Browser tests could fail when a server was busy for a moment](testing/browser-tests-and-busy-servers.md)
 - [The demo ended void on two cores](testing/demo-void-on-two-cores.md)
