@@ -121,3 +121,8 @@ These are the listeners' hosts of all twelve runs. *Other work* is a host's busy
 
 So a short run under load finds the worst hosts, but stolen time also comes later. If 3% of picked hosts fail independently, 20 of them give a valid run one time in two, and 121 one time in 60.
 Most of these runs were of older builds, so that is on the gloomy side. Still, the full size needs cores that are not shared.
+
+## The fifth question
+
+A server's panel is now drawn by lot, and a newcomer waits less for dead servers. Do the thinning and the tail go on a full cell?
+And does the rig play `finals-night-hosts.toml` across machines at all? A fifth of it runs on the same 52 machines, because a fault of the rig would waste a run at full size.
