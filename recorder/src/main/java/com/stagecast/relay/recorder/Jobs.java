@@ -46,6 +46,8 @@ final class Jobs {
     private final SequencedSet<Job> queue = new LinkedHashSet<>();
     private int running;
     private long awaited;
+    /** The catalog's version when it had first caught up. The spool of an earlier run has nothing of a later recording. */
+    private long firstVersion = Long.MAX_VALUE;
 
     private enum Step {
         RECORDING,
@@ -60,7 +62,9 @@ final class Jobs {
 
         @Nullable
         Tape tape;
-        /** The place in the spool after its last note. */
+        /** The places in the spool before its first note, and after its last. */
+        final long start;
+
         long end;
 
         RecorderMessage.@Nullable Assembled assembled;
@@ -69,8 +73,9 @@ final class Jobs {
         long retryAtNs;
         long repeatAtNs;
 
-        Job(Recording recording) {
+        Job(Recording recording, long start) {
             this.recording = recording;
+            this.start = start;
         }
     }
 
@@ -87,13 +92,14 @@ final class Jobs {
     /** The catalog has this entry. */
     void onListed(Recording recording) {
         if (recording.recorders().contains(self)) {
-            review(byId.computeIfAbsent(recording.id(), _ -> new Job(recording)));
+            long start = recording.id() > firstVersion ? spool.head() : 0;
+            review(byId.computeIfAbsent(recording.id(), _ -> new Job(recording, start)));
         }
     }
 
     /** The spool has notes of this recording. */
     void onSpooled(Recording recording) {
-        byId.computeIfAbsent(recording.id(), _ -> new Job(recording));
+        byId.computeIfAbsent(recording.id(), _ -> new Job(recording, 0));
     }
 
     void onFinished(long id) {
@@ -109,6 +115,9 @@ final class Jobs {
     }
 
     void tend(long now) {
+        if (firstVersion == Long.MAX_VALUE && mesh.catalog().hasCaughtUp()) {
+            firstVersion = mesh.catalog().version();
+        }
         byId.values().forEach(this::review);
         byId.values().stream()
                 .filter(job -> job.step == Step.HANDED_IN && now >= job.repeatAtNs)
@@ -159,7 +168,7 @@ final class Jobs {
     private boolean hasErrand(Job job) {
         return switch (job.step) {
             case RECORDING -> false;
-            case SHIPPING -> spool.isShippedUpTo(job.end);
+            case SHIPPING -> spool.isShipped(job.start, job.end);
             case HANDED_IN -> isAssembler(job) && !hasAssembled(job);
             case FINISHED -> true;
         };

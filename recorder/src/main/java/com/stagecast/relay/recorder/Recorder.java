@@ -106,7 +106,7 @@ public final class Recorder implements Machine {
 
     /** One that no bridge feeds keeps quiet, so that the registry gives its rooms to another as well. */
     private void report() {
-        String all = Stream.of(storeErrands.trouble(), diskErrands.trouble())
+        String all = Stream.of(storeErrands.trouble(), diskErrands.trouble(), spool.hangs() ? "its disk hangs" : "")
                 .filter(each -> !each.isEmpty())
                 .collect(Collectors.joining("; "));
         trouble = all.substring(0, Math.min(all.length(), RecorderMessage.MAX_TROUBLE_LENGTH));

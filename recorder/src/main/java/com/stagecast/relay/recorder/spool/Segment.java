@@ -8,10 +8,17 @@ final class Segment {
     final String file;
     final long number;
     final List<byte[]> unwritten = new ArrayList<>();
+    /** False until the disk is first asked to take any of it. */
+    boolean hasFile;
+    /** Whether the shipper has it in hand. */
+    boolean isTaken;
+    /** Set once its file has failed to be read. */
+    long retryAtNs;
 
-    Segment(String file, long number) {
+    Segment(String file, long number, boolean hasFile) {
         this.file = file;
         this.number = number;
+        this.hasFile = hasFile;
     }
 
     static long bytesOf(List<byte[]> blocks) {

@@ -11,7 +11,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Takes a {@link Spool}'s segments to the store, oldest first, as one piece for each recording. It tries until the store has them. */
+/**
+ * Takes a {@link Spool}'s segments to the store, oldest first, as one piece for each recording. It tries until the store has them. A file
+ * that cannot be read holds up no other, and one whose reading hangs holds up nothing that is in memory.
+ */
 public final class Shipper {
     /** What the loss of a recorder's machine can lose of its copy. Each piece is a request, which a store may charge for. */
     private static final long SHIP_EVERY_NS = 30 * Timing.SECOND;
@@ -29,7 +32,10 @@ public final class Shipper {
     private final Errands errands;
     private final Consumer<Recording> onPiece;
     private final Deque<SegmentFormat.Part> unsent = new ArrayDeque<>();
-    private boolean hasSegment;
+    /** The segments whose parts are being sent. */
+    private final List<Segment> inHand = new ArrayList<>();
+
+    private boolean isReading;
     private int running;
     private int piecesInLast;
     private long retryAtNs;
@@ -58,19 +64,18 @@ public final class Shipper {
         if (running > 0) {
             return;
         }
-        if (hasSegment) {
-            hasSegment = false;
-            spool.onShipped();
-        }
-        boolean hurries = spool.isRefused() || !spool.isShippedUpTo(awaited);
+        inHand.forEach(spool::onShipped);
+        inHand.clear();
+        Segment next = spool.next(!isReading);
+        boolean hurries = spool.isRefused() || awaited > spool.head();
         if (hurries
-                && spool.oldest() == null
+                && (next == null || next.retryAtNs != 0)
                 && spool.openForNs() >= Math.max(HURRIED_NS, piecesInLast * HURRIED_NS_PER_PIECE)) {
             spool.cut();
+            next = spool.next(!isReading);
         }
-        Segment oldest = spool.oldest();
-        if (oldest != null) {
-            split(oldest);
+        if (next != null) {
+            split(next);
         }
     }
 
@@ -78,19 +83,40 @@ public final class Shipper {
     private void split(Segment segment) {
         List<byte[]> runs = new ArrayList<>(segment.unwritten);
         List<SegmentFormat.Part> parts = new ArrayList<>();
-        running++;
+        boolean reads = segment.hasFile;
+        segment.isTaken = true;
+        if (reads) {
+            isReading = true;
+        } else {
+            running++;
+        }
         spool.errands.run(
                 () -> {
-                    runs.addFirst(spool.disk.read(segment.file));
+                    if (reads) {
+                        runs.addFirst(spool.disk.read(segment.file));
+                    }
                     parts.addAll(SegmentFormat.split(segment.file, runs));
                 },
                 succeeded -> {
-                    hasSegment = succeeded;
-                    unsent.addAll(parts);
-                    piecesInLast = parts.size();
-                    parts.forEach(part -> onPiece.accept(part.recording));
-                    onDone(succeeded);
+                    if (reads) {
+                        isReading = false;
+                    } else {
+                        running--;
+                    }
+                    if (succeeded) {
+                        onSplit(segment, parts);
+                    } else {
+                        segment.isTaken = false;
+                        segment.retryAtNs = env.nowNs() + Errands.RETRY_NS;
+                    }
                 });
+    }
+
+    private void onSplit(Segment segment, List<SegmentFormat.Part> parts) {
+        inHand.add(segment);
+        unsent.addAll(parts);
+        piecesInLast = parts.size();
+        parts.forEach(part -> onPiece.accept(part.recording));
     }
 
     private void send(SegmentFormat.Part part) {
@@ -98,13 +124,9 @@ public final class Shipper {
         errands.run(() -> new Pieces(store, part.recording).add(self, part.notes.toBytes()), succeeded -> {
             if (!succeeded) {
                 unsent.addLast(part);
+                retryAtNs = env.nowNs() + Errands.RETRY_NS;
             }
-            onDone(succeeded);
+            running--;
         });
-    }
-
-    private void onDone(boolean succeeded) {
-        running--;
-        retryAtNs = succeeded ? retryAtNs : env.nowNs() + Errands.RETRY_NS;
     }
 }

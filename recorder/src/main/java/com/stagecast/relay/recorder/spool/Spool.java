@@ -25,6 +25,8 @@ public final class Spool {
     private static final long WRITE_EVERY_NS = 10 * Timing.MS;
     /** What a power cut can lose. */
     private static final long SYNC_EVERY_NS = Timing.SECOND;
+    /** A disk that has not answered for this long is taken to hang. */
+    private static final long HUNG_AFTER_NS = 10 * Timing.SECOND;
     /** A segment is split in memory. */
     private static final int MAX_SEGMENT_BYTES = 32 << 20;
     /** Beyond this, notes are dropped. It holds three hours of one room at 32 kbit/s, or twelve seconds of a thousand. */
@@ -43,6 +45,7 @@ public final class Spool {
     private long openSinceNs;
     private long unwrittenBytes;
     private @Nullable Segment writing;
+    private long writingSinceNs;
     private boolean isSyncing;
     private boolean isRefused;
     private long writeAtNs;
@@ -59,7 +62,7 @@ public final class Spool {
         disk.list().stream()
                 .filter(file -> file.endsWith(SegmentFormat.SUFFIX))
                 .sorted()
-                .forEach(file -> segments.add(new Segment(file, segments.size())));
+                .forEach(file -> segments.add(new Segment(file, segments.size(), true)));
         open(segments.size());
     }
 
@@ -84,8 +87,24 @@ public final class Spool {
         return segments.getLast().number + (isOpenEmpty() ? 0 : 1);
     }
 
-    public boolean isShippedUpTo(long place) {
-        return segments.getFirst().number >= place;
+    /** A place in the log that is before every note from now on. The log begins at 0. */
+    public long head() {
+        return segments.getLast().number;
+    }
+
+    /** Whether the store has all that lies between two places. */
+    public boolean isShipped(long from, long to) {
+        for (Segment segment : segments) {
+            if (segment.number >= from) {
+                return segment.number >= to;
+            }
+        }
+        return true;
+    }
+
+    /** Whether a write has long gone unanswered. */
+    public boolean hangs() {
+        return writing != null && env.nowNs() - writingSinceNs >= HUNG_AFTER_NS;
     }
 
     public long onTick(long now) {
@@ -117,9 +136,9 @@ public final class Spool {
         return isOpenEmpty() ? 0 : env.nowNs() - openSinceNs;
     }
 
-    /** Whether the disk refused the last write. */
+    /** Whether the disk has failed to take the last write. */
     boolean isRefused() {
-        return isRefused;
+        return isRefused || hangs();
     }
 
     void cut() {
@@ -127,15 +146,25 @@ public final class Spool {
         open(segments.getLast().number + 1);
     }
 
-    /** The oldest segment that has been cut. */
+    /** The oldest segment that has been cut and can be shipped now. Those whose files have failed come last, in turn. */
     @Nullable
-    Segment oldest() {
-        return segments.size() > 1 ? segments.getFirst() : null;
+    Segment next(boolean mayRead) {
+        Segment best = null;
+        for (Segment each : segments) {
+            if (each != segments.getLast()
+                    && !each.isTaken
+                    && (mayRead || !each.hasFile)
+                    && each.retryAtNs <= env.nowNs()
+                    && (best == null || each.retryAtNs < best.retryAtNs)) {
+                best = each;
+            }
+        }
+        return best;
     }
 
-    /** The store has the oldest segment. A file that cannot be deleted is shipped again at the next start, which does no harm. */
-    void onShipped() {
-        Segment shipped = segments.removeFirst();
+    /** The store has the segment. A file that cannot be deleted is shipped again at the next start, which does no harm. */
+    void onShipped(Segment shipped) {
+        segments.remove(shipped);
         if (shipped != writing) {
             discard(shipped);
         }
@@ -143,7 +172,9 @@ public final class Spool {
 
     private void discard(Segment segment) {
         unwrittenBytes -= Segment.bytesOf(segment.unwritten);
-        errands.run(() -> disk.delete(segment.file), _ -> {});
+        if (segment.hasFile) {
+            errands.run(() -> disk.delete(segment.file), _ -> {});
+        }
     }
 
     private boolean isOpenEmpty() {
@@ -153,7 +184,7 @@ public final class Spool {
     private void open(long number) {
         String name =
                 env.wallMs() + "-" + HexFormat.of().toHexDigits(env.random().nextLong());
-        segments.add(new Segment(name + SegmentFormat.SUFFIX, number));
+        segments.add(new Segment(name + SegmentFormat.SUFFIX, number, false));
         described.clear();
         openBytes = 0;
     }
@@ -170,6 +201,8 @@ public final class Spool {
 
     private void write(Segment segment) {
         writing = segment;
+        writingSinceNs = env.nowNs();
+        segment.hasFile = true;
         List<byte[]> blocks = List.copyOf(segment.unwritten);
         errands.run(() -> disk.append(segment.file, blocks), succeeded -> {
             writing = null;
@@ -181,7 +214,7 @@ public final class Spool {
             } else {
                 retryAtNs = env.nowNs() + Errands.RETRY_NS;
             }
-            if (isShippedUpTo(segment.number + 1)) {
+            if (!segments.contains(segment)) {
                 discard(segment);
             }
         });

@@ -7,10 +7,13 @@ import com.stagecast.relay.recorder.spool.SpoolDisk;
 import com.stagecast.relay.recorder.store.Store;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,48 @@ public final class SimStorage implements Store {
     /** One recorder's, through all of its lives. */
     public static final class Disk implements SpoolDisk {
         private final Map<String, ByteArrayOutputStream> files = new TreeMap<>();
+        private final Set<String> unreadable = new HashSet<>();
+        private final List<Runnable> stuck = new ArrayList<>();
         private boolean isFull;
+        private boolean hangs;
+
+        /** Leaves the work that met a hanging disk. It is no exception, so that no recorder takes it for a failure. */
+        private static final class Hang extends Error {
+            private static final long serialVersionUID = 1;
+        }
+
+        /** From now on these files, and no others, fail to be read. */
+        public void setUnreadable(List<String> names) {
+            unreadable.clear();
+            unreadable.addAll(names);
+        }
+
+        /** While it hangs, no write, read or deletion returns. */
+        public void setHanging(boolean hanging) {
+            hangs = hanging;
+            List<Runnable> waiting = List.copyOf(stuck);
+            stuck.clear();
+            waiting.forEach(this::run);
+        }
+
+        /** The calls that have not returned. */
+        public int stuckCalls() {
+            return stuck.size();
+        }
+
+        private void run(Runnable work) {
+            try {
+                work.run();
+            } catch (Hang _) {
+                stuck.add(work);
+            }
+        }
+
+        private void answer() {
+            if (hangs) {
+                throw new Hang();
+            }
+        }
 
         /** A full disk takes half of a block before it refuses. */
         public void setFull(boolean full) {
@@ -38,6 +82,7 @@ public final class SimStorage implements Store {
 
         @Override
         public void append(String file, List<byte[]> blocks) throws IOException {
+            answer();
             ByteArrayOutputStream bytes = files.computeIfAbsent(file, _ -> new ByteArrayOutputStream());
             if (isFull) {
                 bytes.write(blocks.getFirst(), 0, blocks.getFirst().length / 2);
@@ -50,12 +95,17 @@ public final class SimStorage implements Store {
         public void sync(String file) {}
 
         @Override
-        public byte[] read(String file) {
+        public byte[] read(String file) throws IOException {
+            answer();
+            if (unreadable.contains(file)) {
+                throw new IOException("Input/output error");
+            }
             return files.getOrDefault(file, new ByteArrayOutputStream()).toByteArray();
         }
 
         @Override
         public void delete(String file) {
+            answer();
             files.remove(file);
         }
     }
@@ -79,7 +129,8 @@ public final class SimStorage implements Store {
     }
 
     Recorder start(NodeContext context) {
-        return new Recorder(context, diskOf(context.self().name()), this, Runnable::run, maxUnwrittenBytes);
+        Disk disk = diskOf(context.self().name());
+        return new Recorder(context, disk, this, disk::run, maxUnwrittenBytes);
     }
 
     @Override
