@@ -338,6 +338,9 @@ public final class CatalogFeed {
             catalog.restore(0, Records.of(Stream.empty())); // the seeds were only for finding a source
         }
         catalog.append(entry);
+        if (role == Role.BRIDGE && before != null) {
+            floors.leavers.onChanged(before);
+        }
         keptRemovals.onAppended(entry);
         if (entry instanceof RemovedParticipant removed) {
             urgentRemovals.add(removed, catalog.version());

@@ -34,6 +34,7 @@ public final class FollowedFloors {
     private final Long2ObjectMap<Followed> byRoom = new Long2ObjectOpenHashMap<>();
     private final LongSet stale = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet unasked = new LongLinkedOpenHashSet();
+    final Leavers leavers;
     private final Writer out = new Writer();
     private long askAgainAtNs;
 
@@ -44,6 +45,10 @@ public final class FollowedFloors {
         @Nullable
         Room known;
 
+        /** The floor that the known one was waiting for. */
+        @Nullable
+        Floor leaver;
+
         long knownAt;
         long changedAt;
         long askedNs;
@@ -53,6 +58,7 @@ public final class FollowedFloors {
         this.catalog = catalog;
         this.links = links;
         this.onChange = onChange;
+        leavers = new Leavers(catalog);
     }
 
     /** Keeps the room's floor in the catalog until a matching {@link #drop}. The feed's watchers hear when it has come. */
@@ -76,6 +82,16 @@ public final class FollowedFloors {
         return followed != null && followed.known != null;
     }
 
+    /** The floor of a followed room under this grant, if that is the present one or is just being left. */
+    public @Nullable Floor under(long room, long grant) {
+        Followed followed = byRoom.get(room);
+        if (followed == null || followed.known == null) {
+            return null;
+        }
+        Floor floor = followed.known.floor().grant() == grant ? followed.known.floor() : followed.leaver;
+        return floor != null && floor.grant() == grant ? floor : null;
+    }
+
     /** The room with the floor that is known here in place of its own. */
     Room withKnownFloor(Room room) {
         Followed followed = byRoom.get(room.id());
@@ -95,18 +111,19 @@ public final class FollowedFloors {
     }
 
     void onReplaced() {
+        leavers.clear();
         byRoom.keySet().forEach((long room) -> {
             amend(room);
             onChanged(room);
         });
     }
 
-    /** For a bridge. Each datagram has its version, and some of the rooms. */
+    /** For a bridge. Each datagram has its version, and some of the rooms, each with its leaver if it has one. */
     void onAsk(Link from, Reader in) {
         int start = CatalogFeed.Kind.FLOORS.start(out).varint(catalog.version()).length();
         while (in.remaining() > 0) {
             Room room = catalog.room(in.varint());
-            byte[] entry = room == null ? new byte[0] : room.toBytes();
+            byte[] entry = room == null ? new byte[0] : answerFor(room);
             if (out.length() + entry.length > Datagram.MAX_MESSAGE_BYTES) {
                 from.send(out);
                 out.truncate(start);
@@ -116,14 +133,30 @@ public final class FollowedFloors {
         from.send(out);
     }
 
+    /** The largest entry leaves no space for a name. */
+    private byte[] answerFor(Room room) {
+        byte[] entry = room.toBytes();
+        Floor leaver = leavers.of(room.id());
+        Writer answer = new Writer().raw(entry);
+        if (leaver != null) {
+            answer.bool(true).varint(leaver.grant()).text(leaver.speaker());
+        }
+        if (leaver == null || answer.length() > CatalogFeed.MAX_ENTRY_BYTES) {
+            answer.truncate(entry.length);
+            answer.bool(false);
+        }
+        return answer.toBytes();
+    }
+
     void onAnswer(Reader in) {
         long version = in.varint();
         while (in.remaining() > 0) {
-            if (Entry.read(in) instanceof Room room
-                    && stale.contains(room.id())
-                    && version >= byRoom.get(room.id()).changedAt) {
+            Entry entry = Entry.read(in);
+            Floor leaver = in.bool() ? new Floor(in.varint(), in.text(), false) : null;
+            if (entry instanceof Room room && stale.contains(room.id()) && version >= byRoom.get(room.id()).changedAt) {
                 Followed followed = byRoom.get(room.id());
                 followed.known = room;
+                followed.leaver = leaver;
                 followed.knownAt = version;
                 stale.remove(room.id());
                 amend(room.id()).ifPresent(onChange);

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.io.IOException;
@@ -62,6 +65,35 @@ class SpeakerNamesTest implements ListenerEvents {
         studio.run(4000);
 
         assertThat(named).containsExactly(grantsHeard.iterator().next() + " cy");
+    }
+
+    @Test
+    void theFirstListenerOfAServerIsToldWhomItHearsWhileLaterGrantsArePending() {
+        SimCluster cluster = studio.cluster;
+        cluster.ok(new Write.CreateRoom("unheard"));
+        cluster.ok(new Write.GrantFloor("unheard", "dee"));
+        SimProcess app = cluster.client();
+        String pass = cluster.token("dee", "unheard", Claims.Access.SPEAKER);
+        talk(
+                app,
+                app.run(new SpeakerMachine(
+                        app, cluster.relay(), pass, SpeakerOptions.DEFAULT, new SpeakerEvents() {})));
+        studio.run(1000);
+        for (String successor : List.of("absent guest", "other guest")) {
+            cluster.call(successor, new Write.GrantFloor("unheard", successor, Write.ANY_GRANT, 4000), _ -> {});
+            studio.run(300);
+        }
+
+        String token = cluster.token("fan", "unheard", Claims.Access.LISTENER);
+        phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, this));
+        studio.run(2000);
+
+        assertThat(named).containsExactly(grantsHeard.iterator().next() + " dee");
+    }
+
+    private void talk(SimProcess app, SpeakerMachine speaker) {
+        app.post(() -> speaker.send(new byte[] {0x08, 'D'}, 20_000, app.nowNs()));
+        studio.cluster.world().after(20 * Timing.MS, () -> talk(app, speaker));
     }
 
     @Override

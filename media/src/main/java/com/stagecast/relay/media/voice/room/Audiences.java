@@ -172,8 +172,7 @@ public final class Audiences implements FrameSink {
 
     private void noteFloor(Audience audience, long grant) {
         if (audience.heardFloor == null || grant > audience.heardFloor.grant()) {
-            Room room = mesh.catalog().room(audience.room);
-            audience.heardFloor = room != null && room.floor().grant() == grant ? room.floor() : null;
+            audience.heardFloor = mesh.feed().floors().under(audience.room, grant);
         }
     }
 }
