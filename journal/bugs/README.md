@@ -61,6 +61,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A hand-off among thousands of speakers stalled both brokers](floor/hand-off-told-to-every-speaker.md)
 - [A broker that came during a pending grant did not carry the holder](floor/late-broker-carries-no-holder.md)
 - [Losing the leader and a broker in a hand-off silenced the room for 1.8 s](floor/leader-and-broker-lost-in-a-hand-off.md)
+- [A speaker had no name while the next grant was pending](floor/leaver-has-no-name.md)
 - [In a cluster of one cell the vote never moved to the lane's other bridge](floor/lone-vote-never-moves.md)
 - [With two or three cells, one lying cell can get a fenced speaker played in another (open)](floor/lying-cell-among-three.md)
 - [In a cluster of one cell, losing one host froze the floor](floor/one-host-freezes-one-cell.md)
@@ -302,6 +303,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A restarted twin followed the backup](speakers/twin-follows-the-backup.md)
 - [An RTP twin that lost a packet before a pause played the next one again](speakers/twin-repeats-a-frame.md)
 - [An RTP twin that restarted while its encoder paused played packets twice](speakers/twin-restarted-in-a-pause.md)
+- [A stage was heard twice when a slower lane's mixer took over](speakers/two-mixers-heard-in-turn.md)
 - [RTP twins that had waited for the floor played packets twice](speakers/waiting-twins-count-apart.md)
 - [A repeated DTLS flight stopped ffmpeg's audio](speakers/whip-repeat-stops-ffmpeg.md)
 - [A WHIP encoder that kept restarting evicted a waiting RTP registration](speakers/whip-restarts-evict-rtp.md)

@@ -3,6 +3,7 @@ package com.stagecast.relay.recorder.assembly;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.media.stream.MixOverlap;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -35,6 +36,7 @@ public final class Assembly {
             new TreeMap<>(Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence));
     private final Gaps gaps;
     private final Speech speech = new Speech();
+    private final MixOverlap overlap = new MixOverlap();
     /** A room that goes on is not recorded past the stop, of which a recorder hears a little later. */
     private long cutAtNs;
 
@@ -106,7 +108,8 @@ public final class Assembly {
         Map<Mark, Frame> due = waiting.headMap(mark);
         for (Frame frame : due.values()) {
             gaps.onFrame(frame);
-            if (frame.captureNs() < cutAtNs) {
+            boolean repeats = speech.isOfStage(frame) && overlap.repeats(frame);
+            if (frame.captureNs() < cutAtNs && !repeats) {
                 write(frame, track, ogg);
             }
         }

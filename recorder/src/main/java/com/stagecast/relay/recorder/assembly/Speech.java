@@ -37,6 +37,10 @@ final class Speech {
         }
     }
 
+    boolean isOfStage(Frame frame) {
+        return Names.STAGE.equals(holders.get(frame.grant()));
+    }
+
     List<RecordingIndex.Turn> turns() {
         return turns;
     }

@@ -12,9 +12,15 @@ public final class Soundtrack {
     /** A longer loss is left silent, since concealment soon sounds worse. */
     private static final long MAX_CONCEALED_US = 120_000;
 
+    /** More than this is a step of the clock, which must not swallow the pauses after it. */
+    private static final long MAX_AHEAD_US = Timing.MAX_AGE_NS / 1000;
+
     private final OpusWriter out;
     private @Nullable Frame last;
     private long lastStartUs;
+    /** By how much the takes so far have outrun the clock. The pause before the next makes up for it. */
+    private long aheadUs;
+
     private long stalledUs; // not yet taken out of the silence
     private long missedUntilNs;
     private long packets;
@@ -39,7 +45,9 @@ public final class Soundtrack {
                     && !frame.startsTake()
                     && byMediaUs >= 0
                     && Math.abs(byMediaUs - byClockUs) < Timing.MAX_AGE_NS / 1000;
-            lastStartUs = sameTake ? lastStartUs + byMediaUs : Math.max(lastStartUs + byClockUs, out.endUs());
+            long stepUs = sameTake ? byMediaUs : Math.max(byClockUs - aheadUs, out.endUs() - lastStartUs);
+            lastStartUs += stepUs;
+            aheadUs = Math.clamp(aheadUs + stepUs - byClockUs, -MAX_AHEAD_US, MAX_AHEAD_US);
             shortenSilenceBefore(0);
             if (sameTake && frame.sequence() > last.sequence() + 1 && lastStartUs - out.endUs() <= MAX_CONCEALED_US) {
                 out.concealUntil(lastStartUs);

@@ -29,8 +29,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A simulated cluster with one room, casters who each sound a tone, and a listener. */
@@ -155,6 +157,30 @@ final class Booth implements ListenerEvents {
                 .filter(each -> each.participant().equals(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** The waiting mixer's lane is slower from now on, and at the given time the two brokers' machines lose each other. */
+    void cutMixersApart(long cutAtNs, int slowerMs) {
+        SimNode live = liveMixer();
+        SimNode waiting = waitingMixer();
+        Address slowBroker = waiting.node().addressOf(Role.BROKER);
+        Set<Address> here = Set.of(
+                live.node().addressOf(Role.BROKER), live.mixers().getFirst().address());
+        Set<Address> there = Set.of(slowBroker, waiting.mixers().getFirst().address());
+        Set<Address> bridges = cluster.nodes(Role.BRIDGE).stream()
+                .map(bridge -> bridge.node().addressOf(Role.BRIDGE))
+                .collect(Collectors.toSet());
+        cluster.world().setNetwork((from, to, _, arrive) -> {
+            boolean crosses =
+                    (here.contains(from) && there.contains(to)) || (there.contains(from) && here.contains(to));
+            if (!crosses || now() < cutAtNs) {
+                arrive.accept(MS / 10 + (from.equals(slowBroker) && bridges.contains(to) ? slowerMs * MS : 0));
+            }
+        });
+    }
+
+    SimNode waitingMixer() {
+        return cluster.node(speaker(Names.STAGE).sources().getLast().node());
     }
 
     SimNode liveMixer() {

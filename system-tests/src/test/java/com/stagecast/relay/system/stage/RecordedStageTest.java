@@ -18,15 +18,7 @@ class RecordedStageTest {
     void aStagesRecordingIsWholeThroughTheLossOfAMixerAndARecorderAndNamesItsVoices() throws Exception {
         Booth booth = new Booth(1);
         SimCluster cluster = booth.cluster;
-        SimStorage storage = new SimStorage();
-        for (int i = 0; i < 2; i++) {
-            Node recorder = cluster.layout().addRecorder("cell-1");
-            cluster.node(recorder.name()).setStorage(storage);
-            cluster.ok(new Write.PutNode(recorder));
-            cluster.fleet().start(recorder);
-        }
-        booth.run(1000);
-        cluster.ok(new Write.StartRecording(Booth.ROOM));
+        SimStorage storage = record(booth);
         booth.stage("ann", "bo");
         booth.new Caster("ann", 400);
         booth.run(2000);
@@ -47,5 +39,58 @@ class RecordedStageTest {
         assertThat(index.speech()).extracting(RecordingIndex.Turn::speaker).containsExactly("ann", "bo");
         assertThat(index.speech().getLast().startMs()).isCloseTo(2000, within(300L));
         assertThat(index.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+    }
+
+    @Test
+    void changesOfCastDoNotMakeTheFileLongerThanTheShow() throws Exception {
+        Booth booth = new Booth(1);
+        record(booth);
+        booth.new Caster("ann", 400);
+        for (int change = 0; change < 10; change++) {
+            booth.stage("ann", "bo");
+            booth.run(500);
+            booth.stage("ann");
+            booth.run(500);
+        }
+        booth.cluster.ok(new Write.StopRecording(Booth.ROOM));
+        booth.run(5000);
+
+        RecordingInfo info =
+                booth.cluster.ok(new Read.ListRecordings("", 0, 1)).recordings().getFirst();
+
+        assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+    }
+
+    @Test
+    void twoMixersThatAreCutApartDoNotDoubleTheFile() throws Exception {
+        Booth booth = new Booth(1);
+        record(booth);
+        booth.new Caster("ann", 400);
+        booth.stage("ann");
+        booth.run(3000);
+        booth.cutMixersApart(booth.now(), 150);
+        booth.run(3000);
+        booth.cluster.ok(new Write.StopRecording(Booth.ROOM));
+        booth.run(5000);
+
+        RecordingInfo info =
+                booth.cluster.ok(new Read.ListRecordings("", 0, 1)).recordings().getFirst();
+
+        assertThat(info.file().whole()).isTrue();
+        assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+    }
+
+    private static SimStorage record(Booth booth) {
+        SimCluster cluster = booth.cluster;
+        SimStorage storage = new SimStorage();
+        for (int i = 0; i < 2; i++) {
+            Node recorder = cluster.layout().addRecorder("cell-1");
+            cluster.node(recorder.name()).setStorage(storage);
+            cluster.ok(new Write.PutNode(recorder));
+            cluster.fleet().start(recorder);
+        }
+        booth.run(1000);
+        cluster.ok(new Write.StartRecording(Booth.ROOM));
+        return storage;
     }
 }

@@ -79,6 +79,25 @@ class StageFaultsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 80, 150, 250})
+    void aMixerThatTakesOverOnASlowerLaneFromOneThatIsStillHeardPlaysNothingTwice(int slowerMs) throws OpusException {
+        Booth booth = new Booth(1);
+        booth.new Caster("ann", ANN);
+        booth.stage("ann");
+        booth.run(3000);
+        Node waiting = booth.waitingMixer().node();
+        long cutAtNs = booth.now() + 1000 * MS;
+        booth.cutMixersApart(cutAtNs, slowerMs);
+
+        booth.run(4000);
+
+        assertThat(booth.heard.pieces.getLast().frame().lane()).isEqualTo(waiting.lane());
+        assertThat(booth.heard.repeats()).isEmpty();
+        assertThat(booth.heard.longestGapMs(cutAtNs)).isLessThan(slowerMs + 150);
+        assertThat(booth.heard.hears(ANN)).containsExactly(ANN);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 150, 350, 700})
     void aVoiceThatIsTakenOffIsHeardNeitherAfterTheAnswerNorAfterItsSuccessor(int mixerPausedMs) throws OpusException {
         Booth booth = new Booth(mixerPausedMs);
