@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.piece.Note;
@@ -19,10 +20,14 @@ final class Tape {
     /** The most by which two paths may date one moment differently. */
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
+    /** A broker repeats its word of shedding well within this. */
+    private static final long SHED_FOR_NS = 250 * Timing.MS;
+
     private static final long NEVER = 0;
 
     private final Spool spool;
     private final Writer note = new Writer();
+    private final long[] shedUntilNs = {Long.MIN_VALUE, Long.MIN_VALUE};
     Recording recording;
     /** As it last was, if it has ended. */
     Room room;
@@ -77,6 +82,21 @@ final class Tape {
         if (nowMs - watchedSinceMs >= NOTE_WATCH_EVERY_MS) {
             noteWatch();
         }
+    }
+
+    void onShed(Lane lane, long nowNs) {
+        shedUntilNs[lane.ordinal()] = nowNs + SHED_FOR_NS;
+    }
+
+    /** Whether the lane may lack frames that its broker was sent. */
+    boolean isShed(Lane lane, long nowNs) {
+        return nowNs < shedUntilNs[lane.ordinal()];
+    }
+
+    /** However soon the feed is whole again, this moment is not vouched for. */
+    void endWatch() {
+        noteWatch();
+        watchedSinceMs = NEVER;
     }
 
     void onClockSetBack(long byMs) {

@@ -7,6 +7,7 @@ import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.spool.Spool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -93,6 +94,11 @@ final class Tapes implements FrameSink {
     }
 
     @Override
+    public void onShed(long room, Lane lane) {
+        tapesOf(room).forEach(tape -> tape.onShed(lane, env.nowNs()));
+    }
+
+    @Override
     public void onSpeakerPresent(long room) {}
 
     @Override
@@ -102,9 +108,15 @@ final class Tapes implements FrameSink {
 
     private void look(Tape tape, long nowMs) {
         tape.onRoom(Objects.requireNonNullElse(mesh.catalog().room(tape.room.id()), tape.room));
-        if (feed.isAlive(tape.room)) {
+        if (isWhole(tape, Lane.A) || isWhole(tape, Lane.B)) {
             tape.onAlive(nowMs);
+        } else if (tape.isShed(Lane.A, env.nowNs()) || tape.isShed(Lane.B, env.nowNs())) {
+            tape.endWatch();
         }
+    }
+
+    private boolean isWhole(Tape tape, Lane lane) {
+        return feed.isAlive(tape.room, lane) && !tape.isShed(lane, env.nowNs());
     }
 
     private void setClock() {

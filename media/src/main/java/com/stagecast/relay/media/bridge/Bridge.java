@@ -22,6 +22,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -118,6 +119,11 @@ public final class Bridge implements Machine, FrameSink {
     @Override
     public void onLastFrame(long room, FrameBuffer frame) {
         voiceServers.repeatForRecorders(room, frame);
+    }
+
+    @Override
+    public void onShed(long room, Lane lane) {
+        voiceServers.tellRecordersOfShedding(room);
     }
 
     @Override

@@ -142,6 +142,9 @@ public final class Broker implements Machine {
             return refuse("no_lease");
         }
         if (frame.isTooOld(now)) {
+            if (LastFrames.areKeptFor(room) && mixedUnder == 0 && forVoice == Uplinks.FOR_LISTENERS) {
+                lastFrames.onAdmitted(roomId, frame.via(self.lane(), tenure.epoch)); // no later frame may show the loss
+            }
             return refuse("too_old");
         }
         if (voice != null && mixedUnder != 0) {

@@ -32,6 +32,9 @@ final class Flow {
     /** Whether {@link Triage} made the hole before the next frame. Asking for those would only bring the work back. */
     volatile boolean wasShed;
 
+    /** Until then, {@link ShedRooms} knows enough of what is shed. */
+    volatile long shedIsKnownUntilNs = Long.MIN_VALUE;
+
     private final AtomicReference<State> state = new AtomicReference<>(State.CLOSED);
     private final Env env;
 

@@ -39,6 +39,7 @@ final class Flows {
     private final Lane lane;
     private final Publisher bridges;
     private final LastFrames lastFrames;
+    private final ShedRooms shedRooms;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, Flow> byRoomName = new LinkedHashMap<>();
     private final Counter shed;
@@ -66,6 +67,7 @@ final class Flows {
         this.lane = lane;
         this.bridges = bridges;
         this.lastFrames = lastFrames;
+        shedRooms = new ShedRooms(catalog, bridges);
         shed = env.counters().dropped("broker_behind");
         malformed = env.counters().dropped("malformed");
         Triage triage = new Triage(env);
@@ -131,6 +133,7 @@ final class Flows {
     }
 
     long onTick() {
+        shedRooms.onTick(env.nowNs());
         if (lingerNs != bridges.lingerNs()) {
             lingerNs = bridges.lingerNs();
         }
@@ -175,12 +178,14 @@ final class Flows {
         private final Mailbox ofIdle;
         private final Mailbox ofHolders;
         private final Mailbox ofMainRooms;
+        private final Mailbox ofShedding;
 
         ToHub(Env thread, Supplier<Mailbox> mailboxes) {
             this.thread = thread;
             ofIdle = mailboxes.get();
             ofHolders = mailboxes.get();
             ofMainRooms = mailboxes.get();
+            ofShedding = mailboxes.get();
         }
 
         @Override
@@ -209,6 +214,15 @@ final class Flows {
         public void onHole(Connection connection, long first, long last) {
             if (ofHolders.size() < MOST_WAITING) {
                 ofHolders.send(() -> Uplinks.askAgain(env, connection, first, last));
+            }
+        }
+
+        @Override
+        public void onShed(Flow flow, Address from, long nowNs) {
+            flow.onShed(from, nowNs);
+            if (flow.patienceNs > Triage.WITHOUT_FLOOR_NS && nowNs >= flow.shedIsKnownUntilNs) {
+                flow.shedIsKnownUntilNs = nowNs + ShedRooms.TELL_EVERY_NS;
+                ofShedding.offer(() -> shedRooms.add(flow.connection.microphone.room));
             }
         }
 
@@ -245,7 +259,7 @@ final class Flows {
         private void drop(@Nullable Flow flow, Address from, long nowNs) {
             shed.increment();
             if (flow != null) {
-                flow.onShed(from, nowNs);
+                onShed(flow, from, nowNs);
             }
         }
     }

@@ -42,6 +42,9 @@ final class Forwarder implements Machine {
 
         void onHole(Connection connection, long first, long last);
 
+        /** A datagram of the flow's session was dropped unopened. */
+        void onShed(Flow flow, Address from, long nowNs);
+
         long lingerNs();
     }
 
@@ -73,7 +76,7 @@ final class Forwarder implements Machine {
             gather(nowNs);
         }
         if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
-            flow.onShed(from, nowNs);
+            hub.onShed(flow, from, nowNs);
         } else if (flow == null || !take(flow, from, datagram, nowNs)) {
             hub.onDatagram(flow, from, datagram.wrap(datagram.array(), length));
         }

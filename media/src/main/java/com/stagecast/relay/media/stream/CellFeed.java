@@ -67,14 +67,14 @@ public final class CellFeed {
         return isAlive(room, Lane.A) || isAlive(room, Lane.B);
     }
 
-    /** The same for a room that may have just ended. */
-    public boolean isAlive(Room room) {
-        return laneA.isAlive(room, DEAD_AFTER_NS) || laneB.isAlive(room, DEAD_AFTER_NS);
+    /** The same for one lane of a room that may have just ended. */
+    public boolean isAlive(Room room, Lane lane) {
+        return (lane == Lane.A ? laneA : laneB).isAlive(room, DEAD_AFTER_NS);
     }
 
     public boolean isAlive(long room, Lane lane) {
         Room known = mesh.catalog().room(room);
-        return known != null && (lane == Lane.A ? laneA : laneB).isAlive(known, DEAD_AFTER_NS);
+        return known != null && isAlive(known, lane);
     }
 
     public long onTick() {

@@ -6,6 +6,7 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -63,6 +64,11 @@ final class DeposedLane implements FrameSink {
     @Override
     public void onLastFrame(long room, FrameBuffer frame) {
         sink.onLastFrame(room, frame);
+    }
+
+    @Override
+    public void onShed(long room, Lane lane) {
+        sink.onShed(room, lane);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 
 /** Takes frames as they arrive: young enough, but perhaps twice and in any order. The buffer is only lent. */
 public interface FrameSink {
@@ -11,6 +12,9 @@ public interface FrameSink {
 
     /** A broker repeats the last frame of a source that has stopped in a recorded room. It is not to be played. */
     default void onLastFrame(long room, FrameBuffer frame) {}
+
+    /** The lane's broker has dropped some of what a recorded room's holder sent, without reading it. */
+    default void onShed(long room, Lane lane) {}
 
     /** A broker has just said that the room's floor holder is connected. */
     void onSpeakerPresent(long room);

@@ -65,6 +65,7 @@ public final class Publisher {
     private final FrameBatches urgent;
     private final FrameBatches bulk;
     private final RoomLists rollCalls = new RoomLists(StreamMessage.ROLL_CALL);
+    private final RoomLists shedRooms = new RoomLists(StreamMessage.SHED);
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
     private LongConsumer onSubscribers = _ -> {};
@@ -226,6 +227,15 @@ public final class Publisher {
         }
     }
 
+    /** Says, with the next tick, that this lane's broker has dropped some of what the room's holder sent. */
+    public void tellRecordersOfShedding(long room) {
+        for (Link link : linksByRoom.get(room)) {
+            if (link.role() != Role.VOICE) {
+                shedRooms.add(link, room);
+            }
+        }
+    }
+
     /** Tells the room's subscribers, with the next tick, that its floor holder is connected. */
     public void vouchForSpeaker(long room) {
         for (Lease lease : leasesByRoom.getOrDefault(room, List.of())) {
@@ -236,6 +246,7 @@ public final class Publisher {
     public long onTick() {
         long now = env.nowNs();
         rollCalls.flush();
+        shedRooms.flush();
         unsentBookmarks.flush();
         if (now >= sweepAtNs) {
             sweep(now);

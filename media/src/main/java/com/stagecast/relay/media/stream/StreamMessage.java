@@ -17,7 +17,9 @@ enum StreamMessage {
     /** Either way: room ids, each with a {@link Bookmark} that the other end does not have. */
     BOOKMARKS,
     /** Downstream, for recorders: a room id, and a frame after which its source has sent nothing. */
-    LAST_FRAME;
+    LAST_FRAME,
+    /** Downstream, for recorders: ids of rooms whose holders' datagrams the broker has just dropped unopened. */
+    SHED;
 
     static final int HEADER_BYTES = 2;
 

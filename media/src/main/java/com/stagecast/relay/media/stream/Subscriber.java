@@ -127,6 +127,11 @@ public final class Subscriber {
                 readFrame(from, Publisher.NO_LEASE, in, env.nowNs());
                 sink.onLastFrame(room, frame);
             }
+            case SHED -> {
+                while (in.remaining() > 0) {
+                    sink.onShed(in.varint(), lane);
+                }
+            }
             case BOOKMARKS -> onBookmarks(from, in);
             case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
         }

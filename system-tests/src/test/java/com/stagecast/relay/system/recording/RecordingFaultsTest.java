@@ -20,7 +20,9 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.Slow;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +34,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordingFaultsTest {
@@ -176,6 +179,79 @@ class RecordingFaultsTest {
         taping.start(1);
 
         taping.assertWhole();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lastWordsThatBothBrokersShedMakeTheFileNotWhole(Sequel sequel) throws IOException {
+        Taping taping = new Taping(23, 2);
+        Taping.Caster last = shedLastWords(taping, taping.cluster.nodes(Role.BROKER));
+        if (sequel == Sequel.HAND_OFF) {
+            last = taping.giveFloor(ROOM, "bob");
+        }
+        taping.run(sequel == Sequel.END ? 0 : 4 * SECOND);
+        taping.end(last);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(taping.captures(info)).hasSizeLessThan(taping.sent.size());
+        assertThat(info.file().whole()).as("%s", info.file()).isFalse();
+    }
+
+    @Test
+    void lastWordsThatOneLaneShedLeaveTheFileWhole() throws IOException {
+        Taping taping = new Taping(23, 2);
+        Taping.Caster ann = shedLastWords(
+                taping,
+                taping.cluster.nodes(Role.BROKER).stream()
+                        .filter(broker -> broker.node().lane() == Lane.A)
+                        .toList());
+        taping.run(4 * SECOND);
+        taping.end(ann);
+
+        taping.assertWhole();
+    }
+
+    /** Strangers' datagrams keep the brokers 150 ms behind while Ann says her last words. */
+    private static Taping.Caster shedLastWords(Taping taping, List<SimNode> brokers) {
+        SimCluster cluster = taping.cluster;
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        SimProcess stranger = cluster.client();
+        brokers.forEach(broker -> broker.process().setDatagramCostsNs(1, MS / 10));
+        for (int ms = 0; ms < 600; ms++) {
+            for (int i = 0; i < (ms == 0 ? 1500 : 10); i++) {
+                brokers.forEach(broker -> stranger.send(broker.node().addressOf(Role.BROKER), new byte[1], 1));
+            }
+            ann.talking = ms < 300;
+            taping.run(MS);
+        }
+        taping.run(300 * MS);
+        assertThat(brokers).anyMatch(broker -> broker.counter("dropped_total:broker_behind") > 0);
+        return ann;
+    }
+
+    @Test
+    void lastWordsThatReachBothBrokersTooLateAreCounted() throws IOException {
+        Taping taping = new Taping(24, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        taping.cluster
+                .world()
+                .setNetwork(
+                        (from, _, _, arrive) -> arrive.accept(from.equals(ann.device.address()) ? 450 * MS : MS / 10));
+        taping.run(150 * MS);
+        ann.talking = false;
+        taping.run(150 * MS);
+        taping.cluster.world().setNetwork((_, _, _, arrive) -> arrive.accept(MS / 10));
+        taping.run(4 * SECOND);
+        taping.end(ann);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().missingFrames())
+                .isPositive()
+                .isEqualTo(taping.sent.size() - taping.captures(info).size());
     }
 
     private static void loseLastWords(Taping taping, Taping.Caster caster, List<Address> deaf) {
@@ -497,6 +573,45 @@ class RecordingFaultsTest {
     @Test
     void aRecordingThatARestoredRegistryHasLostStillGetsItsFile() throws IOException {
         Taping taping = new Taping(14, 2);
+        loseRecordingInRestore(taping);
+
+        assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
+    }
+
+    @Slow
+    @Test
+    void aRecorderThatIsBackAfterItsRecordingWasForgottenCausesNoSecondFile() throws IOException {
+        Taping taping = new Taping(25, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        taping.kill(1);
+        taping.end(ann);
+        taping.assertWhole();
+        for (int i = 0; i < 10_000; i++) {
+            taping.cluster.ok(new Write.CreateRoom("room-" + i).withRecording(true));
+            taping.cluster.ok(new Write.EndRoom("room-" + i));
+            taping.run(i % 500 == 499 ? 5 * SECOND : 0);
+        }
+        taping.run(10 * SECOND);
+        assertThat(taping.cluster.ok(new Read.ListRecordings(ROOM, 0, 1)).recordings())
+                .isEmpty();
+
+        taping.start(1);
+        taping.run(10 * SECOND);
+
+        assertThat(taping.cluster.ok(new Read.ListRecordings(ROOM, 0, 1)).recordings())
+                .isEmpty();
+        assertThat(taping.storage.objects().keySet())
+                .filteredOn(key -> key.startsWith(ROOM) || key.startsWith(".pieces"))
+                .hasSize(2);
+
+        // The list is full, and yet a recording that a restore has lost is not taken for a forgotten one.
+        taping.sent.clear();
+        loseRecordingInRestore(taping);
+        assertThat(taping.captures(taping.await(State.FINISHED))).isNotEmpty().isEqualTo(taping.sent);
+    }
+
+    private static void loseRecordingInRestore(Taping taping) throws IOException {
         SimCluster cluster = taping.cluster;
         byte[] backup = bytesOf(cluster.nodes(Role.REGISTRY).getFirst().records());
         Taping.Caster ann = taping.open();
@@ -513,8 +628,6 @@ class RecordingFaultsTest {
         cluster.replaceRegistryRecords(bytesOf(restored));
         registry.forEach(cluster.fleet()::start);
         taping.run(15 * SECOND);
-
-        assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
     }
 
     private static byte[] bytesOf(ReplicatedState state) throws IOException {

@@ -99,8 +99,7 @@ public final class Recorders {
     }
 
     private void onHandedIn(Link from, Recording recording) {
-        if (state.catalog().recording(recording.id()) == null
-                && state.recordings().files().containsKey(recording.id())) {
+        if (state.recordings().isFinished(recording.id())) {
             from.send(new RecorderMessage.Finished(recording.id()).write());
         } else if (isWithinBounds(recording)) {
             proposer.propose(new Command.HandIn(from.node(), recording));

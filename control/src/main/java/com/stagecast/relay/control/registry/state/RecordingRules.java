@@ -41,6 +41,7 @@ public final class RecordingRules {
     private final SequencedMap<Long, RecordingInfo> files = new LinkedHashMap<>();
 
     private final NavigableMap<Long, RecordingInfo> filesById = new TreeMap<>();
+    final LostVersions lost = new LostVersions();
 
     RecordingRules(Catalog catalog, CatalogFeed feed, EventLog events) {
         this.catalog = catalog;
@@ -51,6 +52,12 @@ public final class RecordingRules {
     /** The recordings that have a file, by id. */
     public NavigableMap<Long, RecordingInfo> files() {
         return Collections.unmodifiableNavigableMap(filesById);
+    }
+
+    /** Whether the recording has had its final file. One that is no longer remembered has, unless a restore has lost it. */
+    public boolean isFinished(long id) {
+        boolean isForgotten = files.size() == FILES_KEPT && id <= catalog.version() && !lost.contains(id);
+        return catalog.recording(id) == null && (files.containsKey(id) || isForgotten);
     }
 
     /** The best recorder to add to these: on a machine of its own, in a cell of its own if there is one, and otherwise by lot. */
@@ -122,11 +129,11 @@ public final class RecordingRules {
         }
     }
 
-    /** A recording that is not known here was lost in a restore, and is taken up again. */
+    /** A recording that is neither known nor finished was lost in a restore, and is taken up again. */
     void handIn(String recorder, Recording reported) {
         Recording old = catalog.recording(reported.id());
         if (old == null
-                && !files.containsKey(reported.id())
+                && !isFinished(reported.id())
                 && reported.id() <= catalog.version()
                 && catalog.recordings().size() < MAX_UNFINISHED) {
             old = reported.withRecorders(reported.recorders(), List.of()).withAssembler("", 0);
@@ -178,7 +185,9 @@ public final class RecordingRules {
         files.putLast(info.id(), info);
         filesById.put(info.id(), info);
         if (files.size() > FILES_KEPT) {
-            filesById.remove(files.pollFirstEntry().getKey());
+            long oldest = files.pollFirstEntry().getKey();
+            filesById.remove(oldest);
+            lost.remove(oldest); // it was taken up again
         }
     }
 

@@ -27,6 +27,7 @@ final class RestoreRules {
     void onRecovered(long wallMs) {
         if (state.isBlank()) {
             state.events.markGap(wallMs * 1000); // where the first catalog is to begin
+            state.recordings.lost.addBetween(0, wallMs * 1000);
         }
         leap(wallMs, state.events::markGap, room -> state.rooms.freeAfterLoss(room, wallMs));
     }
@@ -39,6 +40,7 @@ final class RestoreRules {
         }
 
         long version = Math.max(catalog.version() + (1 << 20), wallMs * 1000);
+        state.recordings.lost.addBetween(catalog.version(), version + 1);
         state.feed.restore(version, catalog.entries());
         tellReaders.accept(version);
         deposeAll();
