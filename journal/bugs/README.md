@@ -27,6 +27,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A browser that lost UDP after connecting never turned to WebSocket](browsers/browser-no-fallback.md)
 - [A browser speaker stayed on a node that reached no broker](browsers/browser-speaker-never-moves.md)
 - [A browser speaker was handed a pass that was already old](browsers/browser-speakers-old-pass.md)
+- [A browser caster was told of a standby that had sent no audio yet](browsers/ready-before-any-audio.md)
 - [A browser whose only URL had left never got a new seat](browsers/only-url-has-left.md)
 - [A browser on WebSocket stayed, silent, in a cell without a feed](browsers/browser-stays-in-unfed-cell.md)
 - [A browser caster without UDP stayed with a lost cell](browsers/caster-without-udp-stays-in-a-lost-cell.md)

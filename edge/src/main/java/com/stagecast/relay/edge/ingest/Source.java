@@ -37,6 +37,7 @@ public final class Source implements Session, SpeakerEvents {
     private RtpStream stream = new RtpStream();
     private @Nullable Consumer<Source> ready;
     private long unheardAtNs = Long.MAX_VALUE; // for RTP, which has a way of its own
+    private boolean hasBegun;
     private boolean stalled;
     private boolean hasLane;
     private boolean onAir;
@@ -74,7 +75,8 @@ public final class Source implements Session, SpeakerEvents {
         if (durationUs == 0) {
             return;
         }
-        boolean wasUnheard = isUnheard();
+        boolean broughtAudio = bringsAudio();
+        hasBegun = true;
         stalled = false;
         if (captureNs <= env.nowNs() - Timing.MAX_AGE_NS) {
             speaker.skipExpired(); // the brokers would drop it, and yet keep a backup waiting for it
@@ -82,7 +84,7 @@ public final class Source implements Session, SpeakerEvents {
         } else {
             count(speaker.send(packet, durationUs, Math.min(captureNs, env.nowNs())));
         }
-        if (wasUnheard != isUnheard()) {
+        if (broughtAudio != bringsAudio()) {
             owner.client().onChanged();
         }
     }
@@ -101,7 +103,8 @@ public final class Source implements Session, SpeakerEvents {
     void send(RtpPacket packet) {
         if (durationUs(packet.payload()) > 0) {
             boolean waited = stream.isWaiting();
-            boolean wasUnheard = isUnheard();
+            boolean broughtAudio = bringsAudio();
+            hasBegun = true;
             expectPacket();
             stream.offer(packet, aired(), speaker.missedNs(), this::send);
             if (speaker.grant() == 0) {
@@ -115,7 +118,7 @@ public final class Source implements Session, SpeakerEvents {
             }
             if (waited != stream.isWaiting()) {
                 onFloor(speaker.grant());
-            } else if (wasUnheard != isUnheard()) {
+            } else if (broughtAudio != bringsAudio()) {
                 owner.client().onChanged();
             }
         } else {
@@ -188,8 +191,12 @@ public final class Source implements Session, SpeakerEvents {
                 reachesRoom,
                 hasLane && yielding,
                 speaker.isLate(),
-                hasLane && !isUnheard(),
+                hasLane && bringsAudio(),
                 speaker.boundGrant());
+    }
+
+    private boolean bringsAudio() {
+        return hasBegun && !isUnheard();
     }
 
     private boolean isUnheard() {

@@ -71,6 +71,22 @@ class SilentEncoderTest {
     }
 
     @Test
+    void isReadyFromItsFirstPacketAndNoSooner() throws Exception {
+        Show show = new Show(1);
+        Source source = (Source) new Encoder(show, "cy").session;
+        Told told = new Told();
+        new SimSockets(show.cluster).speak(show.owner.name(), source, told);
+        show.run(1500);
+        assertThat(told.status.get("ready").asBoolean()).as("before any audio").isFalse();
+
+        speak(show, source, 100, 20);
+
+        assertThat(source.status().ready()).isTrue();
+        speak(show, source, 100, 1000);
+        assertThat(told.status.get("ready").asBoolean()).isTrue();
+    }
+
+    @Test
     void isNotOnAirWhileItsPacketsComeOnlyJustInTimeForItsNode() throws Exception {
         Show show = new Show(1);
         show.cluster.ok(new Write.GrantFloor(Show.ROOM, "cy"));
