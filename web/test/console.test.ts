@@ -219,6 +219,7 @@ test("the console keeps the figures of a server whose neighbour is out of its di
   const json = JSON.parse(await cluster.run("cluster", "status", "--json"));
   const part = (name: string) => [...json.cells, ...json.nodes].find((each) => each.name === name);
   for (const each of [...json.cells, ...json.nodes]) each.health = "up";
+  for (const node of json.nodes) Object.assign(node.vitals, { fed: true, on_air: 0 });
   part("cell-1").health = "unknown";
   Object.assign(part("cell-1-1"), { health: "unknown", listeners: 0, drain_by_ms: 1 });
   Object.assign(part("cell-1-2"), { listeners: 0, drain_by_ms: 1 });
