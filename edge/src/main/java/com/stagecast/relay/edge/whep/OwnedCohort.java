@@ -71,6 +71,10 @@ final class OwnedCohort {
         seatless.put(player, voice.local().removalOf(pass));
     }
 
+    void onSeatedAgain(Player player) {
+        seatless.remove(player);
+    }
+
     void remove(Player player) {
         players.remove(player);
         seatless.remove(player);
@@ -143,8 +147,8 @@ final class OwnedCohort {
      * An owner that can serve takes its players back from a standby that has started, by overtaking it. The mark stops the
      * standby, so it waits for packets that the transmitter still has: that thread may be the reason why the standby plays.
      */
-    void onReport(Reader in, boolean isDraining) {
-        if (isClaim(in.u64()) && !isDraining && voice.local().isFeedAlive(stream.room)) {
+    void onReport(Reader in, boolean leavesFirst) {
+        if (isClaim(in.u64()) && !leavesFirst && voice.local().isFeedAlive(stream.room)) {
             long lent = in.varint();
             Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
             stream.numbering.onReport(mark.index(), lent);

@@ -107,6 +107,10 @@ public final class Playback {
         byPlace.computeIfPresent(cohort.placed, (_, alike) -> alike.remove(cohort) && alike.isEmpty() ? null : alike);
     }
 
+    LocalListeners.Handle resume(byte[] pass, SeatEvents events) {
+        return voice.local().resume(pass, events);
+    }
+
     boolean owns(long cohort, long player) {
         return cohorts.containsKey(cohort) || players.containsKey(player);
     }
@@ -237,7 +241,7 @@ public final class Playback {
             case REPORT -> {
                 OwnedCohort cohort = cohorts.get(id);
                 if (cohort != null) {
-                    cohort.onReport(in, standby.isDraining());
+                    cohort.onReport(in, standby.leavesBefore(from.node()));
                 }
             }
         }
@@ -249,7 +253,7 @@ public final class Playback {
 
         Adoption(OwnedCohort cohort, Ward.Estate estate) {
             this.cohort = cohort;
-            LocalListeners.Handle seat = voice.local().resume(estate.pass(), this);
+            LocalListeners.Handle seat = resume(estate.pass(), this);
             player = new Player(
                     Playback.this, cohort, new Player.Admission(seat, cohort.stream.room, "", estate.pass()), estate);
         }

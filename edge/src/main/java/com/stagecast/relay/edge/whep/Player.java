@@ -8,6 +8,7 @@ import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.edge.webrtc.Connection;
 import com.stagecast.relay.media.voice.local.LocalListeners;
+import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -34,11 +35,11 @@ final class Player implements Session, Connection.Events {
 
     private final Playback playback;
     private final OwnedCohort cohort;
-    private final Admission admission;
     private final Client client;
     private final Connection connection;
     private final int payloadType;
     private final OptionalInt redType;
+    private Admission admission;
     private @Nullable Track track;
     private List<Address> standbysPath = List.of();
     private long enlistAtNs;
@@ -228,18 +229,26 @@ final class Player implements Session, Connection.Events {
 
     void onSeatEnded(Reason reason) {
         if (reason == Reason.REPLACED) {
-            linger(LINGER_NS, reason);
+            linger(LINGER_NS, () -> end(reason, false));
         } else if (reason == Reason.DRAINING && standbyHasKeys) {
-            linger(2 * Standby.TAKE_FOR_GOOD_NS, reason);
+            linger(2 * Standby.TAKE_FOR_GOOD_NS, this::askForSeatAgain);
         } else {
             end(reason, true);
         }
     }
 
-    private void linger(long forNs, Reason reason) {
+    private void linger(long forNs, Runnable then) {
         if (!ended) {
             cohort.onSeatless(this, admission.pass());
-            playback.timers.after(forNs, () -> end(reason, false));
+            playback.timers.after(forNs, then);
+        }
+    }
+
+    /** Its standby has not taken it, perhaps because the drain has been cancelled or prolonged since its deadline. */
+    private void askForSeatAgain() {
+        if (!ended) {
+            LocalListeners.Handle seat = playback.resume(admission.pass(), new Return());
+            admission = new Admission(seat, admission.room(), admission.participant(), admission.pass());
         }
     }
 
@@ -288,6 +297,35 @@ final class Player implements Session, Connection.Events {
     private void tellStandby(Message kind, Writer message) {
         if (cohort.standby != null) {
             playback.outbox.send(cohort.standby.name(), id(), kind, message);
+        }
+    }
+
+    private final class Return implements SeatEvents {
+        private boolean seated;
+
+        @Override
+        public void onSeated(long room, String participant, byte[] pass) {
+            seated = true;
+            cohort.onSeatedAgain(Player.this);
+        }
+
+        @Override
+        public void onEnded(Reason reason, int retryMs) {
+            if (seated) {
+                onSeatEnded(reason);
+            } else {
+                end(reason, false);
+            }
+        }
+
+        @Override
+        public void onSurvey() {
+            client.onSurvey();
+        }
+
+        @Override
+        public void onMove(boolean leaveCell) {
+            Player.this.onMove();
         }
     }
 }

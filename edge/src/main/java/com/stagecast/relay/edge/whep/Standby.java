@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 
-/** Holds the keys of other servers' players, and sends to them, unasked, when their owner misses the cell's roll call or is drained. */
+/** Holds the keys of other servers' players, and sends to them, unasked, when their owner misses the cell's roll call or must leave before this server. */
 final class Standby implements Absences.Watcher {
     /** Until then a takeover is undone by the owner's next mark, so a false alarm costs nothing. */
     static final long TAKE_FOR_GOOD_NS = 2 * Timing.SECOND;
@@ -55,13 +55,23 @@ final class Standby implements Absences.Watcher {
     @Override
     public void onPresent(String server, boolean restarted) {}
 
-    boolean isDraining() {
-        return isDraining(self);
+    /** Whether a drain ends this server's time before the other's. A player belongs with the one that stays longer. */
+    boolean leavesBefore(String other) {
+        return deadlineMs(self) < deadlineMs(other);
     }
 
-    private boolean isDraining(String server) {
+    /** Not if it drains, unless the owner must stop even sooner. */
+    boolean isWorthAShare(String owner) {
+        return deadlineMs(self) == Long.MAX_VALUE || outlasts(owner);
+    }
+
+    private boolean outlasts(String other) {
+        return deadlineMs(self) > deadlineMs(other);
+    }
+
+    private long deadlineMs(String server) {
         Node node = voice.mesh().catalog().node(server);
-        return node != null && node.drainByMs() != 0;
+        return node == null || node.drainByMs() == 0 ? Long.MAX_VALUE : node.drainByMs();
     }
 
     void onMessage(Link from, Message kind, long id, Reader in) {
@@ -94,7 +104,7 @@ final class Standby implements Absences.Watcher {
             lookAtNs = nowNs + LOOK_INTERVAL_NS;
             for (StandbyCohort cohort : List.copyOf(cohorts.values())) {
                 String owner = cohort.owner;
-                if (cohort.tend(voice.absences().isAbsent(owner) || (isDraining(owner) && !isDraining()), nowNs)) {
+                if (cohort.tend(voice.absences().isAbsent(owner) || outlasts(owner), nowNs)) {
                     playback.adopt(cohort);
                 }
             }

@@ -166,9 +166,9 @@ final class Ward implements Connection.Events {
         }
     }
 
-    /** A server that is about to stop only keeps the path open for its next run, and uses up no share. */
+    /** A server that is to stop before the owner only keeps the path open for its next run, and uses up no share. */
     private void announce() {
-        if (track != null || connection.ice().isHeld() || !standby.isDraining()) {
+        if (track != null || connection.ice().isHeld() || standby.isWorthAShare(cohort.owner)) {
             cohort.link().send(Message.SEEN.about(id()).u64(cohort.claim).list(connection.paths(), Writer::address));
         }
     }

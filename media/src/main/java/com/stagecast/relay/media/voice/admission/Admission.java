@@ -155,11 +155,21 @@ public final class Admission {
 
     /** Opens a standby for a pass that a server of this cell issued. Null if it was refused. */
     public @Nullable Seat standBy(Credentials.Shown shown, Applicant applicant) {
+        return standBy(shown, rules.objectionToStandby(shown.pass(), env.wallMs()), applicant);
+    }
+
+    /** The same for a listener to whom this server is sending already, and who is to be seated at once. */
+    public @Nullable Seat resume(Pass pass, Applicant applicant) {
+        return standBy(
+                new Credentials.Shown(pass, env.nowNs()), rules.objectionToResuming(pass, env.wallMs()), applicant);
+    }
+
+    private @Nullable Seat standBy(Credentials.Shown shown, @Nullable Reason ofRules, Applicant applicant) {
         if (!applicant.isWaiting()) {
             return null;
         }
         Pass pass = shown.pass();
-        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : rules.objectionToStandby(pass, env.wallMs());
+        Reason objection = seats.isFullOfStandbys() ? Reason.OVERLOADED : ofRules;
         objection = objection != null ? objection : seats.credentials.objection(shown);
         if (objection != null) {
             refuse(applicant, objection);

@@ -97,7 +97,7 @@ public final class LocalListeners {
         return application;
     }
 
-    /** Takes over a listener whom another server of the cell was seating until just now, with no control node. */
+    /** Takes over a listener whom a server of the cell was seating until just now, with no control node, and even in a drain. */
     public Handle resume(byte[] pass, SeatEvents events) {
         Application application = new Application(events);
         admission.gate().onStandby();
@@ -201,7 +201,7 @@ public final class LocalListeners {
                 admission.refuse(this, Reason.BAD_TOKEN);
                 return;
             }
-            if (admission.standBy(new Credentials.Shown(pass, env.nowNs()), this) != null) {
+            if (admission.resume(pass, this) != null) {
                 takeOver();
             }
         }

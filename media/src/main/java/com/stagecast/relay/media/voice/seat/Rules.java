@@ -81,12 +81,21 @@ public final class Rules {
 
     /** The same for a listener of this cell. It needs a standby until it has found a seat in another, which may take long. */
     public @Nullable Reason objectionToStandby(Pass pass, long wallMs) {
+        return objectionUnless(self().drainByMs() == 0 && isBeforeDeadline(wallMs), pass);
+    }
+
+    /** The same for one to whom this server is sending already. A drain cuts nobody off before its deadline. */
+    public @Nullable Reason objectionToResuming(Pass pass, long wallMs) {
+        return objectionUnless(isBeforeDeadline(wallMs), pass);
+    }
+
+    private @Nullable Reason objectionUnless(boolean mayStay, Pass pass) {
         Reason objection = objection(pass);
-        if (objection != Reason.WRONG_SERVER && objection != Reason.DRAINING) {
-            return objection;
-        }
-        boolean mayStay = self().drainByMs() == 0 && (cellDrainByMs() == 0 || wallMs < drainByMs());
-        return mayStay ? null : objection;
+        return mayStay && (objection == Reason.WRONG_SERVER || objection == Reason.DRAINING) ? null : objection;
+    }
+
+    private boolean isBeforeDeadline(long wallMs) {
+        return drainByMs() == 0 || wallMs < drainByMs();
     }
 
     /** A new session goes by its token's date, since this catalog may lack a removal that the token came after. */

@@ -1,0 +1,110 @@
+package com.stagecast.relay.system.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.testing.RealTime;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stock WHEP player hears on for as long as either of its two servers is within its drain's deadline. */
+@RealTime
+class WhepDrainTest {
+    private static final int FAR_MS = 120_000;
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 1900, 3000})
+    void whenItsStandbyIsDrainedAfterItsServer(long afterMs) throws Exception {
+        Show show = new Show(1);
+        drain(show, show.owner, FAR_MS);
+        show.run(afterMs);
+        drain(show, show.standby, FAR_MS);
+        show.run(4000);
+        undrain(show, show.owner);
+        undrain(show, show.standby);
+        show.run(4000);
+
+        assertSeatedAndHearing(show);
+    }
+
+    @Test
+    void whenItsServerDiesWhileItsStandbyIsDrained() throws Exception {
+        Show show = new Show(1);
+        drain(show, show.standby, FAR_MS);
+        show.run(1000);
+        show.edges.kill(show.owner);
+        show.run(5000);
+
+        assertThat(show.gapMs()).isLessThan(500);
+        assertThat(show.counter(show.standby, "listeners")).isOne();
+        show.assertSafe();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 4000})
+    void whenTheStandbyThatTookOverHasTheEarlierDeadline(long afterMs) throws Exception {
+        Show show = new Show(1);
+        drain(show, show.owner, FAR_MS);
+        show.run(afterMs);
+        drain(show, show.standby, 5000);
+        show.run(12_000);
+
+        assertSeatedAndHearing(show);
+    }
+
+    @Test
+    void whenItsServerIsDrainedLastButHasTheEarlierDeadline() throws Exception {
+        Show show = new Show(1);
+        drain(show, show.standby, FAR_MS);
+        drain(show, show.owner, 3000);
+        show.run(10_000);
+
+        assertSeatedAndHearing(show);
+    }
+
+    @Test
+    void whenADrainIsCancelledJustAfterItsDeadline() throws Exception {
+        Show show = new Show(1);
+        drain(show, show.owner, 100);
+        show.run(1200);
+        assertThat(show.counter(show.owner, "listeners")).isZero();
+        undrain(show, show.owner);
+        show.run(8000);
+
+        assertSeatedAndHearing(show);
+    }
+
+    @Test
+    void butNoLonger() throws Exception {
+        Show show = new Show(1);
+        drain(show, show.owner, 4000);
+        show.run(200);
+        drain(show, show.standby, 4000);
+        show.run(10_000);
+        int heard = show.packets.size();
+        show.run(1000);
+
+        assertThat(show.packets).hasSize(heard);
+        assertThat(onBoth(show, "whep_players")).isZero();
+    }
+
+    private static void drain(Show show, Node node, int withinMs) {
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, node.name(), withinMs));
+    }
+
+    private static void undrain(Show show, Node node) {
+        show.cluster.ok(new Write.CancelDrain(Write.Target.NODE, node.name()));
+    }
+
+    private static long onBoth(Show show, String gauge) {
+        return show.counter(show.owner, gauge) + show.counter(show.standby, gauge);
+    }
+
+    private static void assertSeatedAndHearing(Show show) {
+        assertThat(show.gapMs()).isLessThan(100);
+        assertThat(onBoth(show, "listeners")).isOne();
+        show.assertSafe();
+    }
+}
