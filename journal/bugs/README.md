@@ -47,6 +47,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Twelve takeovers in one silence can leave a stock player deaf](browsers/takeovers-in-a-silence.md)
 - [A browser that heard two servers played a twin's packets twice](browsers/twins-repeat-across-servers.md)
 - [Two drains silenced a stock WHEP player long before their deadlines](browsers/two-drains-silence-a-player.md)
+- [A WHEP player's two servers gave one frame two timestamps](browsers/two-stamps-for-one-frame.md)
 - [A neighbour without a feed kept browsers out of a healthy server](browsers/unfed-neighbour-locks-browsers-out.md)
 - [A WebRTC listener was left without a standby, sometimes unawares](browsers/webrtc-without-standby.md)
 - [After a takeover, a WHEP session could not be deleted](browsers/whep-delete-after-takeover.md)

@@ -99,6 +99,19 @@ final class Cohort extends Wave implements Tempo {
         sealers = null;
     }
 
+    /**
+     * The owner calls it before it adds a player. If nobody is being sent to, the stream goes on from the newest frame. The
+     * mark that leaves with the keys then names a frame, by which the standby stamps the rest of that take exactly alike.
+     */
+    void skipToNewestIfIdle() {
+        if (players.isEmpty()) {
+            List<Frame> frames = schedule.backlog.inTime(env.nowNs());
+            if (!frames.isEmpty() && timeline.isBefore(frames.getLast())) {
+                follow(timeline.then(frames.getLast()));
+            }
+        }
+    }
+
     void remove(Track track) {
         players.remove(track.sealer);
         track.sealer.close();

@@ -176,6 +176,7 @@ final class Player implements Session, Connection.Events {
     public void onKeys(SrtpKeys keys) {
         Format format = new Format(keys, payloadType, redType, cohort.stream.numbering.passed(), playback.env.nowNs());
         track = new Track(playback.env, connection, format, cohort.stream);
+        cohort.stream.skipToNewestIfIdle();
         cohort.stream.add(track);
         shareKeys();
         admission.seat().takeUp();

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,20 @@ class TimelineTest {
         Frame backup = new Frame(1, STANDBYS_BASE + 4, true, 60_080_000, 20_000, 0, Lane.A, 1, new byte[3]);
 
         assertThat(Timeline.EMPTY.then(main).isBefore(backup)).isTrue();
+    }
+
+    /** The mark takes 5 ms to arrive, and the standby has only that by which to place the next speaker. */
+    @Test
+    @KnownIssue("the standby's timestamp")
+    void bothServersStampAlikeASpeakerWhoBeganAfterTheLastMark() {
+        Writer message = new Writer();
+        ownerUpTo(5).write(message, Timing.SECOND);
+        Timeline mark = Timeline.read(new Reader(message.toBytes()), Timing.SECOND + 5 * Timing.MS);
+        Frame next = new Frame(2, 1, true, 0, 20_000, 2 * Timing.SECOND, Lane.A, 1, new byte[3]);
+
+        assertThat(mark.then(next).timestamp())
+                .as("the standby's timestamp")
+                .isEqualTo(ownerUpTo(5).then(next).timestamp());
     }
 
     private static Timeline ownerUpTo(int last) {

@@ -19,6 +19,7 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.web.Show.Packet;
 import com.stagecast.relay.testing.RealTime;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,6 +99,36 @@ class WhepFailoverTest {
 
         assertThat(show.packets.stream().map(Packet::from).distinct()).hasSize(2);
         show.assertSafe();
+    }
+
+    @Test
+    void aStandbyThatGotTheKeysLateStampsEachFrameAsTheOwnerDid() throws Exception {
+        Show show = new Show(1);
+        Set<Address> lost = new HashSet<>();
+        show.cluster.world().setNetwork((from, to, _, arriveAfterNs) -> {
+            if (!from.equals(show.owner.addressOf(Role.VOICE))) {
+                arriveAfterNs.accept(Timing.MS / 10);
+            } else if (!lost.contains(to)) {
+                arriveAfterNs.accept(voices(show).contains(to) ? 30 * Timing.MS : Timing.MS / 10);
+            }
+        });
+        show.replacePlayer();
+        lost.addAll(voices(show));
+        show.run(100);
+        show.edges.kill(show.owner);
+        show.run(1000);
+
+        Packet first = show.packets.getFirst();
+        assertThat(show.packets.stream().map(Packet::from).distinct()).hasSize(2);
+        assertThat(show.packets)
+                .extracting(each -> each.timestamp() - (each.captureNs() - first.captureNs()) * 48 / Timing.MS)
+                .containsOnly((long) first.timestamp());
+    }
+
+    private static List<Address> voices(Show show) {
+        return show.cluster.nodes(Role.VOICE).stream()
+                .map(server -> server.node().addressOf(Role.VOICE))
+                .toList();
     }
 
     @Test
