@@ -57,6 +57,7 @@ class DrillOnHostsTest {
 
         String verdict = launcher.start(folder, "drill merge plan host1/out host2/out --report report.json")
                 .output();
+        System.out.println(verdict);
         JsonNode report =
                 new ObjectMapper().readTree(folder.resolve("report.json").toFile());
         assertThat(report.get("listeners_peak").asInt()).as(verdict).isEqualTo(20);
