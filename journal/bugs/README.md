@@ -117,6 +117,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Voice servers and bridges did not hand a removal back after a restore](joins/servers-hand-no-removal-back.md)
 - [One participant heard in two cells, and was counted twice](joins/two-devices-in-two-cells.md)
 - [The SDK said that a room had ended when it was merely unknown](joins/unknown-room-said-to-have-ended.md)
+- [A server stayed full for a crowd that had left](joins/a-crowd-that-has-left.md)
 
 ## Keys and tokens
 

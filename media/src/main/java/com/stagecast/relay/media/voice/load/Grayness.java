@@ -16,6 +16,7 @@ public final class Grayness {
     private boolean suspect;
     private boolean gray;
     private long overloadNs = Long.MIN_VALUE / 2; // Standbys that the cover filled have time again as soon as it ends.
+    private long grayNs = Long.MIN_VALUE / 2;
     private long wellNs;
     private long notLateNs;
     private long nowNs;
@@ -36,12 +37,18 @@ public final class Grayness {
         wellNs = suspect ? wellNs : nowNs;
         // Servers behind one queue notice it up to a round apart, and cover would fill it at the worst moment.
         gray = nowNs - wellNs >= Steps.ROUND_NS;
+        grayNs = gray ? nowNs : grayNs;
         episodes.add(gray && !wasGray ? 1 : 0);
         notLateNs = gray && isLate ? notLateNs : nowNs;
     }
 
     public boolean isGray() {
         return gray;
+    }
+
+    /** Whether it has been gray within the time for which a full network is remembered. */
+    public boolean wasGray() {
+        return nowNs - grayNs < Pace.NETWORK_MEMORY_NS;
     }
 
     /** Whether each listener who pings is to move to its standby. That ends by itself once the rest are served on time. */

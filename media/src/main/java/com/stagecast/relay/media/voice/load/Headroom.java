@@ -8,9 +8,13 @@ public final class Headroom {
     /** Where no larger bundle is left, the rest of the core is for pings, refusals and its own changes of speed. */
     private static final double LAST_RESORT_LOAD = 0.73;
 
+    /** One listener in this many, with every frame, takes what all of them took at the last step of shedding. */
+    private static final int FEW_IN = Steps.cycle(Steps.LAST) / Steps.kept(Steps.LAST);
+
     private final Pace pace;
     private final LoadEstimate estimate;
     private double measuredSeats;
+    private int crowd; // the most who were seated since the network was found full
     private long fullUntilNs;
     private long nowNs;
 
@@ -27,6 +31,18 @@ public final class Headroom {
     /** Whether so many times the listeners would force a larger bundle than the usual one. */
     public boolean lacksTimeFor(double growth) {
         return estimate.audioLoadAt(pace.usualStep) * growth > Pace.NO_SLACK_LOAD;
+    }
+
+    /**
+     * A full network is remembered for the sake of those who filled it. Once few of them are left it is forgotten, unless they may have
+     * left because of this server. Call it before each {@link #step}.
+     */
+    public void forgetCrowdIfGone(int seated, boolean wasGray) {
+        crowd = pace.wasCongested() && !wasGray ? Math.max(crowd, seated) : 0;
+        if (seated * FEW_IN < crowd && pace.tryForgetNetwork()) {
+            crowd = 0;
+            fullUntilNs = nowNs;
+        }
     }
 
     /**

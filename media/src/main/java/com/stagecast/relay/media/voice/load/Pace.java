@@ -289,6 +289,16 @@ public final class Pace {
         confined = !concernsAll && (wasCongested() || (confined && sheds()));
     }
 
+    /** Goes on as if the network had never been full, unless it is just now. Says whether it does. */
+    boolean tryForgetNetwork() {
+        if (!wasCongested() || overrunNs == nowNs) {
+            return false;
+        }
+        overrunNs = Long.MIN_VALUE / 2;
+        setStep(Math.min(step, MOST_FRAMES));
+        return true;
+    }
+
     private int wanted() {
         // What is draining needs no help. One long wait may be a hiccup, which a server with slack makes up.
         long queueExcessNs = queueNs < lastQueueNs ? 0 : queueNs - USUAL_QUEUE_NS;

@@ -48,6 +48,22 @@ class PaceTest {
         assertThat(headroom.isFull()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"24, false, false", "25, false, true", "0, true, true"})
+    void aFullNetworkIsForgottenOnceFewAreLeftUnlessTheServerWasGray(int left, boolean wasGray, boolean staysFull) {
+        queue(2000, 200);
+        headroom.forgetCrowdIfGone(100, wasGray);
+        headroom.forgetCrowdIfGone(left, wasGray);
+        assertThat(headroom.isFull()).as("while the queue stands").isTrue();
+
+        queue(20, 0);
+        headroom.forgetCrowdIfGone(left, wasGray);
+        queue(20, 0);
+
+        assertThat(headroom.isFull()).isEqualTo(staysFull);
+        assertThat(pace.sheds()).isEqualTo(staysFull);
+    }
+
     @Test
     void aQueueOfTheFewWhoCanReportThinsNoOtherAudioAndShutsNoDoor() {
         ThreadPace edge = new ThreadPace(pace);
