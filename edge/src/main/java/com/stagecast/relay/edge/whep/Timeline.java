@@ -52,11 +52,13 @@ record Timeline(
         // Both servers must give a twin's packet one timestamp, whichever twin each got it from.
         boolean fromOtherTwin = frames > Short.MAX_VALUE && twins.isContinuedBy(frame);
         frames = fromOtherTwin ? (short) frames : frames;
+        // After a long outage too, or this server would come back with other timestamps than its standby's.
         boolean sameTake = frame.grant() == grant
                 && (fromOtherTwin || !frame.startsTake())
-                && frames <= MAX_STEP
+                && frames <= Math.max(MAX_STEP, mediaStepUs / SHORTEST_PACKET_US)
                 && mediaStepUs > 0
                 && (fromOtherTwin || Math.abs(mediaStepUs - elapsedUs) < MAX_SKEW_US);
+        boolean showsLoss = sameTake && frames <= MAX_STEP;
         long advanceUs = sameTake ? mediaStepUs : Math.max(durationUs, elapsedUs - elapsedUs % SHORTEST_PACKET_US);
         return new Timeline(
                 frame.grant(),
@@ -65,8 +67,8 @@ record Timeline(
                 frame.durationUs(),
                 frame.captureNs(),
                 positionUs + advanceUs,
-                sameTake ? frames : 1,
-                !sameTake || advanceUs >= frames * durationUs + SHORTEST_PACKET_US,
+                showsLoss ? frames : 1,
+                !showsLoss || advanceUs >= frames * durationUs + SHORTEST_PACKET_US,
                 twins.then(frame));
     }
 

@@ -58,6 +58,15 @@ class TimelineTest {
         assertThat(Timeline.EMPTY.then(main).isBefore(backup)).isTrue();
     }
 
+    @Test
+    void aServerThatMissedSecondsOfATakeStampsItsNextFrameAsTheOtherDoes() {
+        Timeline back = ownerUpTo(5).then(frame(OWNERS_BASE, 205, false, 7));
+
+        assertThat(back.timestamp()).isEqualTo(ownerUpTo(205).timestamp());
+        assertThat(back.step()).isOne();
+        assertThat(back.afterSilence()).isTrue();
+    }
+
     /** The mark takes 5 ms to arrive, and the standby has only that by which to place the next speaker. */
     @Test
     @KnownIssue("the standby's timestamp")
