@@ -48,4 +48,11 @@ That case still misses its 5 s. Its servers have work for all of them until abou
 
 - **Sending the whole queue on when the feed is lost** changed nothing. By the time that the server knows, its queue has had its turns, and waits for the feed.
 - **[Dating the load reports](a-slow-host-in-a-stampede.patch),** so that a late server does not take the others' old queues for present ones, gained 570 and 640 ms in two runs of twelve, and at most 150 in the rest. The queues were already even, and the wait came after them.
-- **A shorter wait after a slow door's answer** changed no test's verdict, and was dropped untimed.
+
+## A slow door and a dead server
+
+With the changes above, a full cell of machines rejoined by token in 2.9, 2.5 and 5.6 s, and its worst gap was 348 ms. In the last case, with half of the servers replaced, the last listener had a door's answer after 900 ms.
+It took that for a jam, probed one server, which was silent, and waited 2 s before it probed the other two. A newcomer now waits there only as long as the door took, which would have saved that listener 1.1 s.
+In `DiallingTest`, with a door that takes 520 ms, the wait falls from 1,560 ms to 520. It has not been run on machines.
+
+Shortening all of a newcomer's waits in a jam was written too, and left out: its repeats would treble, and they join the same queue.

@@ -354,7 +354,9 @@ final class Search implements Locator.Events, Race.Owner {
                 .filter(server -> !server.equals(skipped))
                 .sorted(Comparator.comparing(failing::contains))
                 .collect(Collectors.toList());
-        race.enter(ranked, Math.max(Locator.shortWaitNs(expectedNs()), jam.waitNs(nowNs)), nowNs);
+        // To a newcomer one slow door is the only sign of a jam, and the first server may as well be dead.
+        long jamNs = credentials.hasJoined() ? jam.waitNs(nowNs) : Math.min(jam.waitNs(nowNs), answerNs);
+        race.enter(ranked, Math.max(Locator.shortWaitNs(expectedNs()), jamNs), nowNs);
         pauseIfOver(race.restNs(ranked, nowNs));
     }
 

@@ -81,6 +81,28 @@ class DiallingTest {
     }
 
     @Test
+    void aDeadServerThatASlowDoorNamedCostsNoMoreThanThatDoorTook() {
+        SimNode home = show.serverOf(show.seat(1, 20).getFirst());
+        List<SimNode> doors =
+                servers.stream().filter(server -> !server.equals(home)).toList();
+        List<Address> probed = new ArrayList<>();
+        show.accessNs = (_, to) -> probed.isEmpty() && show.byAddress.containsKey(to) ? 500 * MS : 0;
+        List<Long> probedNs = new ArrayList<>();
+        show.loses = (from, to, datagram) -> {
+            boolean isProbe = datagram[0] == Datagram.PROBE && show.byAddress.containsKey(from);
+            if (isProbe && !probed.contains(to)) {
+                probed.add(to);
+                probedNs.add(show.world.nowNs());
+            }
+            return isProbe && to.equals(probed.getFirst());
+        };
+
+        show.phoneAt(doors, show.token("late"), ListenerOptions.DEFAULT, 20).awaitFirstFrameMs();
+
+        assertThat(probedNs.get(1) - probedNs.get(0)).isBetween(500 * MS, 600 * MS);
+    }
+
+    @Test
     void onlyOneOfSeveralServersThatMakeOffersGetsAHello() {
         Phone phone =
                 show.phoneAt(List.of(aDoorThatIsNotTheRoomsServer()), show.token("late"), ListenerOptions.DEFAULT, 20);
