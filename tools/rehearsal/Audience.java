@@ -1,33 +1,47 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.ListenerStats;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.MessageDigest;
 import java.security.Signature;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 
 /**
- * The rehearsal's listeners. Its arguments are a cluster's folder and a room, and each line of input is a number of
- * listeners to add. It answers with how many hear now, and then, since its last answer, the frames that they lost,
- * their worst gap in ms, and the longest in ms that this process stood still.
+ * The rehearsal's listeners. Its arguments are a cluster's folder, a room, and a file that gets the MD5 of each packet
+ * that anybody hears. Each line of input is a number of listeners to add. It answers with how many hear now; then,
+ * since its last answer, the frames that they lost, their worst gap in ms, and the longest in ms that this process
+ * stood still; and last, how many frames have ever come twice or out of order, and the Unix time in ms of the last.
  */
 public final class Audience {
     private static final long MS = 1_000_000;
+    private static final Comparator<Frame> IN_ORDER =
+            Comparator.comparingLong(Frame::grant).thenComparingLong(Frame::sequence);
 
     private final List<Listener> fans = new ArrayList<>();
     private final AtomicLong worstGapNs = new AtomicLong();
-    private final AtomicLong worstStallNs = new AtomicLong();
+    private final AtomicLong worstStallMs = new AtomicLong();
+    private final AtomicLong repeats = new AtomicLong();
+    private final AtomicLong heardAtMs = new AtomicLong();
+    private final Set<ByteBuffer> packets = ConcurrentHashMap.newKeySet();
     private long lostBefore;
 
     void main(String[] args) throws Exception {
@@ -39,16 +53,33 @@ public final class Audience {
                 join(url, token(key, "fan-" + fans.size(), args[1]));
                 Thread.sleep(5);
             }
+            listPackets(Path.of(args[2]));
             report();
         }
     }
 
     private void join(String url, String token) throws Exception {
         AtomicLong heardNs = new AtomicLong();
-        fans.add(Listener.join(url, token, _ -> {
+        AtomicReference<Frame> last = new AtomicReference<>();
+        fans.add(Listener.join(url, token, frame -> {
+            Frame before = last.getAndSet(frame);
+            if (before != null && IN_ORDER.compare(before, frame) >= 0) {
+                repeats.incrementAndGet();
+            }
+            heardAtMs.set(System.currentTimeMillis());
+            packets.add(ByteBuffer.wrap(frame.payload()));
             long beforeNs = heardNs.getAndSet(System.nanoTime());
             worstGapNs.accumulateAndGet(beforeNs == 0 ? 0 : heardNs.get() - beforeNs, Math::max);
         }));
+    }
+
+    private void listPackets(Path file) throws Exception {
+        MessageDigest md5 = MessageDigest.getInstance("MD5");
+        Files.write(
+                file,
+                packets.stream()
+                        .map(packet -> HexFormat.of().formatHex(md5.digest(packet.array())))
+                        .toList());
     }
 
     private void report() {
@@ -57,17 +88,20 @@ public final class Audience {
         long hearing = stats.stream()
                 .filter(each -> each.played() > 0 && each.silentNs() < 200 * MS)
                 .count();
-        IO.println("%d %d %d %d"
-                .formatted(hearing, lost - lostBefore, worstGapNs.getAndSet(0) / MS, worstStallNs.getAndSet(0) / MS));
+        long gapMs = worstGapNs.getAndSet(0) / MS;
+        long stallMs = worstStallMs.getAndSet(0);
+        IO.println("%d %d %d %d %d %d"
+                .formatted(hearing, lost - lostBefore, gapMs, stallMs, repeats.get(), heardAtMs.get()));
         lostBefore = lost;
     }
 
+    /** By the wall clock, which alone shows that a virtual machine was paused. */
     private void watchForStalls() {
-        for (long beforeNs = System.nanoTime(); ; ) {
+        for (long beforeMs = System.currentTimeMillis(); ; ) {
             LockSupport.parkNanos(MS);
-            long nowNs = System.nanoTime();
-            worstStallNs.accumulateAndGet(nowNs - beforeNs, Math::max);
-            beforeNs = nowNs;
+            long nowMs = System.currentTimeMillis();
+            worstStallMs.accumulateAndGet(Math.abs(nowMs - beforeMs), Math::max);
+            beforeMs = nowMs;
         }
     }
 
