@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.testing.RealTime;
+import java.io.BufferedReader;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -80,6 +82,34 @@ class AnyNetworkTest {
 
         hosts.assertAppHearsWithAStandby();
         hosts.assertDropped("udp");
+        hosts.assertDropped("ipv4");
+    }
+
+    @Test
+    void webhooksReachABackendWhoseFirstAddressIsLostUnseenHasNoRouteOrRefuses() throws Exception {
+        hosts.startCluster(IPV4 + """
+                198.18.0.9 lost.test
+                198.19.0.9 unrouted.test
+                198.18.0.1 refusing.test
+                2001:db8::9 lost.test unrouted.test refusing.test
+                """);
+        hosts.onPhone(GET_IPV4 + GET_IPV6);
+        hosts.drop("meta nfproto ipv4");
+        BufferedReader posts = hosts.startBackend();
+        for (String name : List.of("lost", "unrouted", "refusing")) {
+            hosts.operate("webhook set %1$s http://%1$s.test:%2$d/%1$s".formatted(name, BackendSide.PORT));
+        }
+
+        // The second event is posted only once the first counts as delivered.
+        for (String room : List.of("opener", "encore")) {
+            hosts.operate("room create " + room);
+            assertThat(posts.lines()
+                            .filter(post -> post.contains(room))
+                            .map(post -> post.substring(0, post.indexOf(' ')))
+                            .distinct()
+                            .limit(3))
+                    .containsExactlyInAnyOrder("/lost", "/unrouted", "/refusing");
+        }
         hosts.assertDropped("ipv4");
     }
 

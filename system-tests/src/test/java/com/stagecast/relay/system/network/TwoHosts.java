@@ -11,6 +11,7 @@ import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.SafeFiles;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Two network namespaces on one link, which reach nothing else. One has a cluster's three hosts, {@code a.test} to {@code c.test},
@@ -159,6 +163,23 @@ final class TwoHosts implements AutoCloseable {
 
     void startApp(String hostsFile) throws IOException {
         app = java(handset, hostsFile, PhoneSide.class, dir(), token);
+    }
+
+    /** Puts a {@link BackendSide} in the phone's place, and returns what it prints in the next two minutes. */
+    BufferedReader startBackend() throws IOException {
+        Process backend = java(handset, "", BackendSide.class);
+        assertThat(backend.inputReader().readLine()).isEqualTo("listening");
+        CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(backend.toHandle()::destroy);
+        return backend.inputReader();
+    }
+
+    /** Runs a command of {@code stagecast} beside the cluster. */
+    void operate(String command) throws Exception {
+        String[] words = Stream.concat(Stream.of(command.split(" ")), Stream.of("--dir", dir()))
+                .toArray(String[]::new);
+        assertThat(java(cloud, clusterHosts, Main.class, words).waitFor())
+                .as(command)
+                .isZero();
     }
 
     /** Returns once it plays. */
