@@ -157,6 +157,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The roll call on real processes](measurements/failover-on-real-processes.md)
 - [Faults when the servers are nearly full](measurements/faults-near-capacity.md)
 - [One full cell, with shards and one queue for joins](measurements/full-cell-with-shards.md)
+- [The independent check of 0.4.0](measurements/independent-check.md)
 - [Inside the drill: its constants, and figures from past runs](measurements/inside-the-drill.md)
 - [Where a failover's 200 ms go](measurements/margin-in-a-failover.md)
 - [An outside check of the promises, with shards and resumptions](measurements/outside-check-with-shards.md)
