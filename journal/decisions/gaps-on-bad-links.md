@@ -48,3 +48,10 @@ In one region, with seed 1:
 Links of up to 70 ms still wait until the frame expires. They get no copies, and with the limit one of them lost a frame that a third request would have fetched.
 
 A fixed offset from the best ping fails over many seeds, since a young session's best ping can be 120 ms too long.
+
+## A lost handshake taken for a crowd
+
+In seed 92 a listener played four frames and then none for 333 ms. Its handshake had taken 660 ms, most likely for lost hellos, which looks like the queue of a crowd that is joining.
+So its pings were kept 400 ms apart, while its frames looked up to 30 ms too old for want of a quicker one. Now they are kept apart only while the latest delay is still long. That seed's worst extra fell from 147 to 38 ms.
+
+Seeds 1 to 50 then passed, with a worst extra of 94 ms. Seed 14 had stopped failing with an earlier, unrelated change, so its cause is not known. Seed 79 fails with 272 ms, in a listener's first two seconds, and has not been traced.

@@ -25,3 +25,8 @@ We first took the two failing tests for luck, but they failed on many seeds, for
   Asking the standby about every hole of a busy server would add to a network that is full, so it is asked only in the first 100 ms.
 
 **Tests.** `OneCarrierTest`, `PanelTest`, and the two above.
+
+**What else it showed.** In seed 3 of the failover's schedules, a phone woke from a freeze, was told of a new standby, and at once hung up on it to dial a spare that was dead. A newly named standby now gets a round trip to answer, and that run's worst gap after a stall fell from 1,033 to 103 ms.
+
+`network-overload` failed 2 of 50 seeds afterwards, with gaps of 568 and 851 ms. Earlier commits failed 0 to 2, with up to 599 ms, so the worst case may have grown.
+In seed 11 both servers forgot the overrun after 12 s, and stepped down quickly while a queue of 20 ms stood. Remembering it for as long as the queue passes 30 ms left gaps of 577 and 720 ms, and was dropped.
