@@ -168,6 +168,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The runs of 0.1.0 and 0.2.0, in full](measurements/runs-up-to-0.2.0.md)
 - [Side by side, with shards](measurements/side-by-side-with-shards.md)
 - [Side by side with the baseline](measurements/side-by-side-with-the-baseline.md)
+- [The final and the whole night at full size](measurements/full-size.md)
 - [Making a leak show in two hours](measurements/soak.md)
 - [Talking rooms on 32 cores](measurements/talking-rooms.md)
 - [Ten thousand rooms on real sockets](measurements/ten-thousand-rooms.md)
