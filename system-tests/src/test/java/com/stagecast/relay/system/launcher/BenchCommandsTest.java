@@ -33,7 +33,7 @@ class BenchCommandsTest {
             stages --stages 2 --seconds 3                 | stages=2 .* stages_per_core=[0-9]
             idle --seconds 1                              | nodes=7 .* resident_mib=[1-9]
             api --rooms 100 --calls 1                     | rooms=100 call=hand_off callers=64
-            handoffs --rooms 30 --rate 10 --seconds 3 --warm-up 5 | completed_per_s=[1-9].* wrong=0
+            handoffs --rooms 30 --rate 10 --seconds 3 --warm-up 5 | completed_per_s=[1-9].* silent_holders=0 wrong=0
             sdk                                           | listeners=100 frames=[1-9]
             start --listeners 20                          | hearing=20 all_hear_ms
             """)

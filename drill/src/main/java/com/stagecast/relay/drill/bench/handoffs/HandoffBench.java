@@ -127,7 +127,7 @@ public final class HandoffBench {
         System.err.println("Dropped since the start: " + venue.drops());
         System.out.println(fans.report());
         System.out.print(report(ofFinal, ofRest, before, after));
-        return findings.wrong() == 0;
+        return findings.wrong() + findings.silentHolders() == 0;
     }
 
     /** The final comes first, and then the other talking rooms from the busiest down. */
