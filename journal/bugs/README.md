@@ -345,6 +345,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Four test classes failed now and then](testing/brittle-tests.md)
 - [Browser tests could fail when a server was busy for a moment](testing/browser-tests-and-busy-servers.md)
 - [The demo ended void on two cores](testing/demo-void-on-two-cores.md)
+- [The demo failed P9, though no audio went to the dead](testing/stale-sends-of-broker-threads.md)
 - [The drill on two hosts was void beside the benchmarks' tests](testing/drill-on-hosts-beside-benchmarks.md)
 - [Tests that were eased after a failure](testing/eased-tests.md)
 - [The fan-out benchmark failed with 1,500 rooms](testing/fanout-with-many-rooms.md)

@@ -140,3 +140,7 @@ The last listener was sent on four times. One door took 900 ms to answer it, so 
 
 [A fifth of the night](failed/night-at-a-fifth.json) had four cells of eight servers, a final of 120,000 and 10,000 rooms. The rig played it well. It delivered 99.9996% with a worst gap of 398 ms, and a lost region's listeners heard again in 1.7 s.
 It failed two limits. One cell's latency was 274 ms at p99, and a hand-off was silent for 1,379 ms when the registry's leader was killed.
+
+## The sixth question
+
+[The full size did not run](full-size.md), so one cell is the largest final that this release can still be shown. Does `final-one-cell.toml` pass on the last build, and do resumptions rejoin in 2 s?

@@ -1,10 +1,8 @@
 package com.stagecast.relay.drill.fault;
 
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Copies;
-import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,7 +36,6 @@ final class FaultyRole implements Env, Machine {
     private final RandomGenerator luck;
     private final DelayLine delayed;
     private final DelayLine.Outlet wire;
-    private final Map<String, long[]> audioSentNs = new HashMap<>();
     private @Nullable Machine machine;
     private @Nullable Flood flood;
 
@@ -46,10 +44,10 @@ final class FaultyRole implements Env, Machine {
 
     private final boolean isBranch;
 
-    /** A sealed datagram does not show what it holds, but a role counts one with frames just before it sends it. */
-    private final @Nullable Counter frameDatagrams;
+    /** When any of the role's threads last sent frames to each node. */
+    private final Map<String, AtomicLong> audioSentNs;
 
-    private long frameDatagramsSeen;
+    private boolean framesComeNext;
 
     FaultyRole(Harness harness, Role role, Env host) {
         this(harness, role, host, null);
@@ -64,8 +62,7 @@ final class FaultyRole implements Env, Machine {
         luck = new SplittableRandom(host.random().nextLong());
         delayed = new DelayLine(MAX_DELAYED, host.counters().dropped("drill_delay_full"));
         wire = host::send;
-        boolean publishes = role == Role.BROKER || role == Role.BRIDGE;
-        frameDatagrams = publishes ? host.counters().get(Publisher.FRAME_DATAGRAMS) : null;
+        audioSentNs = root == null ? new ConcurrentHashMap<>() : root.audioSentNs;
     }
 
     void run(Machine real) {
@@ -86,7 +83,7 @@ final class FaultyRole implements Env, Machine {
 
     Map<String, Long> audioSentAgoNs() {
         Map<String, Long> agoNs = new HashMap<>();
-        audioSentNs.forEach((peer, sentNs) -> agoNs.put(peer, nowNs() - sentNs[0]));
+        audioSentNs.forEach((peer, sentNs) -> agoNs.put(peer, nowNs() - sentNs.get()));
         return agoNs;
     }
 
@@ -125,11 +122,13 @@ final class FaultyRole implements Env, Machine {
         long delayNs = conditions.delayNs();
         if (peer != null) {
             delayNs += harness.distanceNs(peer);
-            if (frameDatagrams != null && frameDatagrams.value() > frameDatagramsSeen) {
-                frameDatagramsSeen = frameDatagrams.value();
-                audioSentNs.computeIfAbsent(peer.name(), _ -> new long[1])[0] = nowNs();
+            if (framesComeNext) {
+                audioSentNs
+                        .computeIfAbsent(peer.name(), _ -> new AtomicLong(nowNs()))
+                        .set(nowNs());
             }
         }
+        framesComeNext = false;
         boolean blocked = peer == null ? conditions.muteToListeners() : !conditions.reaches(peer.name());
         if (blocked || happens(conditions.loss())) {
             return;
@@ -187,6 +186,11 @@ final class FaultyRole implements Env, Machine {
     @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         host.offload(work, done);
+    }
+
+    @Override
+    public void framesComeNext() {
+        framesComeNext = true;
     }
 
     @Override

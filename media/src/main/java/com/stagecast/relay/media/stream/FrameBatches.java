@@ -34,7 +34,7 @@ public final class FrameBatches {
         this.leaseAskedNs = leaseAskedNs;
         this.send = send;
         framesSent = env.counters().get("frames_sent_total");
-        datagramsSent = env.counters().get(Publisher.FRAME_DATAGRAMS);
+        datagramsSent = env.counters().get("frame_datagrams_total");
     }
 
     /** The frame leaves when its datagram is full, or with the first tick from the given time. */
@@ -77,7 +77,8 @@ public final class FrameBatches {
     }
 
     private void send(Link link, Writer batch) {
-        datagramsSent.increment(); // first, since that is how a drill tells this sealed datagram from others
+        datagramsSent.increment();
+        env.framesComeNext();
         send.accept(link, batch);
     }
 }

@@ -28,9 +28,6 @@ import java.util.function.Supplier;
  * frames of many rooms share a datagram.
  */
 public final class Publisher {
-    /** The counter of datagrams that hold frames. */
-    public static final String FRAME_DATAGRAMS = "frame_datagrams_total";
-
     /** In place of the time at which a lease to forward was asked for, at a sender that needs none. */
     public static final long NO_LEASE = 0;
 

@@ -60,6 +60,9 @@ public interface Env {
      */
     default void gatherUntil(long timeNs) {}
 
+    /** Says that this thread's next datagram to a node holds frames, which a drill cannot see once it is sealed. */
+    default void framesComeNext() {}
+
     /** The share of the last moments, from 0 to 1, for which this machine's busiest thread had work. */
     default double load() {
         return 0;
