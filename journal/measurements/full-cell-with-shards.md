@@ -144,3 +144,22 @@ It failed two limits. One cell's latency was 274 ms at p99, and a hand-off was s
 ## The sixth question
 
 [The full size did not run](full-size.md), so one cell is the largest final that this release can still be shown. Does `final-one-cell.toml` pass on the last build, and do resumptions rejoin in 2 s?
+
+## The sixth runs, at f603c34a
+
+Both failed, on 52 machines, which cost 62 core-hours. Their reports were lost before they were committed, so these figures are from notes taken when they were read.
+
+`final-one-cell.toml` was not void, and had no violation in 1.1 billion frames. It failed one limit: its worst listener missed 9 of 552 frames after the rejoin.
+
+| | Measured | Limit |
+|---|---|---|
+| Frames delivered to the worst listener | **98.4%** | 99% |
+| Frames delivered | 99.9999% | 99.9% |
+| Worst gap | 403 ms | 500 ms |
+| Latency at p99 | 107 ms | 250 ms |
+| Silence at the hand-off | 217 ms | 500 ms |
+| Until all hear after the rejoin | 3.0 s | 5 s |
+
+The faults cost no frame.
+
+By resumption, all heard again after 2.4 s in a plain rejoin, 3.1 s with the leader killed, and 2.9 s with half of the servers replaced. The target is 2 s. That run's worst gap was 629 ms.
