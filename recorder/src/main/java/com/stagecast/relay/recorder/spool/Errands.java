@@ -4,6 +4,8 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ public final class Errands {
     private final Counter failures;
     private String trouble = "";
     private long failedNs;
-    private int running;
+    /** When each errand that is running began, oldest first. */
+    private final Deque<Long> runningSinceNs = new ArrayDeque<>();
 
     /** It must touch no state of the machine. */
     public interface Work {
@@ -41,27 +44,33 @@ public final class Errands {
 
     /** The caller bounds how many run at once. */
     public void run(Work work, Done done) {
-        running++;
+        Long sinceNs = env.nowNs();
+        runningSinceNs.add(sinceNs);
         threads.execute(() -> {
             try {
                 work.run();
-                env.post(() -> finish(null, done));
+                env.post(() -> finish(sinceNs, null, done));
             } catch (IOException | RuntimeException e) {
-                env.post(() -> finish(e, done));
+                env.post(() -> finish(sinceNs, e, done));
             }
         });
     }
 
     /** The last failure, until the work has been seen to go well. */
     public String trouble() {
-        if (running == 0) {
+        if (runningSinceNs.isEmpty()) {
             forgetOldTrouble();
         }
         return trouble;
     }
 
-    private void finish(@Nullable Exception failure, Done done) {
-        running--;
+    /** For how long the oldest errand has been running. */
+    long longestWaitNs() {
+        return runningSinceNs.isEmpty() ? 0 : env.nowNs() - runningSinceNs.getFirst();
+    }
+
+    private void finish(Long sinceNs, @Nullable Exception failure, Done done) {
+        runningSinceNs.remove(sinceNs);
         if (failure != null) {
             failures.increment();
             failedNs = env.nowNs();

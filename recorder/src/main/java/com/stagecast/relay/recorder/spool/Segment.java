@@ -2,12 +2,16 @@ package com.stagecast.relay.recorder.spool;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Some seconds of a spool: a file, and the blocks that the disk has not taken. */
 final class Segment {
     final String file;
     final long number;
     final List<byte[]> unwritten = new ArrayList<>();
+    /** All of its blocks, written or not, if it began while the disk hung and there is room for them. */
+    @Nullable
+    List<byte[]> copy;
     /** False until the disk is first asked to take any of it. */
     boolean hasFile;
     /** Whether the shipper has it in hand. */
@@ -19,6 +23,10 @@ final class Segment {
         this.file = file;
         this.number = number;
         this.hasFile = hasFile;
+    }
+
+    boolean mustBeRead() {
+        return hasFile && copy == null;
     }
 
     static long bytesOf(List<byte[]> blocks) {

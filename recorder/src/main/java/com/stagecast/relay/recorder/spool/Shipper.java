@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -81,9 +82,9 @@ public final class Shipper {
 
     /** A block that is being written meanwhile may be read twice, and so be noted twice. */
     private void split(Segment segment) {
-        List<byte[]> runs = new ArrayList<>(segment.unwritten);
+        List<byte[]> runs = new ArrayList<>(Objects.requireNonNullElse(segment.copy, segment.unwritten));
         List<SegmentFormat.Part> parts = new ArrayList<>();
-        boolean reads = segment.hasFile;
+        boolean reads = segment.mustBeRead();
         segment.isTaken = true;
         if (reads) {
             isReading = true;

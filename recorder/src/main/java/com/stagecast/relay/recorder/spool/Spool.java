@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One log for the notes of all of a recorder's rooms, so that a thousand rooms cost the disk one write and one sync. It is cut into
  * {@link Segment}s, which the {@link Shipper} takes to the store. What the disk refuses waits in memory, and is shipped from there.
+ * A disk that hangs may take blocks and not give them back, so it is still written to, but is not relied on for shipping.
  */
 public final class Spool {
     /** What the death of the process can lose. */
@@ -44,8 +46,8 @@ public final class Spool {
     private long openBytes;
     private long openSinceNs;
     private long unwrittenBytes;
+    private long copiedBytes;
     private @Nullable Segment writing;
-    private long writingSinceNs;
     private boolean isSyncing;
     private boolean isRefused;
     private long writeAtNs;
@@ -74,6 +76,7 @@ public final class Spool {
         }
         if (isOpenEmpty()) {
             openSinceNs = env.nowNs();
+            segments.getLast().copy = hangs() ? new ArrayList<>() : null;
         }
         if (described.add(recording.id())) {
             SegmentFormat.addEntry(rows, recording);
@@ -102,9 +105,9 @@ public final class Spool {
         return true;
     }
 
-    /** Whether a write has long gone unanswered. */
+    /** Whether a call to the disk has long gone unanswered. */
     public boolean hangs() {
-        return writing != null && env.nowNs() - writingSinceNs >= HUNG_AFTER_NS;
+        return errands.longestWaitNs() >= HUNG_AFTER_NS;
     }
 
     public long onTick(long now) {
@@ -136,7 +139,7 @@ public final class Spool {
         return isOpenEmpty() ? 0 : env.nowNs() - openSinceNs;
     }
 
-    /** Whether the disk has failed to take the last write. */
+    /** Whether the disk has failed to take the last write, or hangs. */
     boolean isRefused() {
         return isRefused || hangs();
     }
@@ -153,7 +156,7 @@ public final class Spool {
         for (Segment each : segments) {
             if (each != segments.getLast()
                     && !each.isTaken
-                    && (mayRead || !each.hasFile)
+                    && (mayRead || !each.mustBeRead())
                     && each.retryAtNs <= env.nowNs()
                     && (best == null || each.retryAtNs < best.retryAtNs)) {
                 best = each;
@@ -165,6 +168,7 @@ public final class Spool {
     /** The store has the segment. A file that cannot be deleted is shipped again at the next start, which does no harm. */
     void onShipped(Segment shipped) {
         segments.remove(shipped);
+        dropCopy(shipped);
         if (shipped != writing) {
             discard(shipped);
         }
@@ -174,6 +178,23 @@ public final class Spool {
         unwrittenBytes -= Segment.bytesOf(segment.unwritten);
         if (segment.hasFile) {
             errands.run(() -> disk.delete(segment.file), _ -> {});
+        }
+    }
+
+    private void addToCopy(Segment segment, byte[] block) {
+        if (segment.copy != null) {
+            segment.copy.add(block);
+            copiedBytes += block.length;
+            if (copiedBytes > maxUnwrittenBytes / 2) {
+                dropCopy(segment);
+            }
+        }
+    }
+
+    private void dropCopy(Segment segment) {
+        if (segment.copy != null) {
+            copiedBytes -= Segment.bytesOf(segment.copy);
+            segment.copy = null;
         }
     }
 
@@ -194,6 +215,7 @@ public final class Spool {
             byte[] block = SegmentFormat.block(segments.getLast().file, rows);
             rows.clear();
             segments.getLast().unwritten.add(block);
+            addToCopy(segments.getLast(), block);
             openBytes += block.length;
             unwrittenBytes += block.length;
         }
@@ -201,7 +223,6 @@ public final class Spool {
 
     private void write(Segment segment) {
         writing = segment;
-        writingSinceNs = env.nowNs();
         segment.hasFile = true;
         List<byte[]> blocks = List.copyOf(segment.unwritten);
         errands.run(() -> disk.append(segment.file, blocks), succeeded -> {

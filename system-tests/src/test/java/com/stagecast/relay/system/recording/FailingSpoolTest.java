@@ -51,6 +51,44 @@ class FailingSpoolTest {
         assertThatTheEarlyRoomGetsItsFile(early);
     }
 
+    @Test
+    void aReadThatHangsWhileWritesWorkIsReportedAndHoldsUpNoLaterRecording() throws IOException {
+        List<Long> early = recordEarlyRoom(() -> disk.setHangingFiles(disk.list()));
+        taping.run(10 * SECOND);
+
+        assertThat(earlyRecording().trouble()).contains("its disk hangs");
+        assertThatALaterRoomIsRecorded();
+        assertThat(disk.stuckCalls()).isEqualTo(1);
+
+        disk.setHangingFiles(List.of());
+        assertThatTheEarlyRoomGetsItsFile(early);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void framesStillReachTheDiskWhileAReadHangsAndTheStoreIsDown(boolean restarts) throws IOException {
+        taping.storage.setMaxUnwrittenBytes(50_000);
+        taping.kill(0);
+        taping.start(0);
+        taping.run(SECOND);
+        recordEarlyRoom(() -> disk.setHangingFiles(disk.list()));
+        taping.run(10 * SECOND);
+        taping.storage.setDown(true);
+        Taping.Caster ann = taping.open();
+        taping.run(40 * SECOND);
+        taping.end(ann);
+        taping.run(3 * SECOND);
+
+        if (restarts) {
+            taping.kill(0);
+        }
+        disk.setHangingFiles(List.of());
+        taping.start(0);
+        taping.storage.setDown(false);
+
+        taping.assertWhole();
+    }
+
     private List<Long> recordEarlyRoom(Runnable fault) {
         taping.kill(1);
         taping.cluster.ok(new Write.CreateRoom("early").withRecording(true));

@@ -28,6 +28,7 @@ public final class SimStorage implements Store {
     public static final class Disk implements SpoolDisk {
         private final Map<String, ByteArrayOutputStream> files = new TreeMap<>();
         private final Set<String> unreadable = new HashSet<>();
+        private final Set<String> hangingFiles = new HashSet<>();
         private final List<Runnable> stuck = new ArrayList<>();
         private boolean isFull;
         private boolean hangs;
@@ -46,6 +47,17 @@ public final class SimStorage implements Store {
         /** While it hangs, no write, read or deletion returns. */
         public void setHanging(boolean hanging) {
             hangs = hanging;
+            retryStuckCalls();
+        }
+
+        /** From now on a read of these files, and of no others, does not return. */
+        public void setHangingFiles(List<String> names) {
+            hangingFiles.clear();
+            hangingFiles.addAll(names);
+            retryStuckCalls();
+        }
+
+        private void retryStuckCalls() {
             List<Runnable> waiting = List.copyOf(stuck);
             stuck.clear();
             waiting.forEach(this::run);
@@ -97,6 +109,9 @@ public final class SimStorage implements Store {
         @Override
         public byte[] read(String file) throws IOException {
             answer();
+            if (hangingFiles.contains(file)) {
+                throw new Hang();
+            }
             if (unreadable.contains(file)) {
                 throw new IOException("Input/output error");
             }
