@@ -88,7 +88,7 @@ The oldest frame was 378 ms old, and p99 before the faults was at most 45 ms. Th
 | A recorded stage grew by about 22 ms at each change of its grant, with no fault | Up to 1.8 s in 170 s | [Fixed](../bugs/storage/recordings-that-lost-frames.md#a-stages-file-grew-with-each-change-of-cast) |
 | A WHEP player's standby sent up to 21 frames again, where the manual allowed one | In most runs, also with no fault | The manual now allows 400 ms of frames with the same timestamps |
 | Some of those came under other timestamps, so a jitter buffer may play them twice | Just after a handshake; as a speaker began; and twice, for one frame, as a server's 4 s cut healed | The first and the last are [fixed](../bugs/browsers/two-stamps-for-one-frame.md). A speaker who begins at a takeover or during a cut is a [known issue](../../docs/known-issues.md#browsers) |
-| A recording's index had a turn with an empty name | For 20 ms after both recorders restarted, and once for 540 ms on starved cores | The first still happens, and is a [known issue](../../docs/known-issues.md#recording). The second was not seen again |
+| A recording's index had a turn with an empty name | For 20 ms after both recorders restarted, and once for 540 ms on starved cores | A cause of the first [has since been fixed](../bugs/storage/recordings-that-lost-frames.md#a-turn-with-no-speaker). The second was not seen again |
 
 Three rules were eased once the seeded runs had begun:
 

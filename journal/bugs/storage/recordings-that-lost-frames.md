@@ -19,6 +19,16 @@ The other two, of 1,000 rooms to SeaweedFS and 2,000 to a folder, had not finish
 
 The cause is not proven. The recorder's loop shared its core equally with the compilers and up to 40 threads for the store, so it now goes first, as the other loops that carry audio do.
 
+With that change, `bench recording --rooms 1000 --seconds 40` of f603c34a ran to a folder on an idle AMD EPYC of 32 cores. Each recorder had one core.
+
+| Cores for the whole run | Frames missing, of 2.3 to 2.4 million | Whole files | Cores of the busier recorder | From the first stop to the last file |
+|---|---|---|---|---|
+| 9, twice | 0 and 0 | All | 0.43 and 0.44 | 23 to 24 s |
+| 32, three times | 0, 0 and 0 | All | 0.40, 0.45 and 0.48 | 23 s |
+
+A third run on 9 cores, which also had to make the start cache, was stopped by a limit of 95 s before it had a result. The others took 81 to 93 s. No socket overflowed in any of the six.
+The older build was not run alone, so this does not say whether the priority or the idle machine made the difference.
+
 ## Shed last words
 
 **How it showed.** With both brokers 150 ms behind, a speaker's last 300 ms were dropped unopened. The feed stayed alive and no number was skipped, so the file was called whole.
@@ -47,6 +57,36 @@ The shipper took only the oldest segment, so one bad file held up all later ones
 One read and one write are under way at most, so a hanging disk does not pile up threads. A recording is handed in once the segments of its own time are shipped.
 
 Treating the file as damaged was simpler. But the error may pass, and by then the recording would be final and its pieces gone. `FailingSpoolTest` has both faults.
+
+## A read that hangs while writes work
+
+Only writes were timed, so nothing was reported. Every later segment reached the disk, and so waited for the one read that may be under way.
+Now any call to the disk that is 10 s old counts as a hang. A segment that begins during one is written as usual, and also kept in memory, up to 32 MiB, and is shipped from there.
+
+More reads at once would lose a thread to each segment. Not writing during the hang would drop frames if the store were down too. `FailingSpoolTest` has that case and the fault.
+
+## A turn with no speaker
+
+The catalog names only the newest grant. Recorders that started after a hand-off got the last frame before it, which the brokers repeat for 2 s, and had no name for it. During a cue they got seconds of speech in that way.
+A broker now sends the name with each repeat, and at each roll call while a leaver talks. If the name lands in a later piece than the frames, the file is merged a second time.
+
+Dropping such a frame would lose audio, and the sign that more was lost. The name has a datagram of its own, because a leaver who still talks has no last frame yet. `RecordingFaultsTest.recordersThatStartAfterAHandOff…` shows both cases.
+
+## A second file after a restore
+
+A restore brought a finished recording back, and it was made again from pieces that had been deleted. The list and a second event then named a file that lacked the show.
+
+Before it deletes the pieces, a recorder now leaves a marker in the store with the stop and the file (`Ending`). An assembler that finds one reports that file again.
+Frames of later grants were spoken in the reopened room, and become a recording with a new id. `RestoredRecordingTest` has five cases, which all failed first. It also caught the first version merging a late recorder's old frames into the new recording.
+
+| Option, not built | Why not |
+|---|---|
+| Look for the first index in the store | The user may have moved it |
+| A restore stops each running recording and starts another | It would split every live show, at a moment that the recorders learn of only later |
+| Stop the recording as soon as a recorder sees the marker | The restored room says that it is recorded, and what was said until then would be deleted |
+| Send no second event | The restored registry cannot know whether the first was delivered |
+
+**Cost.** Each recording leaves one or two small objects for good. The registry waits for every recorder before it files such a recording again, since the new one starts at its first frame and cannot tell that it lacks earlier ones.
 
 ## A stage's file grew with each change of cast
 

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
@@ -14,6 +15,7 @@ import com.stagecast.relay.recorder.piece.Pieces;
 import com.stagecast.relay.recorder.spool.Errands;
 import com.stagecast.relay.recorder.spool.Spool;
 import com.stagecast.relay.recorder.store.Store;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -67,7 +69,15 @@ final class Jobs {
 
         long end;
 
-        RecorderMessage.@Nullable Assembled assembled;
+        /** The report of the last edition that this recorder has made. */
+        @Nullable
+        RecorderMessage assembled;
+
+        long assembledEdition;
+
+        @Nullable
+        Ending ending;
+
         boolean isBusy;
         long runsUntilNs = Long.MAX_VALUE;
         long retryAtNs;
@@ -102,10 +112,11 @@ final class Jobs {
         byId.computeIfAbsent(recording.id(), _ -> new Job(recording, 0));
     }
 
-    void onFinished(long id) {
+    void onFinished(long id, @Nullable Ending ending) {
         Job job = byId.get(id);
         if (job != null && job.step == Step.HANDED_IN) {
             job.step = Step.FINISHED;
+            job.ending = ending;
         }
     }
 
@@ -179,7 +190,7 @@ final class Jobs {
     }
 
     private static boolean hasAssembled(Job job) {
-        return job.assembled != null && job.assembled.edition() == job.recording.edition();
+        return job.assembled != null && job.assembledEdition == job.recording.edition();
     }
 
     private void startErrands() {
@@ -196,12 +207,30 @@ final class Jobs {
         switch (job.step) {
             case SHIPPING -> run(job, () -> pieces.handIn(self), () -> job.step = Step.HANDED_IN);
             case HANDED_IN -> {
-                List<RecorderMessage.Assembled> made = new ArrayList<>();
-                run(job, () -> made.add(Assembly.make(store, recording)), () -> job.assembled = made.getFirst());
+                List<RecorderMessage> made = new ArrayList<>();
+                run(job, () -> made.add(assemble(recording, pieces)), () -> {
+                    job.assembled = made.getFirst();
+                    job.assembledEdition = recording.edition();
+                });
             }
-            case FINISHED -> run(job, pieces::deleteAll, () -> byId.remove(recording.id()));
+            case FINISHED -> {
+                Ending ending = job.ending;
+                run(job, () -> clear(pieces, ending), () -> byId.remove(recording.id()));
+            }
             case RECORDING -> {}
         }
+    }
+
+    private RecorderMessage assemble(Recording recording, Pieces pieces) throws IOException {
+        Ending ending = pieces.ending();
+        return ending == null ? Assembly.make(store, recording) : Assembly.makeSequel(store, recording, ending);
+    }
+
+    private void clear(Pieces pieces, @Nullable Ending ending) throws IOException {
+        if (ending != null) {
+            pieces.markEnded(self, ending);
+        }
+        pieces.deleteAll();
     }
 
     private void run(Job job, Errands.Work work, Runnable onSuccess) {

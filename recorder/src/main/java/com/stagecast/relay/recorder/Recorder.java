@@ -69,10 +69,10 @@ public final class Recorder implements Machine {
         });
         mesh.on(Topic.RECORDING, (from, in) -> {
             if (from.role() != Role.REGISTRY
-                    || !(RecorderMessage.read(in) instanceof RecorderMessage.Finished(long recording))) {
+                    || !(RecorderMessage.read(in) instanceof RecorderMessage.Finished finished)) {
                 throw new MalformedException("not the registry's answer to a recorder");
             }
-            jobs.onFinished(recording);
+            jobs.onFinished(finished.recording(), finished.ending());
         });
     }
 

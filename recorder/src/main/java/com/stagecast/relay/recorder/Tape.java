@@ -73,6 +73,12 @@ final class Tape {
         }
     }
 
+    void onHolder(long heldGrant, String speaker) {
+        if (heldGrant != notedGrant) {
+            add(Note.writeHolder(note.clear(), heldGrant, speaker));
+        }
+    }
+
     void onAlive(long nowMs) {
         if (watchedSinceMs == NEVER || nowMs - watchedUntilMs > LONGEST_BLINK_MS) {
             noteWatch();

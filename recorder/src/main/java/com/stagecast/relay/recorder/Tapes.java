@@ -94,6 +94,11 @@ final class Tapes implements FrameSink {
     }
 
     @Override
+    public void onHolder(long room, long grant, String speaker) {
+        tapesOf(room).forEach(tape -> tape.onHolder(grant, speaker));
+    }
+
+    @Override
     public void onShed(long room, Lane lane) {
         tapesOf(room).forEach(tape -> tape.onShed(lane, env.nowNs()));
     }

@@ -51,6 +51,22 @@ public record Recording(
                 edition);
     }
 
+    /** The part from a first word on, as a recording of its own. No other has the edition for its id. */
+    public Recording sequelFrom(long atMs) {
+        return new Recording(
+                edition,
+                room,
+                roomName,
+                true,
+                toEnd,
+                atMs,
+                Math.max(atMs, stoppedAtMs),
+                recorders,
+                handedIn,
+                assembler,
+                edition);
+    }
+
     public Recording withRecorders(List<String> all, List<String> thoseHandedIn) {
         return new Recording(
                 id,

@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of {@link Topic#RECORDING}. A recorder repeats each until the catalog, or an answer, shows that it has arrived. */
 public sealed interface RecorderMessage {
@@ -30,8 +31,28 @@ public sealed interface RecorderMessage {
         }
     }
 
-    /** From the registry: the recording has its final file, so its pieces may go. */
-    record Finished(long recording) implements RecorderMessage {}
+    /**
+     * In place of {@link Assembled}, for a recording that had finished before a restore brought it back. What was said in it after that is a
+     * recording of its own, whose id is the edition.
+     *
+     * @param resumedAtMs when that one starts. If nothing was said it is 0, and {@code sequel} has no file
+     */
+    record EndedBefore(Ending ending, long resumedAtMs, Assembled sequel) implements RecorderMessage {
+        public Writer writeFields(Writer out) {
+            ending.write(out).varint(resumedAtMs).varint(sequel.recording()).varint(sequel.edition());
+            return sequel.file().writeBriefly(out.list(sequel.merged(), Writer::text));
+        }
+
+        public static EndedBefore readFields(Reader in) {
+            return new EndedBefore(
+                    Ending.read(in),
+                    in.varint(),
+                    new Assembled(in.varint(), in.varint(), in.list(Reader::text), RecordingFile.readBrief(in)));
+        }
+    }
+
+    /** From the registry: the recording has its final file, so its pieces may go. It has no ending if it is too old to be remembered. */
+    record Finished(long recording, @Nullable Ending ending) implements RecorderMessage {}
 
     default Writer write() {
         Writer out = new Writer().choice(Topic.RECORDING);
@@ -39,7 +60,11 @@ public sealed interface RecorderMessage {
             case Alive(String trouble) -> out.u8(1).text(trouble);
             case HandedIn(Recording recording) -> recording.write(out.u8(2));
             case Assembled assembled -> assembled.writeFields(out.u8(3));
-            case Finished(long recording) -> out.u8(4).varint(recording);
+            case Finished(long recording, Ending ending) -> {
+                out.u8(4).varint(recording);
+                yield ending == null ? out : ending.write(out);
+            }
+            case EndedBefore ended -> ended.writeFields(out.u8(5));
         };
     }
 
@@ -48,7 +73,8 @@ public sealed interface RecorderMessage {
             case 1 -> new Alive(in.text());
             case 2 -> new HandedIn(Recording.read(in));
             case 3 -> Assembled.readFields(in);
-            case 4 -> new Finished(in.varint());
+            case 4 -> new Finished(in.varint(), in.remaining() > 0 ? Ending.read(in) : null);
+            case 5 -> EndedBefore.readFields(in);
             default -> throw new MalformedException("unknown message of a recorder");
         };
     }

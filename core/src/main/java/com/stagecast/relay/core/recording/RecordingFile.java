@@ -21,6 +21,24 @@ public record RecordingFile(
         return out.bool(whole).varint(missingFrames).varint(unwatchedMs);
     }
 
+    public static String indexBeside(String audio) {
+        return audio.replaceFirst("\\.opus$", ".json");
+    }
+
+    /** It leaves out the index's name, so that two files fit a datagram. */
+    Writer writeBriefly(Writer out) {
+        return withIndex("").write(out);
+    }
+
+    static RecordingFile readBrief(Reader in) {
+        RecordingFile brief = read(in);
+        return brief.withIndex(indexBeside(brief.audio));
+    }
+
+    private RecordingFile withIndex(String name) {
+        return new RecordingFile(audio, name, durationMs, bytes, whole, missingFrames, unwatchedMs);
+    }
+
     public static RecordingFile read(Reader in) {
         return new RecordingFile(in.text(), in.text(), in.varint(), in.varint(), in.bool(), in.varint(), in.varint());
     }

@@ -122,6 +122,11 @@ public final class Bridge implements Machine, FrameSink {
     }
 
     @Override
+    public void onHolder(long room, long grant, String speaker) {
+        voiceServers.tellRecordersOfHolder(room, grant, speaker);
+    }
+
+    @Override
     public void onShed(long room, Lane lane) {
         voiceServers.tellRecordersOfShedding(room);
     }

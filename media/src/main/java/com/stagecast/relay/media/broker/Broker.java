@@ -70,7 +70,7 @@ public final class Broker implements Machine {
         RoomSizes sizes = new RoomSizes(env, mesh);
         bridges = new Publisher(
                 env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
-        lastFrames = new LastFrames(bridges);
+        lastFrames = new LastFrames(mesh.catalog(), bridges);
         flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, lastFrames);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
         stages = new Stages(env, mesh.catalog(), microphones);
@@ -143,7 +143,8 @@ public final class Broker implements Machine {
         }
         if (frame.isTooOld(now)) {
             if (LastFrames.areKeptFor(room) && mixedUnder == 0 && forVoice == Uplinks.FOR_LISTENERS) {
-                lastFrames.onAdmitted(roomId, frame.via(self.lane(), tenure.epoch)); // no later frame may show the loss
+                lastFrames.onAdmitted(
+                        roomId, speaker, frame.via(self.lane(), tenure.epoch)); // no later frame may show the loss
             }
             return refuse("too_old");
         }
@@ -160,7 +161,7 @@ public final class Broker implements Machine {
         admitted.increment();
         bridges.publish(roomId, frame.via(self.lane(), tenure.epoch), !room.isMain());
         if (LastFrames.areKeptFor(room)) {
-            lastFrames.onAdmitted(roomId, frame);
+            lastFrames.onAdmitted(roomId, speaker, frame);
         }
         return true;
     }

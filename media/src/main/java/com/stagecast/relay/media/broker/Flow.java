@@ -148,7 +148,7 @@ final class Flow {
             bytes = 0;
         }
         if (newest != null) {
-            Objects.requireNonNull(lastFrames).onAdmitted(room, newest);
+            Objects.requireNonNull(lastFrames).onAdmitted(room, connection.microphone.speaker, newest);
             newest = null;
         }
     }

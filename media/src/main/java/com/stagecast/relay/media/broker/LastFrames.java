@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.media.stream.Publisher;
@@ -11,6 +12,7 @@ import java.util.Map;
 /**
  * Repeats the last frame of each source that has stopped in a recorded room. A loss shows only in the number of a later frame,
  * so a recorder could not otherwise tell a speaker's lost last words from silence.
+ * It also names the source's speaker, since the catalog tells a recorder that has just started only of the newest grant.
  */
 final class LastFrames {
     /** One at each roll call. A recorder that misses them all has had an outage that it notices. */
@@ -18,6 +20,7 @@ final class LastFrames {
 
     private static final long STOPPED_AFTER_NS = Timing.MAX_AGE_NS / 2;
 
+    private final Catalog catalog;
     private final Publisher bridges;
     private final Map<Source, Last> bySource = new LinkedHashMap<>();
 
@@ -26,10 +29,12 @@ final class LastFrames {
 
     private static final class Last {
         final FrameBuffer frame = new FrameBuffer();
+        String speaker = "";
         int repeats;
     }
 
-    LastFrames(Publisher bridges) {
+    LastFrames(Catalog catalog, Publisher bridges) {
+        this.catalog = catalog;
         this.bridges = bridges;
     }
 
@@ -37,11 +42,12 @@ final class LastFrames {
         return room.options().recording() != 0;
     }
 
-    void onAdmitted(long room, FrameBuffer frame) {
+    void onAdmitted(long room, String speaker, FrameBuffer frame) {
         Last last = bySource.computeIfAbsent(
                 new Source(room, frame.grant(), frame.sequence() / Checkpoint.STEP), _ -> new Last());
         if (frame.sequence() >= last.frame.sequence()) {
             last.frame.set(frame);
+            last.speaker = speaker;
             last.repeats = 0;
         }
     }
@@ -54,6 +60,14 @@ final class LastFrames {
                 last.repeats++;
             }
         });
+        bySource.forEach(this::name); // afterwards, so that whoever has subscribed in time for the frame gets the name
         bySource.values().removeIf(last -> last.repeats == REPEATS);
+    }
+
+    private void name(Source source, Last last) {
+        Room room = catalog.room(source.room());
+        if (last.repeats > 0 || (room != null && room.floor().grant() != source.grant())) {
+            bridges.tellRecordersOfHolder(source.room(), source.grant(), last.speaker);
+        }
     }
 }

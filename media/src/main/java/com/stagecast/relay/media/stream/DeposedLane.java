@@ -67,6 +67,11 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
+    public void onHolder(long room, long grant, String speaker) {
+        sink.onHolder(room, grant, speaker);
+    }
+
+    @Override
     public void onShed(long room, Lane lane) {
         sink.onShed(room, lane);
     }

@@ -13,6 +13,9 @@ public interface FrameSink {
     /** A broker repeats the last frame of a source that has stopped in a recorded room. It is not to be played. */
     default void onLastFrame(long room, FrameBuffer frame) {}
 
+    /** A broker says whose a grant's frames are in a recorded room. */
+    default void onHolder(long room, long grant, String speaker) {}
+
     /** The lane's broker has dropped some of what a recorded room's holder sent, without reading it. */
     default void onShed(long room, Lane lane) {}
 

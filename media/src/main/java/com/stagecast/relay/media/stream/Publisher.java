@@ -224,6 +224,18 @@ public final class Publisher {
         }
     }
 
+    public void tellRecordersOfHolder(long room, long grant, String speaker) {
+        for (Link link : linksByRoom.get(room)) {
+            if (link.role() != Role.VOICE) {
+                link.send(StreamMessage.HOLDER
+                        .start(out)
+                        .varint(room)
+                        .varint(grant)
+                        .text(speaker));
+            }
+        }
+    }
+
     /** Says, with the next tick, that this lane's broker has dropped some of what the room's holder sent. */
     public void tellRecordersOfShedding(long room) {
         for (Link link : linksByRoom.get(room)) {

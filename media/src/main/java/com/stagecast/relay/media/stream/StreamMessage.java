@@ -19,7 +19,9 @@ enum StreamMessage {
     /** Downstream, for recorders: a room id, and a frame after which its source has sent nothing. */
     LAST_FRAME,
     /** Downstream, for recorders: ids of rooms whose holders' datagrams the broker has just dropped unopened. */
-    SHED;
+    SHED,
+    /** Downstream, for recorders: a room id, a grant that the catalog may no longer show, and who held it. */
+    HOLDER;
 
     static final int HEADER_BYTES = 2;
 

@@ -127,6 +127,7 @@ public final class Subscriber {
                 readFrame(from, Publisher.NO_LEASE, in, env.nowNs());
                 sink.onLastFrame(room, frame);
             }
+            case HOLDER -> sink.onHolder(in.varint(), in.varint(), in.text());
             case SHED -> {
                 while (in.remaining() > 0) {
                     sink.onShed(in.varint(), lane);

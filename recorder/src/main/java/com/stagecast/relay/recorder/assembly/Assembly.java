@@ -1,6 +1,7 @@
 package com.stagecast.relay.recorder.assembly;
 
 import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.media.stream.MixOverlap;
@@ -35,7 +36,7 @@ public final class Assembly {
     private final NavigableMap<Mark, Frame> waiting =
             new TreeMap<>(Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence));
     private final Gaps gaps;
-    private final Speech speech = new Speech();
+    private final Speech speech;
     private final MixOverlap overlap = new MixOverlap();
     /** A room that goes on is not recorded past the stop, of which a recorder hears a little later. */
     private long cutAtNs;
@@ -43,31 +44,61 @@ public final class Assembly {
     private long bytes;
     private long durationMs;
 
-    private Assembly(Recording recording, Pieces pieces) {
+    private Assembly(Recording recording, Pieces pieces, Speech speech) {
+        this.speech = speech;
         this.recording = recording;
         this.pieces = pieces;
         gaps = new Gaps(recording);
-        cutAtNs = recording.toEnd() ? Long.MAX_VALUE : recording.stoppedAtMs() * Timing.MS;
+        cutAtNs = cutOf(recording);
     }
 
     /** It names the copies that the file was made from. Others may have been handed in since. */
     public static RecorderMessage.Assembled make(Store store, Recording recording) throws IOException {
-        RecordingIndex index = findOrMake(store, recording);
+        RecordingIndex index = findOrMake(store, recording, new Pieces(store, recording), recording.handedIn());
         return new RecorderMessage.Assembled(recording.id(), recording.edition(), index.recorders(), index.file());
     }
 
+    /** For a recording that a restore has brought back after its final file. Only what was said since then gets a file. */
+    public static RecorderMessage.EndedBefore makeSequel(Store store, Recording recording, Ending ending)
+            throws IOException {
+        Pieces pieces = new Pieces(store, recording, ending.version());
+        List<String> receipts = List.of(); // a recorder that was slow to clear the first pieces may have deleted them
+        Frame first = pieces.firstFrame(pieces.list(receipts));
+        if (first == null || first.captureNs() >= cutOf(recording)) {
+            return new RecorderMessage.EndedBefore(
+                    ending,
+                    0,
+                    new RecorderMessage.Assembled(
+                            recording.id(), recording.edition(), recording.handedIn(), RecordingFile.NONE));
+        }
+        RecordingIndex sequel =
+                findOrMake(store, recording.sequelFrom(first.captureNs() / Timing.MS), pieces, receipts);
+        return new RecorderMessage.EndedBefore(
+                ending,
+                sequel.startedAtMs(),
+                new RecorderMessage.Assembled(recording.id(), recording.edition(), sequel.recorders(), sequel.file()));
+    }
+
+    private static long cutOf(Recording recording) {
+        return recording.toEnd() ? Long.MAX_VALUE : recording.stoppedAtMs() * Timing.MS;
+    }
+
     /** The index is written last. So if it is there, an earlier run has made this edition, and the pieces may have gone since. */
-    private static RecordingIndex findOrMake(Store store, Recording recording) throws IOException {
+    private static RecordingIndex findOrMake(Store store, Recording recording, Pieces pieces, List<String> receipts)
+            throws IOException {
         String audio = nameOf(recording) + ".opus";
-        String index = nameOf(recording) + ".json";
+        String index = RecordingFile.indexBeside(audio);
         byte[] made = store.get(index);
         if (made != null) {
             return RecordingIndex.parse(made);
         }
-        Pieces pieces = new Pieces(store, recording);
-        List<String> keys = pieces.list(recording.handedIn());
-        Assembly assembly = new Assembly(recording, pieces);
-        store.put(audio, out -> assembly.merge(keys, out));
+        List<String> keys = pieces.list(receipts);
+        Assembly assembly = new Assembly(recording, pieces, new Speech());
+        store.put(audio, assembly.contentOf(keys));
+        if (assembly.speech.hasLateName()) {
+            assembly = new Assembly(recording, pieces, assembly.speech.rewound());
+            store.put(audio, assembly.contentOf(keys));
+        }
         RecordingIndex result = assembly.index(store.locate(audio), store.locate(index));
         store.put(index, out -> out.write(result.toJson()));
         return result;
@@ -78,6 +109,10 @@ public final class Assembly {
         String folder = recording.roomName().replaceAll("^-|[^A-Za-z0-9_-]", "_");
         return folder.substring(0, Math.min(folder.length(), MAX_FOLDER_LENGTH)) + "/"
                 + STAMP.format(Instant.ofEpochMilli(recording.startedAtMs())) + "-" + recording.edition();
+    }
+
+    private Store.Content contentOf(List<String> keys) {
+        return out -> merge(keys, out);
     }
 
     private void merge(List<String> keys, OutputStream out) throws IOException {

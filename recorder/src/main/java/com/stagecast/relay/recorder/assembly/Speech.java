@@ -6,9 +6,11 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.recorder.piece.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Who spoke when, by the places of their frames in the file. A stage's frames say which of its voices are talking. */
 final class Speech {
@@ -18,6 +20,7 @@ final class Speech {
     private final Map<Long, String> holders = new HashMap<>();
     private final List<RecordingIndex.Turn> turns = new ArrayList<>();
     private final Map<String, Integer> lastTurnOf = new HashMap<>();
+    private final Set<Long> unnamed = new HashSet<>();
     private long grant;
     private List<String> talking = List.of();
 
@@ -41,12 +44,27 @@ final class Speech {
         return Names.STAGE.equals(holders.get(frame.grant()));
     }
 
+    /** Whether a grant's holder was named only after some of its frames. */
+    boolean hasLateName() {
+        return unnamed.stream().anyMatch(holders::containsKey);
+    }
+
+    /** One that has had no frames, and knows all of these holders. */
+    Speech rewound() {
+        Speech again = new Speech();
+        again.holders.putAll(holders);
+        return again;
+    }
+
     List<RecordingIndex.Turn> turns() {
         return turns;
     }
 
     private List<String> speakersOf(Frame frame) {
         String holder = holders.getOrDefault(frame.grant(), "");
+        if (holder.isEmpty()) {
+            unnamed.add(frame.grant());
+        }
         if (!holder.equals(Names.STAGE)) {
             return List.of(holder);
         }

@@ -1,8 +1,10 @@
 package com.stagecast.relay.recorder.piece;
 
 import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.store.Store;
@@ -13,6 +15,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One recording's folder in the store. A piece holds some seconds of one recorder's {@link Note}s: the format's number, the notes, and a CRC-32C.
@@ -22,14 +25,25 @@ public final class Pieces {
     private static final int FORMAT = 1;
     private static final String PIECE = ".piece";
     private static final String RECEIPT = ".handed-in";
+    private static final String MARKER = ".ending";
     private static final HexFormat HEX = HexFormat.of();
 
     private final Store store;
     private final String folder;
+    private final String markers;
+    private final long afterVersion;
 
     public Pieces(Store store, Recording recording) {
+        this(store, recording, 0);
+    }
+
+    /** Reading leaves out the frames of all grants up to this catalog version. */
+    public Pieces(Store store, Recording recording, long afterVersion) {
+        this.afterVersion = afterVersion;
         this.store = store;
-        folder = ".pieces/" + recording.startedAtMs() + "-" + recording.id(); // another cluster may use the same ids
+        String name = recording.startedAtMs() + "-" + recording.id(); // another cluster may use the same ids
+        folder = ".pieces/" + name;
+        markers = ".finished/" + name;
     }
 
     /** The name follows from the notes, so a second try replaces the first with the same. */
@@ -99,7 +113,53 @@ public final class Pieces {
         while (in.remaining() > 0) {
             notes.add(Note.read(in));
         }
+        notes.removeIf(note -> note instanceof Note.Audio(Frame frame) && frame.grant() <= afterVersion);
         return notes;
+    }
+
+    /** The lowest frame of these pieces, if they have any. */
+    public @Nullable Frame firstFrame(List<String> keys) throws IOException {
+        Frame first = null;
+        for (String key : keys) {
+            if (first != null && lowestOf(key).isAfter(Mark.of(first))) {
+                break;
+            }
+            for (Note note : read(key)) {
+                if (note instanceof Note.Audio(Frame frame)
+                        && (first == null || Mark.of(first).isAfter(Mark.of(frame)))) {
+                    first = frame;
+                }
+            }
+        }
+        return first;
+    }
+
+    /** Leaves a marker that outlasts the pieces. It bears the recorder's name, since a folder cannot take one key from two at once. */
+    public void markEnded(String recorder, Ending ending) throws IOException {
+        if (ending() == null) {
+            byte[] marker = ending.write(new Writer().u8(FORMAT)).toBytes();
+            store.put(markers + "/" + recorder + MARKER, out -> out.write(marker));
+        }
+    }
+
+    /** How the recording ended, if it has had its final file. A marker that is damaged counts as none. */
+    public @Nullable Ending ending() throws IOException {
+        for (String key : store.list(markers)) {
+            byte[] marker = key.endsWith(MARKER) ? store.get(key) : null;
+            Ending ending = marker == null ? null : parseMarker(new Reader(marker));
+            if (ending != null) {
+                return ending;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Ending parseMarker(Reader in) {
+        try {
+            return in.u8() == FORMAT ? Ending.read(in) : null;
+        } catch (MalformedException e) {
+            return null;
+        }
     }
 
     public void deleteAll() throws IOException {

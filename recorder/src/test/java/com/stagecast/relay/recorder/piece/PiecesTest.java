@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -11,6 +12,7 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.assembly.Assembly;
+import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.recorder.store.FolderStore;
 import com.stagecast.relay.recorder.store.Store;
 import java.io.IOException;
@@ -42,6 +44,48 @@ class PiecesTest {
                 .startsWith("01" + "020703616e6e" + "030102" + "0107030100a09c01090178");
         assertThat(pieces.lowestOf(key)).isEqualTo(new Mark(7, 3));
         assertThat(pieces.read(key)).hasSize(3).startsWith(new Note.Holder(7, "ann"), new Note.Watch(1, 2));
+    }
+
+    @Test
+    void aNameThatComesInALaterPieceThanItsFramesIsInTheIndex() throws IOException {
+        Store store = new FolderStore(folder);
+        Pieces pieces = new Pieces(store, RECORDING);
+        pieces.add("a", withFrame(new Writer(), 7).toBytes());
+        pieces.add("a", withFrame(Note.writeHolder(new Writer(), 8, "bob"), 8).toBytes());
+        pieces.add(
+                "a",
+                withFrame(Note.writeHolder(Note.writeHolder(new Writer(), 7, "ann"), 9, "cy"), 9)
+                        .toBytes());
+        pieces.handIn("a");
+        pieces.handIn("b");
+
+        Path index = Path.of(Assembly.make(store, RECORDING).file().index());
+
+        assertThat(RecordingIndex.parse(Files.readAllBytes(index)).speech())
+                .extracting(RecordingIndex.Turn::speaker)
+                .containsExactly("ann", "bob", "cy");
+    }
+
+    private static Writer withFrame(Writer notes, long grant) {
+        Frame frame = new Frame(grant, 1, true, 0, 20_000, 0, Lane.A, 0, new byte[] {0x78});
+        return Note.writeAudio(notes, new FrameBuffer().set(frame), 1_000_000 + 20_000 * grant);
+    }
+
+    @Test
+    void aMarkerOfFormatOneKeepsItsBytesAndOutlastsThePieces() throws IOException {
+        Pieces pieces = new Pieces(new FolderStore(folder), RECORDING);
+        Ending ending = new Ending(10, 20, new RecordingFile("x.opus", "x.json", 3, 4, false, 5, 6));
+        assertThat(pieces.ending()).isNull();
+
+        pieces.markEnded("a", ending);
+        pieces.deleteAll();
+
+        assertThat(pieces.ending()).isEqualTo(ending);
+        Path marker = folder.resolve(".finished/1000-5/a.ending");
+        assertThat(HexFormat.of().formatHex(Files.readAllBytes(marker)))
+                .isEqualTo("010a14" + "06782e6f707573" + "000304000506");
+        Files.write(marker, new byte[] {1, 10});
+        assertThat(pieces.ending()).as("once it is cut short").isNull();
     }
 
     @Test

@@ -11,21 +11,16 @@ import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.registry.state.RegistryState;
-import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
-import com.stagecast.relay.core.log.ReplicatedState;
-import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.Slow;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -55,7 +50,7 @@ class RecordingFaultsTest {
         taping.start(victim);
         taping.run(10 * SECOND);
         assertThat(taping.announced()).containsExactly(info);
-        assertThat(taping.storage.objects()).hasSize(2);
+        assertThat(taping.keysButForMarkers()).hasSize(2);
         assertThat(taping.storage.diskOf(taping.recorders.get(victim).name()).list())
                 .isEmpty();
     }
@@ -348,6 +343,26 @@ class RecordingFaultsTest {
         assertThat(info.file().unwatchedMs()).isBetween(1000L, 2500L);
     }
 
+    /** They get Ann's last frame as the brokers repeat it, or with a cue the rest of her turn. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 4000})
+    void recordersThatStartAfterAHandOffNameTheSpeakerBeforeIt(long cueMs) throws IOException {
+        Taping taping = new Taping(26, 2);
+        taping.kill(0);
+        taping.kill(1);
+        taping.open();
+        Taping.Caster bob = taping.new Caster(ROOM, "bob");
+        taping.run(2 * SECOND);
+        taping.cluster.world().after(300 * MS, () -> taping.recorders.forEach(taping.cluster.fleet()::start));
+        taping.cluster.ok(new Write.GrantFloor(ROOM, "bob", Write.ANY_GRANT, cueMs));
+        taping.run(6 * SECOND);
+        taping.end(bob);
+
+        assertThat(taping.indexOf(taping.await(State.FINISHED)).speech())
+                .extracting(RecordingIndex.Turn::speaker)
+                .containsExactly("ann", "bob");
+    }
+
     @Test
     void firstWordsThatNoRecorderGotMakeTheFileNotWhole() {
         Taping taping = new Taping(6, 2);
@@ -612,28 +627,11 @@ class RecordingFaultsTest {
     }
 
     private static void loseRecordingInRestore(Taping taping) throws IOException {
-        SimCluster cluster = taping.cluster;
-        byte[] backup = bytesOf(cluster.nodes(Role.REGISTRY).getFirst().records());
+        byte[] backup = taping.backUp();
         Taping.Caster ann = taping.open();
         taping.run(3 * SECOND);
         ann.talking = false;
-        List<Node> registry = cluster.layout().nodes(Role.REGISTRY, "");
-        registry.forEach(cluster.fleet()::kill);
-        NodeContext context = cluster.nodes(Role.REGISTRY).getFirst().context(cluster.client());
-        RegistryState restored =
-                new RegistryState(context, new Mesh(context, Role.REGISTRY), RegistryState.Observer.NONE);
-        restored.restore(new ByteArrayInputStream(backup));
-        restored.onRecovered(cluster.wallMs());
-        restored.salvage(_ -> {}, List.of()).forEach(restored::apply);
-        cluster.replaceRegistryRecords(bytesOf(restored));
-        registry.forEach(cluster.fleet()::start);
-        taping.run(15 * SECOND);
-    }
-
-    private static byte[] bytesOf(ReplicatedState state) throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        state.snapshot().writeTo(bytes);
-        return bytes.toByteArray();
+        taping.restore(backup);
     }
 
     @Slow

@@ -41,8 +41,8 @@ class RecordingTest {
         RecordingInfo info = taping.assertWhole();
 
         assertThat(taping.announced()).containsExactly(info);
-        assertThat(taping.storage.objects())
-                .containsOnlyKeys(info.file().audio(), info.file().index());
+        assertThat(taping.keysButForMarkers())
+                .containsOnly(info.file().audio(), info.file().index());
         assertThat(taping.storage.objects().get(info.file().audio()))
                 .hasSize((int) info.file().bytes());
         assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(25L));

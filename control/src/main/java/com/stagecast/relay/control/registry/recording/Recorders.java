@@ -10,6 +10,7 @@ import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.env.Env;
@@ -54,12 +55,10 @@ public final class Recorders {
         switch (RecorderMessage.read(in)) {
             case RecorderMessage.Alive(String trouble) -> heard.put(from.node(), new Heard(env.nowNs(), trouble));
             case RecorderMessage.HandedIn(Recording recording) -> onHandedIn(from, recording);
-            case RecorderMessage.Assembled made -> {
-                Recording listed = state.catalog().recording(made.recording());
-                if (listed != null && listed.assembler().equals(from.node())) {
-                    proposer.propose(new Command.FileRecording(made, clock.nowMs()));
-                }
-            }
+            case RecorderMessage.Assembled made ->
+                onAssembled(from, made, new Command.FileRecording(made, clock.nowMs()));
+            case RecorderMessage.EndedBefore found ->
+                onAssembled(from, found.sequel(), new Command.RefileRecording(found, clock.nowMs()));
             case RecorderMessage.Finished _ -> throw new MalformedException("only the registry says what is finished");
         }
     }
@@ -98,9 +97,19 @@ public final class Recorders {
         return heard.getOrDefault(recorder, new Heard(startedNs, ""));
     }
 
+    private void onAssembled(Link from, RecorderMessage.Assembled made, Command filing) {
+        Recording listed = state.catalog().recording(made.recording());
+        if (listed != null && listed.assembler().equals(from.node())) {
+            proposer.propose(filing);
+        }
+    }
+
     private void onHandedIn(Link from, Recording recording) {
         if (state.recordings().isFinished(recording.id())) {
-            from.send(new RecorderMessage.Finished(recording.id()).write());
+            RecordingInfo info = state.recordings().files().get(recording.id());
+            Ending ending =
+                    info == null ? null : new Ending(state.catalog().version(), info.stoppedAtMs(), info.file());
+            from.send(new RecorderMessage.Finished(recording.id(), ending).write());
         } else if (isWithinBounds(recording)) {
             proposer.propose(new Command.HandIn(from.node(), recording));
         } else {

@@ -126,6 +126,8 @@ public sealed interface Command {
 
     record FileRecording(RecorderMessage.Assembled made, long atMs) implements Command {}
 
+    record RefileRecording(RecorderMessage.EndedBefore found, long atMs) implements Command {}
+
     /** Makes a bridge its cell's voter in its lane. */
     record Enlist(String bridge) implements Command {}
 
@@ -265,6 +267,8 @@ public sealed interface Command {
                 out.u8(152).varint(recording).varint(lastEdition).text(recorder);
             case FileRecording(RecorderMessage.Assembled made, long atMs) ->
                 made.writeFields(out.u8(153)).varint(atMs);
+            case RefileRecording(RecorderMessage.EndedBefore found, long atMs) ->
+                found.writeFields(out.u8(156)).varint(atMs);
             case Enlist(String bridge) -> out.u8(7).text(bridge);
             case Appoint(String cell, Lane lane, List<String> seconds) ->
                 out.u8(70).text(cell).choice(lane).list(seconds, Writer::text);
@@ -341,6 +345,7 @@ public sealed interface Command {
             case 151 -> new HandIn(in.text(), Recording.read(in));
             case 152 -> new NameAssembler(in.varint(), in.varint(), in.text());
             case 153 -> new FileRecording(RecorderMessage.Assembled.readFields(in), in.varint());
+            case 156 -> new RefileRecording(RecorderMessage.EndedBefore.readFields(in), in.varint());
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
             case 123 -> new AddMainSlot(in.count(), in.text());

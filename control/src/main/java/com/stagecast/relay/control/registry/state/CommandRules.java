@@ -89,6 +89,7 @@ final class CommandRules {
             case Command.NameAssembler(long id, long lastEdition, String recorder) ->
                 state.recordings.appoint(id, lastEdition, recorder);
             case Command.FileRecording filed -> state.recordings.onAssembled(filed.made(), filed.atMs());
+            case Command.RefileRecording filed -> state.recordings.onEndedBefore(filed.found(), filed.atMs());
             case Command.Enlist(String bridge) -> state.cluster.enlist(bridge);
             case Command.Appoint(String cell, Lane lane, List<String> seconds) ->
                 state.cluster.appoint(cell, lane, seconds);

@@ -10,7 +10,9 @@ import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
+import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.wire.Role;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What each command does to a recording. One that has its final file leaves the catalog, and is remembered here for a while. */
 public final class RecordingRules {
@@ -155,19 +158,58 @@ public final class RecordingRules {
 
     /** A file is final if it is whole, or if no recorder is left that could add to it. */
     void onAssembled(RecorderMessage.Assembled made, long atMs) {
-        Recording old = catalog.recording(made.recording());
-        if (old == null || old.edition() != made.edition() || old.assembler().isEmpty()) {
+        Recording old = awaiting(made);
+        if (old == null) {
             return;
         }
         List<String> awaited = existing(old.recorders()).stream()
                 .filter(recorder -> !made.file().whole() && !made.merged().contains(recorder))
                 .toList();
+        endEdition(old, awaited);
+        RecordingInfo.State state = awaited.isEmpty() ? RecordingInfo.State.FINISHED : RecordingInfo.State.PROVISIONAL;
+        announce(RecordingInfo.of(old, state, made.file(), awaited, ""), atMs);
+    }
+
+    /** It waits for every recorder, since the sequel starts at its first frame, and so cannot tell that it lacks earlier ones. */
+    void onEndedBefore(RecorderMessage.EndedBefore found, long atMs) {
+        Recording old = awaiting(found.sequel());
+        if (old == null) {
+            return;
+        }
+        List<String> owing = existing(old.recorders()).stream()
+                .filter(recorder -> !found.sequel().merged().contains(recorder))
+                .toList();
+        endEdition(old, owing);
+        if (!owing.isEmpty()) {
+            keep(RecordingInfo.of(old, RecordingInfo.State.FINISHING, RecordingFile.NONE, owing, ""));
+            return;
+        }
+        Ending ending = found.ending();
+        announce(finished(old.stoppedAt(ending.stoppedAtMs(), old.toEnd()), ending.file()), atMs);
+        if (found.resumedAtMs() != 0) {
+            announce(
+                    finished(old.sequelFrom(found.resumedAtMs()), found.sequel().file()), atMs);
+        }
+    }
+
+    private static RecordingInfo finished(Recording recording, RecordingFile file) {
+        return RecordingInfo.of(recording, RecordingInfo.State.FINISHED, file, List.of(), "");
+    }
+
+    /** The recording that waits for this edition, if one does. */
+    private @Nullable Recording awaiting(RecorderMessage.Assembled made) {
+        Recording old = catalog.recording(made.recording());
+        return old == null || old.edition() != made.edition() || old.assembler().isEmpty() ? null : old;
+    }
+
+    private void endEdition(Recording old, List<String> awaited) {
         feed.publish(
                 awaited.isEmpty()
                         ? new Entry.Removal(Entry.Removal.Kind.RECORDING, Long.toString(old.id()))
                         : old.withAssembler("", old.edition()));
-        RecordingInfo.State state = awaited.isEmpty() ? RecordingInfo.State.FINISHED : RecordingInfo.State.PROVISIONAL;
-        RecordingInfo info = RecordingInfo.of(old, state, made.file(), awaited, "");
+    }
+
+    private void announce(RecordingInfo info, long atMs) {
         keep(info);
         events.add(catalog.version(), atMs, info);
     }
