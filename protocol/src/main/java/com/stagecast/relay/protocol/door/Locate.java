@@ -19,6 +19,8 @@ public record Locate(
         Purpose purpose, Step step, String room, String preferredCell, boolean isProbe, boolean isDisplaced) {
     public static final int BYTES = 400;
 
+    private static final int PURPOSE_AT = 1 + Long.BYTES + 1;
+
     public Locate(Purpose purpose, Step step, String room, String preferredCell) {
         this(purpose, step, room, preferredCell, false, false);
     }
@@ -50,6 +52,11 @@ public record Locate(
                 .text(preferredCell)
                 .bool(isDisplaced)
                 .padTo(isProbe ? 2 * BYTES : BYTES);
+    }
+
+    /** Whether a whole datagram of this type asks for brokers. */
+    public static boolean asksForBrokers(byte[] datagram) {
+        return datagram.length > PURPOSE_AT && datagram[PURPOSE_AT] == Purpose.SPEAK.ordinal();
     }
 
     /** Reads one past its type and nonce. Null if it is of another version. */

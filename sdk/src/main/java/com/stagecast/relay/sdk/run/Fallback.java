@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.run;
 
+import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -112,7 +113,7 @@ final class Fallback {
 
     Fallback(Relay relay, Counters counters, Random random, Network network) {
         this.relay = relay;
-        gateways = new Gateways(relay);
+        gateways = new Gateways(relay, reachability);
         this.counters = counters;
         this.random = random;
         this.network = network;
@@ -129,6 +130,9 @@ final class Fallback {
             gateways.onDoor(to);
         } else if (bytes[0] == Datagram.PROBE) {
             probes.put(to, Arrays.copyOf(bytes, length));
+            if (question != null && Locate.asksForBrokers(question)) {
+                reachability.onBroker(to);
+            }
         }
         if (relay.gateways().isEmpty() || !reachability.isCutOff(to, nowNs)) {
             return false;

@@ -25,6 +25,7 @@ final class Gateways {
     private static final long PROVEN_FOR_NS = Timing.SECOND;
 
     private final Relay relay;
+    private final Reachability reachability;
     private final Map<Address, String> learned = new LinkedHashMap<>(16, 0.75f, true);
     private final Set<Address> silent = new HashSet<>();
 
@@ -35,8 +36,9 @@ final class Gateways {
     private long ipv6ProvenUntilNs = Long.MIN_VALUE;
     private int turn;
 
-    Gateways(Relay relay) {
+    Gateways(Relay relay, Reachability reachability) {
         this.relay = relay;
+        this.reachability = reachability;
     }
 
     /** Their URLs, by their addresses. */
@@ -51,13 +53,21 @@ final class Gateways {
     /**
      * The gateway for a new tunnel to a server: the server itself if it is one, and otherwise each in turn, so that a dead one
      * is passed over. The first try is in an IP family that is known to work, since the other may be dropped without a word.
+     * Failing that, it is not in the family of a server that has no route. Later tries of one gateway alternate between its families.
      */
     Address choose(Address server, long nowNs) {
         Map<Address, String> urls = inUse();
         List<Address> candidates = new ArrayList<>(urls.keySet());
+        Predicate<Address> inOtherFamily = each -> each.isIpv4() != server.isIpv4();
+        Predicate<Address> hasItsName = each -> Objects.equals(urls.get(each), urls.get(server));
         if (!onTrial.containsKey(server)) {
             prefer(candidates, each -> nowNs < (each.isIpv4() ? ipv4ProvenUntilNs : ipv6ProvenUntilNs));
-            prefer(candidates, each -> Objects.equals(urls.get(each), urls.get(server)));
+            if (!reachability.hasRoute(server)) {
+                prefer(candidates, inOtherFamily);
+            }
+            prefer(candidates, hasItsName);
+        } else if (server.equals(onTrial.get(server))) {
+            prefer(candidates, hasItsName.and(inOtherFamily));
         }
         Address chosen = candidates.contains(server) ? server : candidates.get(turn++ % candidates.size());
         onTrial.put(server, chosen);

@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 /**
  * Judges, for each destination, whether UDP gets there. A dead server is silent too, and its listeners must not all answer
  * that with a TLS handshake. So one destination's silence counts only if it has never answered, and only after a rejoin's time.
+ * But a door's answer says nothing of the brokers' ports, so until one broker has answered, each gets only as long as a first door.
  */
 final class Reachability {
     /** A client that starts has asked four doors by then. */
@@ -24,11 +25,13 @@ final class Reachability {
 
     private final Recent<Silence> destinations = new Recent<>();
     private final Silence ofAll = new Silence();
+    private boolean aBrokerHasAnswered;
 
     private static final class Silence {
         boolean hasAnswered;
         boolean isAwaited;
         boolean hasNoRoute;
+        boolean isBroker;
         long firstAskedNs;
         long lastAskedNs;
 
@@ -65,20 +68,34 @@ final class Reachability {
         own.hasAnswered &= !isCutOffFromAll(nowNs); // It may be another network by now.
     }
 
+    void onBroker(Address broker) {
+        of(broker).isBroker = true;
+    }
+
     void onAnswered(Address from) {
+        Silence own = of(from);
         ofAll.onAnswered();
-        of(from).onAnswered();
+        own.onAnswered();
+        aBrokerHasAnswered |= own.isBroker;
     }
 
     /** What another network let through says nothing of this one, which gets as long to answer as at the start. */
     void onNewNetwork() {
         ofAll.hasAnswered = false;
-        destinations.values().forEach(each -> each.hasAnswered = false);
+        aBrokerHasAnswered = false;
+        for (Silence each : destinations.values()) {
+            each.hasAnswered = false;
+            each.hasNoRoute = false;
+        }
     }
 
     /** The platform has said whether it has a way to any of the destination's addresses. */
     void onSent(Address to, boolean hasRoute) {
         of(to).hasNoRoute = !hasRoute;
+    }
+
+    boolean hasRoute(Address to) {
+        return !of(to).hasNoRoute;
     }
 
     long unansweredNs(Address to, long nowNs) {
@@ -87,7 +104,8 @@ final class Reachability {
 
     boolean isCutOff(Address to, long nowNs) {
         Silence own = of(to);
-        return isCutOffFromAll(nowNs) || own.hasNoRoute || (!own.hasAnswered && own.lengthNs(nowNs) > OWN_ANSWER_NS);
+        long patienceNs = own.isBroker && !aBrokerHasAnswered ? FIRST_ANSWER_NS : OWN_ANSWER_NS;
+        return isCutOffFromAll(nowNs) || own.hasNoRoute || (!own.hasAnswered && own.lengthNs(nowNs) > patienceNs);
     }
 
     private boolean isCutOffFromAll(long nowNs) {

@@ -22,7 +22,8 @@ class GatewaysTest {
     private final Address secondByIpv4 = door("b.test", "192.0.2.2");
     private final Address secondByIpv6 = door("b.test", "2001:db8::2");
     private final Trust trust = new Trust(SigningKey.generate(new Random(1)).publicKey());
-    private final Gateways gateways = new Gateways(new Relay(List.copyOf(urls.keySet()), trust, urls));
+    private final Reachability reachability = new Reachability();
+    private final Gateways gateways = new Gateways(new Relay(List.copyOf(urls.keySet()), trust, urls), reachability);
 
     GatewaysTest() {
         gateways.onHeard(secondByIpv6, secondByIpv6, 0);
@@ -43,6 +44,23 @@ class GatewaysTest {
     @Test
     void aFamilyThatHasFallenSilentIsNoLongerPreferred() {
         assertThat(gateways.choose(firstByIpv4, Timing.SECOND)).isEqualTo(firstByIpv4);
+    }
+
+    @Test
+    void aServerOrABrokerThatHasNoRouteIsFirstTriedInTheOtherFamily() {
+        Address broker = firstByIpv4.withPort(7402);
+        reachability.onSent(broker, false);
+        reachability.onSent(firstByIpv4, false);
+
+        assertThat(gateways.choose(broker, Timing.SECOND)).isIn(firstByIpv6, secondByIpv6);
+        assertThat(gateways.choose(firstByIpv4, Timing.SECOND)).isEqualTo(firstByIpv6);
+    }
+
+    @Test
+    void aServerThatStaysSilentIsTriedAtEachOfItsAddressesInTurn() {
+        for (Address expected : List.of(firstByIpv4, firstByIpv6, firstByIpv4, firstByIpv6)) {
+            assertThat(gateways.choose(firstByIpv4, Timing.SECOND)).isEqualTo(expected);
+        }
     }
 
     private Address door(String name, String ip) {

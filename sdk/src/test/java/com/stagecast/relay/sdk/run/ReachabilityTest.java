@@ -33,6 +33,41 @@ class ReachabilityTest {
     }
 
     @Test
+    void aDoorsAnswersDoNotVouchForABroker() {
+        reachability.onBroker(SILENT);
+
+        askBoth(400, true);
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+
+        askBoth(200, true);
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isTrue();
+    }
+
+    @Test
+    void anotherBrokersAnswerDoesButOnlyOnItsOwnNetwork() {
+        Address other = Address.ipv4(3, 1);
+        reachability.onBroker(SILENT);
+        reachability.onBroker(other);
+        reachability.onAnswered(other);
+
+        askBoth(2000, true);
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+
+        reachability.onNewNetwork();
+        askBoth(600, true);
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isTrue();
+    }
+
+    @Test
+    void anOldNetworksLackOfARouteIsForgotten() {
+        reachability.onSent(LIVE, false);
+
+        reachability.onNewNetwork();
+
+        assertThat(reachability.hasRoute(LIVE)).isTrue();
+    }
+
+    @Test
     void afterAnOutageEachServerMustAnswerForItself() {
         reachability.onAnswered(SILENT);
         askBoth(2000, false);

@@ -9,8 +9,8 @@ import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.run.PlayedNetwork.Played;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,7 +23,8 @@ class SlowGatewayTest {
     private static final Address SLOW = Address.ipv4(0x7f000002, 1);
     private static final byte[] DATAGRAM = {Datagram.SEALED};
 
-    private final List<Played> tunnels = new ArrayList<>();
+    private final PlayedNetwork network = new PlayedNetwork();
+    private final List<Played> tunnels = network.tunnels;
     private final Fallback fallback = new Fallback(
             new Relay(
                     List.of(QUICK, SLOW),
@@ -31,7 +32,7 @@ class SlowGatewayTest {
                     Map.of(QUICK, "https://quick", SLOW, "https://slow")),
             new Counters(),
             new Random(1),
-            new OnlyTunnels());
+            network);
     private long nowNs;
     private Played first;
     private Played second;
@@ -82,53 +83,5 @@ class SlowGatewayTest {
         fallback.closeSilent(nowNs + 6 * Timing.SECOND);
 
         assertThat(List.of(first, second)).allMatch(Tunnel::isClosed);
-    }
-
-    private static final class Played extends Tunnel {
-        int sent;
-
-        Played(Plan plan) {
-            super(plan);
-        }
-
-        void greet() throws IOException {
-            onGreeting(new byte[0]);
-        }
-
-        @Override
-        protected boolean send(byte[] datagram) {
-            sent++;
-            return true;
-        }
-
-        @Override
-        protected void closeWhenSent() {
-            close();
-        }
-
-        @Override
-        protected void hangUp() {}
-    }
-
-    private final class OnlyTunnels implements Network {
-        @Override
-        public Tunnel open(Tunnel.Plan plan) {
-            tunnels.add(new Played(plan));
-            return tunnels.get(tunnels.size() - 1);
-        }
-
-        @Override
-        public boolean transmit(Address to, byte[] datagram, int length) {
-            return false;
-        }
-
-        @Override
-        public void lookUp(List<String> names, Runnable work) {}
-
-        @Override
-        public void wake() {}
-
-        @Override
-        public void warn(Class<?> source, String text) {}
     }
 }

@@ -59,6 +59,27 @@ class AnyNetworkTest {
     }
 
     @Test
+    void anIpv4PhoneTunnelsWhenTheDoorsAnswerByUdpAndNameOnlyIpv6Servers() throws Exception {
+        hosts.startClusterBoundToBothFamilies(IPV6);
+        hosts.onPhone(GET_IPV4);
+
+        hosts.startApp(IPV4 + IPV6);
+
+        hosts.assertAppHearsWithAStandby();
+    }
+
+    @Test
+    void aPhoneBehindANat64ThatHidesItsPrefixTunnelsThoughTheDoorsAnswerByUdp() throws Exception {
+        hosts.startCluster(IPV4);
+        hosts.startNat64();
+        hosts.onPhone(GET_IPV6 + "ip -6 route add default via 2001:db8::1");
+
+        hosts.startApp(IPV4 + names("2001:db8:64::c612:N"));
+
+        hosts.assertAppHearsWithAStandby();
+    }
+
+    @Test
     void aPhoneWhoseIpv4IsLostUnseenUsesUdpOverIpv6() throws Exception {
         hosts.startCluster(IPV4 + IPV6);
         hosts.onPhone(GET_IPV4 + GET_IPV6);

@@ -67,7 +67,15 @@ final class TwoHosts implements AutoCloseable {
         startOtherNodes();
     }
 
-    /** The same, with a process for each voice node, so that it can be killed. */
+    /** The same, with nodes that answer at all of their hosts' addresses, though they name only those of this file. */
+    void startClusterBoundToBothFamilies(String hostsFile) throws Exception {
+        layOut(hostsFile);
+        Path file = new ClusterDir(Path.of(dir())).clusterFile();
+        Files.writeString(file, Files.readString(file).replaceAll("(?m)^address = .*", "$0\nbind = '::'"));
+        startOtherNodes();
+    }
+
+    /** As {@link #startCluster}, with a process for each voice node, so that it can be killed. */
     void startClusterWithVoiceNodesApart(String hostsFile) throws Exception {
         layOut(hostsFile);
         for (NodeConfig voice : new ClusterDir(Path.of(dir())).read().nodes(Role.VOICE)) {
