@@ -1,4 +1,4 @@
-import { execFile } from "node:child_process";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { createPrivateKey, sign } from "node:crypto";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -24,9 +24,39 @@ export class Cluster {
     return cluster;
   }
 
+  /** One cell, whose two voice servers are also at this IPv6 address of the machine's, and so serve HTTPS. */
+  static async startInBothFamilies(ipv6: string): Promise<Cluster> {
+    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-browser-")));
+    const nodes = ["a", "b"].map(
+      (lane, i) => `
+[[node]]
+name = 'core-${i + 1}'
+roles = ['broker', 'registry']
+address = '127.0.0.1:${7400 + 10 * i}'
+lane = '${lane}'
+
+[[node]]
+name = 'cell-1-${i + 1}'
+roles = ['voice', 'bridge', 'directory']
+address = '127.0.0.1:${7500 + 10 * i}'
+other_addresses = ['[${ipv6}]:${7500 + 10 * i}']
+cell = 'cell-1'
+lane = '${lane}'
+`,
+    );
+    await writeFile(join(cluster.dir, "cluster.toml"), nodes.join(""));
+    await cluster.run("up");
+    return cluster;
+  }
+
   async run(...args: string[]): Promise<string> {
     const env = { ...process.env, STAGECAST_DIR: this.dir };
     return (await promisify(execFile)(join(WEB, "../stagecast"), args, { env })).stdout.trim();
+  }
+
+  speak(room: string, participant: string, oggFile: string): ChildProcess {
+    const args = ["speak", "--dir", this.dir, "--room", room, "--sub", participant, oggFile];
+    return spawn(join(WEB, "../stagecast"), args, { stdio: ["ignore", "ignore", "inherit"] });
   }
 
   /** Signed here, as a backend would, which spares starting a JVM for each. */

@@ -34,22 +34,53 @@ export async function runInOwnNetwork(testFile: string): Promise<string> {
   return output.join("");
 }
 
+export function run(...commands: string[]): void {
+  assert.ok(HAS_OWN_NETWORK, "this would change the machine's own network");
+  execFileSync("sh", ["-ec", commands.join("\n")]);
+}
+
+/** An empty network namespace, the words that run a command there, and a way to start a browser there. */
+async function makeHandset(test: TestContext, studio: Studio) {
+  const holder = spawn("unshare", ["--net", "sh", "-c", "echo && exec cat"]);
+  test.after(() => holder.kill());
+  await once(holder.stdout, "data");
+  const enter = `nsenter --net=/proc/${holder.pid}/ns/net`;
+  const launcher = join(studio.cluster.dir, "phone");
+  await writeFile(launcher, `#!/bin/sh\nexec ${enter} "${chromiumPath()}" "$@"\n`, { mode: 0o755 });
+  return { pid: holder.pid, enter, launch: (...flags: string[]) => launchFrom(launcher, studio.ben.file, flags) };
+}
+
+/** A browser that has no IPv4 address, and whose router leads to this address of the cluster's. */
+export async function openIpv6Phone(test: TestContext, studio: Studio, clusterIp: string): Promise<Page> {
+  const { pid, enter, launch } = await makeHandset(test, studio);
+  run(
+    ...["", enter].map((side) => `${side} sh -c 'echo 0 >/proc/sys/net/ipv6/conf/default/accept_dad'`),
+    `ip link add radio type veth peer name radio netns ${pid}`,
+    "ip addr add 2001:db8:1::1/64 dev radio; ip link set radio up",
+    `${enter} sh -ec 'ip addr add 2001:db8:1::2/64 dev radio; ip link set radio up; ip route add default via 2001:db8:1::1'`,
+  );
+  const browser = await launch(
+    "--ignore-certificate-errors",
+    `--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE ${clusterIp}`,
+    "--disable-features=WebRtcHideLocalIpsWithMdns,LocalNetworkAccessChecks",
+  );
+  test.after(() => browser.close());
+  const page = await browser.newPage();
+  // The probe is served on IPv4, so this process fetches it.
+  await page.route(studio.probe.url, async (route) => route.fulfill({ response: await route.fetch() }));
+  await page.goto(studio.probe.url);
+  await page.unrouteAll();
+  return page;
+}
+
 /**
  * A browser in a network namespace of its own, on Wi-Fi, with a mobile link in reserve. It has no loopback address, so
  * what it sends to 127.0.0.1 crosses one of those links to the cluster.
  */
 export async function openPhone(test: TestContext, studio: Studio): Promise<{ page: Page; leaveWifi(): void }> {
-  assert.ok(HAS_OWN_NETWORK, "this would change the machine's own network");
-  const holder = spawn("unshare", ["--net", "sh", "-c", "echo && exec cat"]);
-  test.after(() => holder.kill());
-  await once(holder.stdout, "data");
-  const enter = `nsenter --net=/proc/${holder.pid}/ns/net`;
-  const run = (...commands: string[]) => execFileSync("sh", ["-ec", commands.join("\n")]);
+  const { pid, enter, launch } = await makeHandset(test, studio);
   for (const [link, subnet] of Object.entries(SUBNETS)) {
-    run(
-      `ip link add ${link} type veth peer name ${link} netns ${holder.pid}`,
-      `ip addr add ${subnet}.1/24 dev ${link}`,
-    );
+    run(`ip link add ${link} type veth peer name ${link} netns ${pid}`, `ip addr add ${subnet}.1/24 dev ${link}`);
     for (const side of ["", enter]) {
       run(`${side} sh -c 'echo 1 >/proc/sys/net/ipv4/conf/${link}/route_localnet'`, `${side} ip link set ${link} up`);
     }
@@ -60,9 +91,7 @@ export async function openPhone(test: TestContext, studio: Studio): Promise<{ pa
   ];
   run(...use("wifi"));
 
-  const launcher = join(studio.cluster.dir, "phone");
-  await writeFile(launcher, `#!/bin/sh\nexec ${enter} "${chromiumPath()}" "$@"\n`, { mode: 0o755 });
-  const browser = await launchFrom(launcher, studio.ben.file);
+  const browser = await launch();
   const page = await studio.page(test, browser);
   test.after(async () => {
     run("ip link del wifi", "ip link del mobile");

@@ -49,6 +49,14 @@ export class Speech {
     return this.#send(BITRATE, "-f", "rtp", "-ssrc", String(ssrc), `rtp://127.0.0.1:${port}?rtcpport=${port}`);
   }
 
+  /** Returns a file that repeats it for two minutes. */
+  encodeAsOgg(): string {
+    const ogg = `${this.file}.opus`;
+    const encoder = ["-c:a", "libopus", "-b:a", BITRATE, "-compression_level", "2"];
+    execFileSync(FFMPEG, ["-v", "error", "-stream_loop", "-1", "-i", this.file, "-t", "120", ...encoder, ogg]);
+    return ogg;
+  }
+
   #send(bitrate: string, ...output: string[]): ChildProcess {
     // Read 20 ms at a time, as from a microphone. In bursts, the player would build a deep buffer that hides gaps.
     const live = ["-re", "-readrate_initial_burst", "0.001", "-max_size", "1920"];

@@ -28,11 +28,14 @@ export class Studio {
     readonly ana: Speech,
     readonly ben: Speech,
     readonly browser: Browser,
-    private readonly probe: { url: string; server: Server },
+    readonly probe: { url: string; server: Server },
   ) {}
 
   static async open(voiceServers = 3, ...options: string[]): Promise<Studio> {
-    const cluster = await Cluster.start(voiceServers, ...options);
+    return Studio.around(await Cluster.start(voiceServers, ...options));
+  }
+
+  static async around(cluster: Cluster): Promise<Studio> {
     try {
       const [ana, ben] = [new Speech(cluster.dir, "ana", ANA), new Speech(cluster.dir, "ben", BEN)];
       return new Studio(cluster, ana, ben, await launch(ben.file), await serveProbe());
