@@ -59,6 +59,22 @@ A cell was killed while the other had seats for only 10 of 14 listeners. In 25 s
 
 Between two searches a listener asks only its dead server, which looked like a network without UDP.
 
+## A door that answers, and names what cannot be reached
+
+Two of the reported cases had no test, because the tests gave the cluster both families or the phone its NAT64 prefix. Without those, the client heard nothing in 20 s.
+It opened a tunnel at once, since the server had no route. But a server that is itself a door was always dialled at its own address, which is the one without a route.
+Now the first try for such a server is in the other family, and later tries alternate between the families of its name. `GatewaysTest` has both rules.
+
+A speaker whose doors answered and whose brokers did not was heard after 3.8 s, where 1.5 s is required.
+
+| Option | Result |
+|---|---|
+| Give every destination that has never answered 0.5 s | Not built. A crowd's handshakes can queue for that long, and each would then add one of TLS |
+| Give every such broker 0.5 s | Not built. A spare that takes over thousands of rooms is slow to answer them all |
+| **Give brokers 0.5 s until one has answered on this network** | Kept: 0.9 s. A broker's answer shows that their ports are open, which a door's does not. `BlockedPortTest` |
+
+[The runs](../measurements/released-players.md) have each case's first audio.
+
 ## The exact rules in 0.4.0
 
 It starts at the *doors*, the voice servers that the relay URL names, and tries them in [both IP families](../../docs/configuration.md#both-ip-families), 130 ms apart.
@@ -70,5 +86,6 @@ Where UDP is blocked, it opens a *tunnel* over HTTPS, through a door or another 
 |---|---|
 | The platform has no route to it | no wait |
 | No server has answered by UDP since the client started | 0.5 s |
+| It is a broker, and no broker has answered by UDP on this network | 0.5 s |
 | No server answers by UDP any more | 1.5 s |
 | It has never answered by UDP, though others do | 3 s |

@@ -72,7 +72,7 @@ public final class Trial {
             startNode(name.group(1));
         }
         await("the founding", () -> succeeds("cluster found"));
-        await("a room", () -> succeeds("room create final"));
+        await("a room", () -> succeeds("room create final") || succeeds("room show final"));
         awaitWholeCluster();
         stagecast("floor grant final caster");
         start("exec release/stagecast speak --room final show.opus >caster.log 2>&1");

@@ -20,6 +20,7 @@ if (HAS_OWN_NETWORK) {
       url: `https://[${CLUSTER_IP}]:${await cluster.port("cell-1-1")}`,
       token: await cluster.token(room, "fan"),
     };
+    await eventually("the caster", () => cluster.metric("core-1", /frames_admitted_total/));
 
     const begunMs = Date.now();
     await page.evaluate(({ url, token }) => probe.playStock(url, token, true), fan);
