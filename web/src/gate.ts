@@ -21,6 +21,22 @@ export interface Frame {
   payload: Uint8Array;
 }
 
+export function readFrame(message: ArrayBuffer): Frame | undefined {
+  if (message.byteLength <= HEADER_BYTES) return undefined;
+  const header = new DataView(message);
+  const hasPlace = header.getUint32(24) >= HAS_PLACE;
+  const headerBytes = HEADER_BYTES + (hasPlace ? PLACE_BYTES : 0);
+  if (message.byteLength <= headerBytes) return undefined;
+  return {
+    grant: header.getBigUint64(0),
+    sequence: header.getBigUint64(8),
+    captureMs: Number(header.getBigInt64(16)) / 1000,
+    durationUs: header.getUint32(24) % HAS_PLACE,
+    placeUs: hasPlace ? Number(header.getBigUint64(HEADER_BYTES)) : undefined,
+    payload: new Uint8Array(message, headerBytes),
+  };
+}
+
 /** Lets each frame of a WebSocket through once, in order and in time. It outlives connections. */
 export class Gate {
   #grant = 0n;
@@ -30,20 +46,14 @@ export class Gate {
   /** Nothing passes that may have been captured before this local time: an earlier listener may have played it. */
   constructor(private readonly fromMs = -Infinity) {}
 
+  /** Whether frames may lie between the last that was let through and this one. */
+  wouldSkipTo(frame: Frame): boolean {
+    return frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence + 1n);
+  }
+
   admit(message: ArrayBuffer, clock: ServerClock): Frame | undefined {
-    if (message.byteLength <= HEADER_BYTES) return undefined;
-    const header = new DataView(message);
-    const hasPlace = header.getUint32(24) >= HAS_PLACE;
-    const headerBytes = HEADER_BYTES + (hasPlace ? PLACE_BYTES : 0);
-    if (message.byteLength <= headerBytes) return undefined;
-    const frame = {
-      grant: header.getBigUint64(0),
-      sequence: header.getBigUint64(8),
-      captureMs: Number(header.getBigInt64(16)) / 1000,
-      durationUs: header.getUint32(24) % HAS_PLACE,
-      placeUs: hasPlace ? Number(header.getBigUint64(HEADER_BYTES)) : undefined,
-      payload: new Uint8Array(message, headerBytes),
-    };
+    const frame = readFrame(message);
+    if (!frame) return undefined;
     const isNew = frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence);
     const ageMs = clock.ageMs(frame.captureMs);
     if (!isNew || ageMs >= MAX_AGE_MS || performance.now() - ageMs < this.fromMs) return undefined;

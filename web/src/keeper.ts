@@ -102,6 +102,11 @@ export abstract class Keeper {
   /** Called with each link that becomes the current one, and with none at the end. */
   protected onLink(_link: Link | undefined): void {}
 
+  /** Closes a link that has a successor, at once or before that one closes. */
+  protected retire(former: Link, _successor: Link): void {
+    former.close();
+  }
+
   /** Called when the current link stops playing. */
   protected onLost(_link: Link, _cause: RelayError): void {}
 
@@ -111,9 +116,11 @@ export abstract class Keeper {
     let elsewhere: string | undefined;
     while (!isOver()) {
       const credential = admission.credential();
-      const link = new Link(this.nextTransport(), {
+      const link: Link = new Link(this.nextTransport(), {
         onStatus: (from, status) => this.#report(from, status),
-        onReceipt: credential.onAdmitted,
+        onReceipt: (receipt) => {
+          if (link === this.#current || link === this.#next) credential.onAdmitted(receipt);
+        },
         onLost: (from, cause) => this.#onLost(from, cause),
       });
       const refusal = await this.#attempt(link, elsewhere ?? this.nextUrl(), credential);
@@ -160,7 +167,7 @@ export abstract class Keeper {
   #adopt(link: Link): void {
     const former = this.#current;
     this.#current = link;
-    former?.close();
+    if (former) this.retire(former, link);
     this.onLink(link);
     // The application may have closed it, or changed rooms, when it was given the stream.
     if (link === this.#current) this.#setState("connected");

@@ -91,6 +91,7 @@ export class Line {
   readonly #events: LineEvents;
   #patienceMs: number;
   #messages = 0;
+  #holdsAnswer = false;
   #hurriedMs = -Infinity;
   /** How much longer an answer may take if all the server's browsers ask at once. */
   #slackMs = 0;
@@ -139,6 +140,15 @@ export class Line {
     this.#socket.send(`!${what}`);
   }
 
+  /** Answers no status until then, since the first answer ends the listener's earlier seat in the cell. */
+  holdAnswerUntil(moment: Promise<void>): void {
+    this.#holdsAnswer = true;
+    void moment.then(() => {
+      this.#holdsAnswer = false;
+      if (this.#messages > 0 && this.#socket.readyState === WebSocket.OPEN) this.#ask();
+    });
+  }
+
   /** Makes a standby the listener's server. */
   takeSeat(): void {
     this.#socket.send("!take");
@@ -181,7 +191,7 @@ export class Line {
       this.clock.onAnswer(Number(message.asked), message.heardMs, message.sentMs);
       this.#slackMs = message.slackMs ?? 0;
       // Asking in reply, rather than on a timer, goes on working in a background tab.
-      this.#ask();
+      if (!this.#holdsAnswer) this.#ask();
       this.#watch(this.#patienceMs);
       this.#otherMachines = message.otherMachines ?? this.#otherMachines;
       this.#events.onStatus({ ...message, otherMachines: this.#otherMachines });

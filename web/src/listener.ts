@@ -1,5 +1,5 @@
 import { Admission, type TokenSource } from "./admission.js";
-import { Gate } from "./gate.js";
+import { Gate, MAX_AGE_MS } from "./gate.js";
 import { type Events, Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
@@ -10,7 +10,7 @@ import { RelayError } from "./relay-error.js";
 import { readResumption, writeResumption } from "./resumption.js";
 import type { ServerClock } from "./server-clock.js";
 import { SocketPair } from "./socket-pair.js";
-import { SocketPlayer } from "./socket-player.js";
+import { Splice } from "./splice.js";
 import { type Transport, Transports } from "./transports.js";
 import { watchUdp } from "./udp-watch.js";
 import { baseUrls, canonical, isBehindProxy } from "./urls.js";
@@ -40,6 +40,7 @@ export class Listener extends Keeper {
   /** The element that plays, for its `volume`, `muted` and `setSinkId`. */
   readonly audio = Object.assign(new Audio(), { autoplay: true });
   #gate: Gate;
+  readonly #splices = new WeakMap<Link, Splice>();
   #meter = new QualityMeter(performance.now());
   #onStream: ListenerEvents["onStream"];
   readonly #urls: string[];
@@ -167,16 +168,34 @@ export class Listener extends Keeper {
       };
       return negotiate(link, peer, new URL("whep", base), token);
     }
-    const player = new SocketPlayer();
-    link.onClose(() => player.close());
+    return this.#dialSockets(link, base, token);
+  }
+
+  #dialSockets(link: Link, base: URL, token: string): Promise<void> {
+    const former = this.link?.plays && this.link.transport === "websocket" ? this.link : undefined;
+    const splice = (former && this.#splices.get(former)) ?? new Splice(this.#gate);
+    this.#splices.set(link, splice);
+    splice.add(link);
+    const { player } = splice;
     link.stream = player.stream;
     link.latencyMs = async () => player.takeLatencyMs();
     link.takeReading = async () => player.reader.take();
-    const onAudio = (message: ArrayBuffer, clock: ServerClock) => {
-      const frame = this.#gate.admit(message, clock);
-      if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));
-    };
-    return new SocketPair(link, new URL("listen?places", base), token, onAudio, this.#urls).ready;
+    const onAudio = (message: ArrayBuffer, clock: ServerClock) => splice.onAudio(link, message, clock);
+    const pair = new SocketPair(link, new URL("listen?places", base), token, onAudio, this.#urls);
+    if (former) pair.succeed(former);
+    return pair.ready;
+  }
+
+  /** The new server sends nothing that it got before the join. The old one may yet, for as long as a frame lives. */
+  protected override retire(former: Link, successor: Link): void {
+    const isFed = former.plays && (former.status?.speakerState ?? "unknown") !== "unknown";
+    if (isFed && former.stream === successor.stream) {
+      const timer = setTimeout(() => former.close(), MAX_AGE_MS);
+      former.onClose(() => clearTimeout(timer));
+      successor.onClose(() => former.close());
+    } else {
+      former.close();
+    }
   }
 
   protected override onStatus(link: Link, status: Status): void {
@@ -221,7 +240,8 @@ export class Listener extends Keeper {
     if (link) this.#transports.onConnected(link.transport);
     if (link && link.transport !== this.#transports.next) link.move();
     const stream = link?.stream;
-    this.audio.srcObject = stream ?? null;
+    // To set it again would restart the element.
+    if (this.audio.srcObject !== stream) this.audio.srcObject = stream ?? null;
     if (stream) notify(() => this.#onStream?.(stream));
   }
 }

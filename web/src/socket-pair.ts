@@ -60,6 +60,11 @@ export class SocketPair {
     );
   }
 
+  /** Leaves that link its seat for as long as it plays. */
+  succeed(former: Link): void {
+    this.#server.holdAnswerUntil(former.silent);
+  }
+
   #open(url: URL, credential: string, standsBy: boolean): Line {
     const line: Line = new Line(
       url,

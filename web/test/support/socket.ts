@@ -5,7 +5,7 @@ export class Socket {
   closed = false;
   onopen: (() => void) | undefined;
   onclose: (() => void) | undefined;
-  onmessage: ((event: { data: string }) => void) | undefined;
+  onmessage: ((event: { data: string | ArrayBuffer }) => void) | undefined;
 
   constructor(readonly url: string) {
     Socket.opened.push(this);

@@ -1,0 +1,62 @@
+import { type Frame, type Gate, MAX_AGE_MS, readFrame } from "./gate.js";
+import type { Link } from "./link.js";
+import type { ServerClock } from "./server-clock.js";
+import { SocketPlayer } from "./socket-player.js";
+
+/**
+ * Plays the frames of a WebSocket link and of its successors as one stream. A new server begins with its next frame, and
+ * may be ahead of the old one. So while the old link plays, a frame that would leave a hole waits for it.
+ */
+export class Splice {
+  /** It is closed with the last link, since it holds frames that were let through and are yet to be heard. */
+  readonly player = new SocketPlayer();
+  /** Those that are open, oldest first. */
+  #links: Link[] = [];
+  #waiting: { link: Link; frame: Frame; dueMs: number; play(): void }[] = [];
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(private readonly gate: Gate) {}
+
+  add(link: Link): void {
+    this.#links.push(link);
+    void link.silent.then(() => this.#release());
+    link.onClose(() => {
+      this.#links = this.#links.filter((each) => each !== link);
+      this.#waiting = this.#waiting.filter((each) => each.link !== link);
+      if (this.#links.length === 0) this.player.close();
+    });
+  }
+
+  onAudio(link: Link, message: ArrayBuffer, clock: ServerClock): void {
+    const play = () => {
+      const frame = this.gate.admit(message, clock);
+      if (frame) this.player.play(frame, () => clock.ageMs(frame.captureMs));
+    };
+    const frame = this.#followsAnother(link) ? readFrame(message) : undefined;
+    if (frame) {
+      // The other half of what is left of its life is for the player.
+      const dueMs = performance.now() + (MAX_AGE_MS - clock.ageMs(frame.captureMs)) / 2;
+      this.#waiting.push({ link, frame, dueMs, play });
+    } else {
+      play();
+    }
+    this.#release();
+  }
+
+  #followsAnother(link: Link): boolean {
+    return this.#links.slice(0, this.#links.indexOf(link)).some((earlier) => earlier.plays);
+  }
+
+  #release(): void {
+    clearTimeout(this.#timer);
+    for (let first = this.#waiting[0]; first; first = this.#waiting[0]) {
+      const leftMs = first.dueMs - performance.now();
+      if (leftMs > 0 && this.#followsAnother(first.link) && this.gate.wouldSkipTo(first.frame)) {
+        this.#timer = setTimeout(() => this.#release(), leftMs);
+        return;
+      }
+      this.#waiting.shift();
+      first.play();
+    }
+  }
+}
