@@ -52,7 +52,12 @@ public final class Courier {
 
     /** Gives the voice server another turn, for a wave that was queued after its last. */
     public void wakeServer() {
-        back.send(() -> {});
+        inNextTurn(() -> {});
+    }
+
+    /** Called as a wave is sent, it runs the task once the datagrams of the voice server's present turn have left. */
+    public void inNextTurn(Runnable task) {
+        back.send(task);
     }
 
     private void measure(long givenNs, long begunNs, long endedNs) {

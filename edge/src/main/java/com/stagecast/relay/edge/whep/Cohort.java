@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class Cohort extends Wave implements Tempo {
     private final VoiceServer voice;
     private final Schedule schedule;
     private final Packer packer;
+    private final Starts starts = new Starts();
     private final Set<Sealer> players = new LinkedHashSet<>();
 
     /** For the transmitter's thread. */
@@ -42,6 +44,8 @@ final class Cohort extends Wave implements Tempo {
 
     private Runnable beforeSend = () -> {};
     private Runnable onSent = () -> {};
+    private Consumer<Writer> toOtherServer = _ -> {};
+    private boolean hasJustTold;
     private Timeline timeline;
 
     /** Behind the timeline while the transmitter has packets, so that a mark never covers a frame that might not be sent. */
@@ -92,6 +96,10 @@ final class Cohort extends Wave implements Tempo {
     void aroundEachSend(Runnable before, Runnable after) {
         beforeSend = before;
         onSent = after;
+    }
+
+    void reachOtherServerBy(Consumer<Writer> sender) {
+        toOtherServer = sender;
     }
 
     void add(Track track) {
@@ -203,13 +211,24 @@ final class Cohort extends Wave implements Tempo {
     }
 
     private Packet number(List<Frame> run) {
-        Timeline place = timeline.then(run.getFirst());
+        Timeline place = starts.place(timeline, run.getFirst());
+        if (!timeline.isContinuedBy(run.getFirst())) {
+            tellOfStart(place);
+        }
         long expiresNs = Long.MAX_VALUE;
         for (Frame frame : run) {
-            timeline = timeline.then(frame);
+            timeline = starts.place(timeline, frame);
             expiresNs = Math.min(expiresNs, frame.expiresNs());
         }
         return new Packet(numbering.take(place.step()), place, Packer.payloadOf(run), run.size(), expiresNs);
+    }
+
+    /** A mark would come too late: it leaves after the packet, and this server may stop between the two. */
+    private void tellOfStart(Timeline place) {
+        Writer message = Message.STARTS.about(id);
+        place.write(message, env.nowNs());
+        toOtherServer.accept(message);
+        hasJustTold = true;
     }
 
     private void dispatch(List<Packet> packets) {
@@ -219,13 +238,32 @@ final class Cohort extends Wave implements Tempo {
         Dispatch dispatch = new Dispatch(transmitter.port(), scratch, packets, voice.pace());
         setAway();
         awaitsTransmitter = true;
-        transmitter.courier().carry(() -> dispatch.sendTo(all), () -> {
-            awaitsTransmitter = false;
-            dispatch.count(env.counters());
-            marked = timeline;
-            onBack(env.nowNs());
-            onSent.run();
-        });
+        Runnable handOver = () -> transmitter.courier().carry(() -> dispatch.sendTo(all), () -> onDispatched(dispatch));
+        if (hasJustTold) {
+            hasJustTold = false;
+            transmitter.courier().inNextTurn(handOver); // The message leaves at the end of this one.
+        } else {
+            handOver.run();
+        }
+    }
+
+    private void onDispatched(Dispatch dispatch) {
+        awaitsTransmitter = false;
+        dispatch.count(env.counters());
+        marked = timeline;
+        onBack(env.nowNs());
+        onSent.run();
+    }
+
+    /** The other server has placed a take. That holds here too, unless this one has begun the take already. */
+    void onStart(Timeline start) {
+        starts.add(start);
+    }
+
+    /** Goes over to the other server's clock, if that stamps the take which this one is in. */
+    void keepTo(Timeline other) {
+        timeline = timeline.keepingTo(other);
+        marked = marked.keepingTo(other);
     }
 
     /** Carries on from where the other server got to, if that is further. */
@@ -237,6 +275,7 @@ final class Cohort extends Wave implements Tempo {
     void follow(Timeline other) {
         timeline = timeline.later(other);
         marked = marked.later(other);
+        starts.forgetUpTo(timeline);
     }
 
     Writer writeMark(Writer out, long index) {

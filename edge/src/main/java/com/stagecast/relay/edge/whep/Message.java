@@ -24,7 +24,9 @@ enum Message {
     /** The former standby, under the claim that follows: I own the cohort now. */
     TAKEN,
     /** Standby: the player has sent me this receiver report, which is for whoever sends the audio. */
-    PASSED_ON;
+    PASSED_ON,
+    /** Either: I am about to send the first frame of a take, whose place on the cohort's timeline follows. */
+    STARTS;
 
     /** Far more than a report on one stream takes. */
     static final int LONGEST_REPORT_BYTES = 512;

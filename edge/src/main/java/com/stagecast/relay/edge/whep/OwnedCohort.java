@@ -61,6 +61,7 @@ final class OwnedCohort {
         this.standby = standby;
         this.marks = marks;
         stream.aroundEachSend(this::endRemoved, () -> marks.moved(this));
+        stream.reachOtherServerBy(this::tellStandby);
         stream.packAtLeast(1);
         stream.start(Long.MAX_VALUE);
         hasNewSession();
@@ -156,6 +157,21 @@ final class OwnedCohort {
             if (!stream.awaitsTransmitter()) {
                 marks.moved(this);
             }
+        }
+    }
+
+    /** If both have placed a take, the standby's clock holds, since its indexes shut this server out of the players. */
+    void onStandbysStart(Timeline start) {
+        if (takenUnder == null) { // or it comes from the former owner, whom they no longer hear
+            stream.onStart(start);
+            stream.keepTo(start);
+        }
+    }
+
+    private void tellStandby(Writer message) {
+        Link to = standby == null ? null : voice.mesh().link(standby.name(), Role.VOICE);
+        if (to != null) {
+            to.send(message);
         }
     }
 

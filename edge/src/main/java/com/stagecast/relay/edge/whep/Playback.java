@@ -238,6 +238,15 @@ public final class Playback {
                     cohort.onTaken(claim);
                 }
             }
+            case STARTS -> {
+                OwnedCohort cohort = cohorts.get(id);
+                Timeline start = Timeline.read(in, env.nowNs());
+                if (cohort == null) {
+                    standby.onOwnersStart(id, start);
+                } else {
+                    cohort.onStandbysStart(start);
+                }
+            }
             case REPORT -> {
                 OwnedCohort cohort = cohorts.get(id);
                 if (cohort != null) {

@@ -96,6 +96,13 @@ final class Standby implements Absences.Watcher {
         }
     }
 
+    void onOwnersStart(long id, Timeline start) {
+        StandbyCohort cohort = cohorts.get(id);
+        if (cohort != null) {
+            cohort.stream.onStart(start);
+        }
+    }
+
     long onTick(long nowNs) {
         if (cohorts.isEmpty()) {
             return Long.MAX_VALUE;

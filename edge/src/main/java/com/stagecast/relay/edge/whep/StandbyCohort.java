@@ -51,6 +51,7 @@ final class StandbyCohort {
         claim = env.random().nextLong();
         audio = voice.local().subscribe(terms.room());
         stream = new Cohort(env, voice, audio.schedule(), transmitter, terms, Numbering.ofStandby());
+        stream.reachOtherServerBy(message -> link().send(message));
     }
 
     /** The one on which the owner was last heard. The mesh forgets a link that has long been silent, and makes another. */

@@ -45,19 +45,40 @@ record Timeline(
         return frame.isAfter(grant, sequence) && !twins.hasPassed(frame);
     }
 
+    /** Whether the speaker's clock places the frame. Otherwise it begins a take, which takes an estimate. */
+    boolean isContinuedBy(Frame frame) {
+        long mediaStepUs = frame.mediaUs() - mediaUs;
+        return frame.grant() == grant
+                && mediaStepUs > 0
+                && holds(mediaStepUs, framesTo(frame))
+                && (isFromOtherTwin(frame)
+                        || (!frame.startsTake() && keepsTime(mediaStepUs, frame.captureNs() - captureNs)));
+    }
+
+    /** Both servers must give a twin's packet one timestamp, whichever twin each got it from. */
+    private boolean isFromOtherTwin(Frame frame) {
+        return frame.sequence() - sequence > Short.MAX_VALUE && twins.isContinuedBy(frame);
+    }
+
+    private long framesTo(Frame frame) {
+        long frames = frame.sequence() - sequence;
+        return isFromOtherTwin(frame) ? (short) frames : frames;
+    }
+
+    /** After a long outage too, or a server would come back with other timestamps than its standby's. */
+    private static boolean holds(long mediaStepUs, long frames) {
+        return frames <= Math.max(MAX_STEP, mediaStepUs / SHORTEST_PACKET_US);
+    }
+
+    private static boolean keepsTime(long mediaStepUs, long elapsedNs) {
+        return Math.abs(mediaStepUs - elapsedNs / 1000) < MAX_SKEW_US;
+    }
+
     Timeline then(Frame frame) {
         long elapsedUs = (frame.captureNs() - captureNs) / 1000;
         long mediaStepUs = frame.mediaUs() - mediaUs;
-        long frames = frame.sequence() - sequence;
-        // Both servers must give a twin's packet one timestamp, whichever twin each got it from.
-        boolean fromOtherTwin = frames > Short.MAX_VALUE && twins.isContinuedBy(frame);
-        frames = fromOtherTwin ? (short) frames : frames;
-        // After a long outage too, or this server would come back with other timestamps than its standby's.
-        boolean sameTake = frame.grant() == grant
-                && (fromOtherTwin || !frame.startsTake())
-                && frames <= Math.max(MAX_STEP, mediaStepUs / SHORTEST_PACKET_US)
-                && mediaStepUs > 0
-                && (fromOtherTwin || Math.abs(mediaStepUs - elapsedUs) < MAX_SKEW_US);
+        long frames = framesTo(frame);
+        boolean sameTake = isContinuedBy(frame);
         boolean showsLoss = sameTake && frames <= MAX_STEP;
         long advanceUs = sameTake ? mediaStepUs : Math.max(durationUs, elapsedUs - elapsedUs % SHORTEST_PACKET_US);
         return new Timeline(
@@ -72,9 +93,33 @@ record Timeline(
                 twins.then(frame));
     }
 
-    /** Until it has a frame of its own, it takes the other's clock. */
+    /** The further of the two, on the other's clock if they are in one take or this one has had no frame. */
     Timeline later(Timeline other) {
-        return grant == 0 || other.grant > grant || (other.grant == grant && other.sequence > sequence) ? other : this;
+        boolean isBehind = grant == 0 || other.grant > grant || (other.grant == grant && other.sequence > sequence);
+        return isBehind ? other : keepingTo(other);
+    }
+
+    /** The same frame, on the other's clock if it goes on from there. */
+    Timeline keepingTo(Timeline other) {
+        return goesOnFrom(other) ? onClockOf(other) : this;
+    }
+
+    /** Whether this is the other's frame, or a later one of the same take. */
+    boolean goesOnFrom(Timeline other) {
+        long mediaStepUs = mediaUs - other.mediaUs;
+        long frames =
+                mediaUs >= TwinProgress.START_US ? (short) (sequence - other.sequence) : sequence - other.sequence;
+        return grant == other.grant
+                && frames >= 0
+                && Long.signum(mediaStepUs) == Long.signum(frames)
+                && holds(mediaStepUs, frames)
+                && keepsTime(mediaStepUs, captureNs - other.captureNs);
+    }
+
+    /** The same frame, placed by the speaker's clock from another of its take. */
+    Timeline onClockOf(Timeline other) {
+        long placeUs = other.positionUs + mediaUs - other.mediaUs;
+        return new Timeline(grant, sequence, mediaUs, durationUs, captureNs, placeUs, step, afterSilence, twins);
     }
 
     int timestamp() {

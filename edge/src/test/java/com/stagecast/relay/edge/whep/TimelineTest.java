@@ -11,6 +11,8 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.testing.KnownIssue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby has only its owner's mark, and gets the packets of RTP twins under other sequences than the owner did. */
 class TimelineTest {
@@ -67,7 +69,51 @@ class TimelineTest {
         assertThat(back.afterSilence()).isTrue();
     }
 
-    /** The mark takes 5 ms to arrive, and the standby has only that by which to place the next speaker. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 9})
+    void aServerStampsANewSpeakerAsItWasToldWhicheverFrameItBeginsWith(int first) {
+        Timeline owners = ownerUpTo(5).then(ofGrant(2, 3, 0));
+        Starts starts = new Starts();
+        starts.add(owners);
+
+        assertThat(starts.place(ownerUpTo(2), ofGrant(2, first, 30)).timestamp())
+                .isEqualTo(owners.timestamp() + (first - 3) * 960);
+    }
+
+    @Test
+    void eachOfTwoSpeakersWhoBeganSinceTheMarkIsStampedAsTold() {
+        Timeline second = ownerUpTo(5).then(ofGrant(2, 0, 0));
+        Timeline third = second.then(ofGrant(3, 0, 100));
+        Starts starts = new Starts();
+        starts.add(second);
+        starts.add(third);
+
+        Timeline standbys = starts.place(ownerUpTo(5), ofGrant(2, 0, 7));
+
+        assertThat(standbys.timestamp()).isEqualTo(second.timestamp());
+        assertThat(starts.place(standbys, ofGrant(3, 0, 130)).timestamp()).isEqualTo(third.timestamp());
+    }
+
+    @Test
+    void aTwinsFirstPacketIsStampedAsToldOfTheOtherTwins() {
+        Starts starts = new Starts();
+        starts.add(ownerUpTo(0));
+
+        assertThat(starts.place(Timeline.EMPTY, atStandby(2)).timestamp())
+                .isEqualTo(ownerUpTo(2).timestamp());
+    }
+
+    @Test
+    void aSpeakersNextSourceIsNotPlacedByWhatWasToldOfTheFirst() {
+        Starts starts = new Starts();
+        starts.add(ownerUpTo(5).then(ofGrant(2, 0, 0)));
+        Frame next = new Frame(2, STANDBYS_BASE, true, 0, 20_000, 800 * Timing.MS, Lane.A, 1, new byte[3]);
+
+        assertThat(starts.place(ownerUpTo(5), next).timestamp())
+                .isEqualTo(ownerUpTo(5).then(next).timestamp());
+    }
+
+    /** The owner's word of the next speaker is lost, so the standby has only a mark that took 5 ms to arrive. */
     @Test
     @KnownIssue("the standby's timestamp")
     void bothServersStampAlikeASpeakerWhoBeganAfterTheLastMark() {
@@ -79,6 +125,12 @@ class TimelineTest {
         assertThat(mark.then(next).timestamp())
                 .as("the standby's timestamp")
                 .isEqualTo(ownerUpTo(5).then(next).timestamp());
+    }
+
+    private static Frame ofGrant(long grant, int packet, long lagMs) {
+        long captureNs = (500 + packet * 20L + lagMs) * Timing.MS;
+        return new Frame(
+                grant, OWNERS_BASE + packet, packet == 0, packet * 20_000L, 20_000, captureNs, Lane.A, 1, new byte[3]);
     }
 
     private static Timeline ownerUpTo(int last) {

@@ -8,6 +8,7 @@ import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.web.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +125,78 @@ class WhepFailoverTest {
         assertThat(show.packets)
                 .extracting(each -> each.timestamp() - (each.captureNs() - first.captureNs()) * 48 / Timing.MS)
                 .containsOnly((long) first.timestamp());
+    }
+
+    @Test
+    void anOwnerThatDiesAsItSendsASpeakersFirstPacketHasToldItsStandbyTheTimestamp() throws Exception {
+        Show show = new Show(1);
+        AtomicBoolean isDead = new AtomicBoolean();
+        show.cluster.world().setNetwork((from, to, datagram, arriveAfterNs) -> {
+            boolean isAudio = from.equals(Show.portOf(show.owner));
+            if (!isDead.get() || !(isAudio || from.equals(show.owner.addressOf(Role.VOICE)))) {
+                arriveAfterNs.accept(delayNs(show, from, to));
+                isDead.compareAndSet(false, isAudio && beginsTalkSpurt(datagram));
+            }
+        });
+        show.run(200);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "ben"));
+        show.run(1500);
+
+        List<Packet> bens = acceptedOfBen(show);
+        assertThat(bens)
+                .filteredOn(each -> each.captureNs() == bens.getFirst().captureNs())
+                .extracting(Packet::from)
+                .containsExactly(Show.portOf(show.owner), Show.portOf(show.standby));
+        assertOnOneClock(bens);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOwnerThatWakesKeepsToTheClockOnWhichItsStandbyBeganASpeaker(boolean missesMessages) throws Exception {
+        Show show = new Show(1);
+        AtomicBoolean isDeaf = new AtomicBoolean();
+        show.cluster.world().setNetwork((from, to, _, arriveAfterNs) -> {
+            boolean isFromStandby = from.equals(show.standby.addressOf(Role.VOICE));
+            if (!(isDeaf.get() && isFromStandby && to.equals(show.owner.addressOf(Role.VOICE)))) {
+                arriveAfterNs.accept(delayNs(show, from, to));
+            }
+        });
+        show.run(200);
+        isDeaf.set(missesMessages);
+        show.edges.pause(show.owner, 1200 * Timing.MS);
+        show.cluster.world().after(1200 * Timing.MS, () -> isDeaf.set(false));
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "ben"));
+        show.run(2500);
+
+        List<Packet> bens = acceptedOfBen(show);
+        assertThat(bens.getFirst().from()).isEqualTo(Show.portOf(show.standby));
+        assertThat(bens.getLast().from()).isEqualTo(Show.portOf(show.owner));
+        assertOnOneClock(bens);
+    }
+
+    /** Marks are slow, so the two servers' own estimates of when a speaker began differ. */
+    private static long delayNs(Show show, Address from, Address to) {
+        boolean isMark = from.equals(show.owner.addressOf(Role.VOICE)) && to.equals(show.standby.addressOf(Role.VOICE));
+        return isMark ? 10 * Timing.MS : Timing.MS / 10;
+    }
+
+    private static boolean beginsTalkSpurt(byte[] datagram) {
+        return datagram[0] < 0 && datagram[1] < 0 && !RtpHeader.isRtcp(new Reader(datagram));
+    }
+
+    private static List<Packet> acceptedOfBen(Show show) {
+        return show.packets.stream()
+                .filter(each -> each.accepted() && each.speakers().equals("b"))
+                .toList();
+    }
+
+    private static void assertOnOneClock(List<Packet> packets) {
+        Packet first = packets.getFirst();
+        assertThat(packets.stream()
+                        .map(each -> each.timestamp() - (each.captureNs() - first.captureNs()) * 48 / Timing.MS)
+                        .distinct())
+                .as("the timestamp of the speaker's first frame, by each packet")
+                .containsExactly((long) first.timestamp());
     }
 
     private static List<Address> voices(Show show) {
