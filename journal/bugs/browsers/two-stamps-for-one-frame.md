@@ -14,12 +14,27 @@ A server that had missed over 100 frames took the running take for a new one too
 **Fix.** When a cohort gets its first player, its timeline moves to the newest frame that the server has. The mark that goes with the keys names that frame.
 A take stays the same across any number of missed frames, if the speaker's clock has advanced enough to hold them.
 
-**Still open.** A take that begins after the last mark that reached the standby. These options were argued, and not built:
+**Test.** `WhepFailoverTest.aStandbyThatGotTheKeysLateStampsEachFrameAsTheOwnerDid`, in which the timestamps were 30 ms apart. `TimelineTest` has the long outage.
+
+## A take that begins after the last mark
+
+A mark leaves after its packet, and not at all while the sending thread is stalled. So one crash or pause could leave the standby to place a take that the player had already begun.
+
+**Fix.** Whichever server begins a take tells the other its place first, in a message of its own. It waits for no answer, only for the end of its loop's turn, when its datagrams leave.
+That costs one datagram for each cohort and take. A server that has placed a take too goes over to the other's clock when it takes the players back.
 
 | Option | Why not |
 |---|---|
-| Date a mark by the link's clock, not by its arrival | The two estimates come closer, but can still round to different timestamps |
-| Hold a take's first packet until the standby has its mark | It delays every hand-off, and a standby that is slow or dead must not hold up the audio |
-| Have each frame carry a time that all servers read alike | It would be exact, but changes the frames of every hop |
+| A pure function of the frame: its place in the take, plus an offset made from its grant | A frame has no time that two servers read alike, so the timestamp would leap at each hand-off. Players are promised one that follows real time |
+| Have brokers or bridges put a time in each frame | The two lanes would put in different times, and each server takes whichever copy comes first |
+| Have the speaker put it in | Exact, but apps that are released and RTP twins cannot |
+| Date a mark better, or round the estimates more coarsely | Two estimates can still lie on either side of a step, and a coarser step makes the error larger |
+| Hold a take's first packet until the standby has answered | It delays every hand-off, and a standby that is slow or dead must not hold up the audio |
+| Send the mark itself early | A mark stops a standby that plays, and covers frames that may never be sent |
+| A standby skips the frames of a take that it was not told of | Nearly always the owner is dead and has not sent them, so this would cut off first words to prevent a rarer repeat |
 
-**Test.** `WhepFailoverTest.aStandbyThatGotTheKeysLateStampsEachFrameAsTheOwnerDid`, in which the timestamps were 30 ms apart. `TimelineTest` has the long outage, and the open case as a known issue.
+These were argued, and not built.
+
+**Still open.** The message can be lost or late while the packet gets through, and both servers can begin a take at the same moment of a takeover. The frames that both send then have two timestamps.
+
+**Test.** `WhepFailoverTest.anOwnerThatDiesAsItSends…`, in which the timestamps were 10 ms apart, and `anOwnerThatWakesKeepsTo…`, 2.5 ms. `TimelineTest` has the open case as a known issue.
