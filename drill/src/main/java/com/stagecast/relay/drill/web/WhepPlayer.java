@@ -56,7 +56,7 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     private long highest = -1;
     private boolean answered;
 
-    /** Gets each authentic packet. {@code accepted} is false for one that a browser's replay window shuts out. */
+    /** Gets each authentic packet that is more than padding. {@code accepted} is false for one that a browser's replay window shuts out. */
     public interface Packets {
         void onPacket(Address from, long index, RtpHeader header, byte[] payload, boolean accepted);
     }
@@ -202,7 +202,10 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
                 taken.set(slot(index));
                 reception.onPacket(header, index, env.nowNs());
             }
-            packets.onPacket(from, index, header, payload, accepted);
+            byte[] audio = header.withoutPadding(payload);
+            if (audio.length > 0 || !header.padded()) {
+                packets.onPacket(from, index, header, audio, accepted);
+            }
             highest = Math.max(highest, index);
         }
     }

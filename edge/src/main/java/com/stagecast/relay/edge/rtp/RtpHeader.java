@@ -52,7 +52,9 @@ public record RtpHeader(boolean padded, boolean marker, int payloadType, int seq
     }
 
     public void write(Writer out) {
-        out.u8(VERSION).u8(payloadType | (marker ? MARKER : 0)).u16(sequence);
+        out.u8(VERSION | (padded ? PADDING : 0))
+                .u8(payloadType | (marker ? MARKER : 0))
+                .u16(sequence);
         u32(u32(out, timestamp), ssrc);
     }
 

@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -53,6 +54,7 @@ final class Cohort extends Wave implements Tempo {
 
     private Sent sent = Sent.NOTHING;
     private int leastPacking = 1;
+    private long passedAtLastLook;
     private boolean awaitsTransmitter;
 
     /** How far a server has got, and how it packs. */
@@ -253,6 +255,22 @@ final class Cohort extends Wave implements Tempo {
         marked = timeline;
         onBack(env.nowNs());
         onSent.run();
+    }
+
+    /**
+     * Sends an empty packet if the index has leapt, and no audio has shown that since the last call. A player works out an
+     * index from 16 bits and the last that it saw, so it could not follow the sum of many leaps in one silence.
+     */
+    void showLeapIfSilent() {
+        if (!awaitsTransmitter && numbering.passed() == passedAtLastLook && numbering.passed() > numbering.used()) {
+            long index = numbering.take(1);
+            int timestamp = timeline.timestampAt(env.nowNs() - Timing.MAX_AGE_NS); // before any frame to come
+            List<Sealer> all = List.copyOf(players);
+            transmitter
+                    .courier()
+                    .tell(() -> all.forEach(each -> each.pad(transmitter.port(), scratch, index, timestamp)));
+        }
+        passedAtLastLook = numbering.passed();
     }
 
     /** The other server has placed a take. That holds here too, unless this one has begun the take already. */

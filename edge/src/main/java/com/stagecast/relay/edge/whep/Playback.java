@@ -162,6 +162,7 @@ public final class Playback {
 
     private void tend(OwnedCohort cohort) {
         if (!cohort.players.isEmpty()) {
+            cohort.stream.showLeapIfSilent();
             cohort.tend();
             timers.after(TEND_INTERVAL_NS, () -> tend(cohort));
         }

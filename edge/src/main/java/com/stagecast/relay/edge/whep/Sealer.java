@@ -4,6 +4,7 @@ import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * second time with the next: inside it if the player takes redundant audio, and otherwise as a copy, which SRTP drops if the first arrived.
  */
 final class Sealer {
+    /** Its last byte counts its length. */
+    private static final byte[] PADDING = {0, 0, 0, 4};
+
     private final Format format;
     private final Srtp srtp;
     private @Nullable Way path;
@@ -81,6 +85,16 @@ final class Sealer {
                 && format.redType().isEmpty();
         copyOfLast = copies ? new Writer().raw(out.array(), 0, out.length()) : null;
         last = repairs ? packet : null;
+    }
+
+    /** Sends a packet that holds no audio. */
+    void pad(Env port, Writer scratch, long cohortsIndex, int timestamp) {
+        if (!closed && path != null) {
+            long index = cohortsIndex - format.base();
+            new RtpHeader(true, false, format.payloadType(), (int) index, timestamp, Track.SSRC).write(scratch.clear());
+            srtp.seal(scratch, PADDING, index);
+            port.sendCopies(path.carrying(scratch));
+        }
     }
 
     private byte @Nullable [] withEarlier(Packet earlier, Packet packet) {

@@ -71,9 +71,8 @@ class WhepReturnTest {
         assertThat(show.gapMs()).as("the gap with both of its servers gone").isLessThan(500);
     }
 
-    /** They add up to a step in the index of over 32,767, which SRTP takes for one backwards. */
+    /** They add up to a step in the index of over 32,767, which SRTP would take for one backwards. */
     @Test
-    @KnownIssue("packets that it could open")
     void canFollowTwelveTakeoversInOneSilence() throws Exception {
         Show show = new Show(1);
         show.run(110_000); // the step depends on where it starts
@@ -92,6 +91,7 @@ class WhepReturnTest {
         show.run(1000);
 
         assertThat(show.packets.size() - heard).as("packets that it could open").isPositive();
+        show.assertSafe();
     }
 
     @Test
