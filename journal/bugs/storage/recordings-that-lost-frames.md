@@ -28,6 +28,7 @@ With that change, `bench recording --rooms 1000 --seconds 40` of f603c34a ran to
 
 A third run on 9 cores, which also had to make the start cache, was stopped by a limit of 95 s before it had a result. The others took 81 to 93 s. No socket overflowed in any of the six.
 The older build was not run alone, so this does not say whether the priority or the idle machine made the difference.
+One run of 9c09be4e, on 8 cores of a machine whose other cores were busy, also lacked no frame. It used 0.40 cores, and the files took 23 s.
 
 ## Shed last words
 
