@@ -182,6 +182,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Servers that join and leave together](measurements/fleet.md)
 - [How far a voice server's core is from the roofline](measurements/how-far-the-roofline-is.md)
 - [What recording and the timers of empty rooms cost](measurements/recording-and-empty-rooms.md)
+- [The released players, and first audio on each kind of network](measurements/released-players.md)
 
 ## Bugs
 

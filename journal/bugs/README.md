@@ -51,6 +51,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A neighbour without a feed kept browsers out of a healthy server](browsers/unfed-neighbour-locks-browsers-out.md)
 - [A WebRTC listener was left without a standby, sometimes unawares](browsers/webrtc-without-standby.md)
 - [After a takeover, a WHEP session could not be deleted](browsers/whep-delete-after-takeover.md)
+- [A drain cost a WebSocket listener frames](browsers/frames-lost-in-a-move.md)
 
 ## The floor and fencing
 
