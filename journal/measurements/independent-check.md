@@ -3,8 +3,9 @@
 A model that wrote none of the relay listed the promises, recorded what clients sent and got while real processes failed, and judged the record.
 It worked from the manual and the clients' interfaces. Its scripts are not in the project. They grew from an earlier checker of 0.3.0, whose rules were kept.
 
-It found three faults, and a blemish in a recording's index. A WHEP player fell silent after two drains, and a recorded stage grew too long; both are fixed. A WHEP player can get a frame twice under different timestamps, which is fixed in part.
-Listeners on the Java SDK, the C library and WebSocket broke no promise of order, age, fencing or gaps in any of the seeded runs. All three seeds passed on 7f5a54e1.
+It found four faults, and a blemish in a recording's index. A WHEP player fell silent after two drains, a recorded stage grew too long, and a WebSocket listener lost frames in a drain; all three are fixed. A WHEP player can get a frame twice under different timestamps, which is fixed in part.
+Listeners on the Java SDK, the C library and WebSocket broke no promise of order, age, fencing or gaps in any seeded run whose record was read. One run failed with a violation that nobody read, and that is still unexplained.
+[The last three seeds](#the-last-runs) all passed on 0f317558. They had no stage, joined servers or restored apps, for which the last record that was read is of 7f5a54e1.
 
 ## The promises, and how each was judged
 
@@ -95,6 +96,37 @@ Three rules were eased once the seeded runs had begun:
 - From round 5 the rule for WHEP follows the new manual. A repeat passes if it is within 400 ms and has the same timestamp, or comes in a speaker's first second. Repeats must stay under 1% of frames.
 - From round 2 a turn may have an empty name if both recorders were down.
 - From round 6 a file may have unwatched time if both recorders were killed within 2 s of its stop.
+
+## The last runs
+
+The scripts, and the records of the runs on 9bc6d844, were lost in a restart. Another model that wrote none of the relay built the check again from the checker of 0.3.0, on eleven cores.
+It has the same four kinds of listener, about 70 who stay, and four recorded rooms. Its rules are those above as they were last eased, without the stage, joined servers and resumption.
+A file may have unwatched time from 2 s before both recorders are killed until 3 s after they are ready again. No rule changed once the seeded runs had begun. The judge caught all of 39 planted violations, in each of three records.
+
+Seeds 91101 and 91102 have 20 faults each: all of 90102's kinds, two drains of a cell, and some others. Seed 91103 has 18, of which five drain a cell.
+
+| Build | Seed | Frames | Verdict | Violations |
+|---|---|---|---|---|
+| 9bc6d844, on a loaded machine | 90101 | | Passed | |
+| | 90102 | | Failed | One that nobody read |
+| | 90103 | | Failed | A WebSocket listener lost one frame in a cell's drain |
+| f603c34a | 1, a trial | 182,648 | Failed | A draft rule forbade overlapping turns in an index, though a pause of under a second is part of a turn |
+| | 91101, 91102 | | Not judged | The rig broke off, since it asked the registry for a target after pausing it |
+| | 91103 | 915,164 | Failed | A WebSocket listener lost one frame in a cell's drain |
+| | 91101 | 820,884 | Passed | |
+| | 91102 | 758,621 | Passed | |
+| | 2, with 29 faults of 90102's kinds | 1,239,964 | Void | None. The cores were up to 93% busy |
+| | 3, drains with four frames in a datagram | 429,618 | Failed | A WebSocket listener lost three frames when its server got SIGTERM |
+| 0f317558 | 91101 | 787,562 | Passed | |
+| | 91102 | 760,888 | Passed | |
+| | 91103 | 871,753 | Passed | |
+| | 3, as above | 399,512 | Passed | |
+
+The three seeds on 0f317558 had 58 faults, 2,137 acknowledged writes, 594 changes of speaker and 111 recordings. Outside the exempt faults the worst wait was 73 ms, or 101 ms across a hand-off. The oldest frame was 379 ms old.
+
+- **The lost frames.** The browser client closed its old socket at the new server's first status, while frames were still on their way. That is [fixed](../bugs/browsers/frames-lost-in-a-move.md). It showed in only 2 of 20 drains and SIGTERMs, so the 18 clean ones since say less than the fix's own tests.
+- **The unread violation** did not come again. One guess is the recordings around the death of both recorders, the only place where those faults showed more than the manual admitted.
+  On f603c34a a turn had no name for up to 700 ms; on 0f317558 every turn had one. And `missing_frames` was 2 where 173 heard frames were lacking, because the floor had changed unseen. That file gave the time as unwatched, and the manual now says that more may then be missing.
 
 ## What it did not check
 
