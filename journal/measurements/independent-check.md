@@ -124,7 +124,7 @@ Seeds 91101 and 91102 have 20 faults each: all of 90102's kinds, two drains of a
 
 The three seeds on 0f317558 had 58 faults, 2,137 acknowledged writes, 594 changes of speaker and 111 recordings. Outside the exempt faults the worst wait was 73 ms, or 101 ms across a hand-off. The oldest frame was 379 ms old.
 
-- **The lost frames.** The browser client closed its old socket at the new server's first status, while frames were still on their way. That is [fixed](../bugs/browsers/frames-lost-in-a-move.md). It showed in only 2 of 20 drains and SIGTERMs, so the 18 clean ones since say less than the fix's own tests.
+- **The lost frames.** The browser client closed its old socket at the new server's first status, while frames were still on their way. That is [fixed](../bugs/browsers/frames-lost-in-a-move.md). It showed in only 2 of 18 drains and SIGTERMs, so the 18 clean ones since say less than the fix's own tests.
 - **The unread violation** did not come again. One guess is the recordings around the death of both recorders, the only place where those faults showed more than the manual admitted.
   On f603c34a a turn had no name for up to 700 ms; on 0f317558 every turn had one. And `missing_frames` was 2 where 173 heard frames were lacking, because the floor had changed unseen. That file gave the time as unwatched, and the manual now says that more may then be missing.
 
