@@ -154,11 +154,14 @@ final class Taping {
         return bytes.toByteArray();
     }
 
-    /** What the store holds, apart from the markers of finished recordings. */
+    /** What the store holds, apart from the finished recording's marker, of which there must be exactly one. */
     List<String> keysButForMarkers() {
-        return storage.objects().keySet().stream()
-                .filter(key -> !key.startsWith(".finished/"))
-                .toList();
+        List<String> keys = new ArrayList<>(storage.objects().keySet());
+        List<String> markers =
+                keys.stream().filter(key -> key.startsWith(".finished/")).toList();
+        assertThat(markers).hasSize(1);
+        keys.removeAll(markers);
+        return keys;
     }
 
     RecordingInfo newest() {
