@@ -36,6 +36,14 @@ preempted at the hand-over. Browsers stop at 400 ms, so their frames are dated 2
 Our guess that the last 0.2% was the listener's loose first reading of the clock was wrong. Those were the first frames of a server
 that had subscribed in mid-speech, begun on the longer lane, and held the shorter one back.
 
+## A bound of 50 ms
+
+A whole cell's clocks may be ahead on a route that takes 220 ms one way and none the other, which hides that. In `ClockFaultsTest`, a lead of 50 ms then has a frame played late. The test stops at the first, which was 400.3 ms old.
+A lead of 5 s is noticed, and nothing is late.
+
+With `WALL_SKEW_NS` at 50 ms, the first case passes too. But clients then stop at 350 ms, so in two other cases of a wrong clock a far phone played 128 and 129 frames of 250.
+One case of `HandoffSilenceTest` also missed its limit by 5 ms. So the bound stays at 20 ms.
+
 ## The speaker's hop
 
 | Option | Why not |

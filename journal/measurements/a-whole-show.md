@@ -7,6 +7,8 @@ All runs were on a virtual machine with 32 cores of an AMD EPYC. All but the sma
 At 4e82f001 it passed three runs of three, with 400 listeners and 20 joined servers. The worst gaps were 171, 182 and 184 ms, and no frame was lost.
 Each recording was whole, and 16 to 33 ms longer than the time from its start to its stop.
 
+At 1cec6a3f it ran once, on 21 cores beside other work, and passed. The worst gap was 165 ms, no frame was lost, and the recording had all 2,920 packets that were heard.
+
 ## Its small form, `./stagecast test rehearsal`
 
 It has one cell, 100 listeners and three joined servers. These runs had four cores, while other work kept the machine's load between 90 and 280. None failed or was void, and each took about 110 s.
