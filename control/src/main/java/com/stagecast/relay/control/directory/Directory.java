@@ -90,7 +90,7 @@ public final class Directory implements ReplicatedState {
     @Override
     public byte[] apply(byte[] entry) {
         Reader in = new Reader(entry);
-        if (isOldFormat(in)) {
+        if (isOldFormat(in.u8())) {
             OldRecords.applyEntry(in, inherited);
         } else {
             while (in.remaining() > 0) {
@@ -112,14 +112,13 @@ public final class Directory implements ReplicatedState {
 
     @Override
     public void restore(InputStream stream) throws IOException {
-        Reader in = new Reader(stream.readAllBytes());
         try {
-            if (isOldFormat(in)) {
-                List<Seat.At> seats = OldRecords.readSnapshot(in);
+            if (isOldFormat(stream.read())) {
+                List<Seat.At> seats = OldRecords.readSnapshot(new Reader(stream.readAllBytes()));
                 tables.restoreFrom(_ -> {});
                 inherited.replaceAll(seats);
             } else {
-                tables.restore(in);
+                tables.restore(stream);
             }
         } catch (MalformedException e) {
             throw new IOException("cannot read the directory's snapshot: " + e.getMessage(), e);
@@ -127,8 +126,7 @@ public final class Directory implements ReplicatedState {
         era = 0;
     }
 
-    private static boolean isOldFormat(Reader in) {
-        int format = in.u8();
+    private static boolean isOldFormat(int format) {
         if (format != FORMAT && format != OldRecords.FORMAT) {
             throw new MalformedException("it has format " + format + ", which this build does not know");
         }

@@ -136,6 +136,41 @@ class DirectoryTest {
                 .withMessageContaining("format 4");
     }
 
+    @Test
+    void anySnapshotOverAnyStateBehavesAndSavesAsOnANewMember() throws IOException {
+        for (int seed = 0; seed < 100; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Directory author = new Directory();
+            Directory used = new Directory();
+            Directory fresh = new Directory();
+            used.apply(FORMAT_1_ENTRY);
+            applyAtRandom(random, List.of(author));
+            applyAtRandom(random, List.of(used));
+
+            used.restore(new ByteArrayInputStream(snapshot(author)));
+            fresh.restore(new ByteArrayInputStream(snapshot(author)));
+            applyAtRandom(random, List.of(author, used, fresh));
+
+            assertThat(snapshot(used)).as("seed " + seed).isEqualTo(snapshot(fresh));
+            assertThat(used.weight()).isEqualTo(author.weight());
+            assertThat(used.seats())
+                    .containsExactlyInAnyOrderElementsOf(author.seats())
+                    .allMatch(seat -> used.generation(seat) == author.generation(seat));
+        }
+    }
+
+    private static void applyAtRandom(SplittableRandom random, List<Directory> members) {
+        for (int left = random.nextInt(80); left > 0; left--) {
+            Seat seat = new Seat(1 + random.nextInt(3), "fan-" + random.nextInt(8));
+            Command command = switch (random.nextInt(12)) {
+                case 0 -> new Command.EndRooms(List.of(seat.room()));
+                case 1, 2, 3 -> new Command.Forget(List.of(seat));
+                default -> new Command.Assign(List.of(seat.at(1 + random.nextInt(400))));
+            };
+            members.forEach(member -> apply(member, command));
+        }
+    }
+
     private void assign(Seat.At... seats) {
         apply(directory, new Command.Assign(List.of(seats)));
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.stagecast.relay.control.counts.CountLog;
+import com.stagecast.relay.control.counts.CountMessage;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
@@ -367,6 +369,35 @@ class RecoveryTest {
         reportUntilNoFenceIsLeft();
 
         assertThat(state.fences().all().size()).isZero();
+    }
+
+    /** The recovered records are an older snapshot and the entries after it, so the room is missing for a moment. */
+    @Test
+    void stillCountsARoomsListenersAfterARecoveryHasReplayedItsCreation() throws IOException {
+        apply(new Write.RemoveCell("west"));
+        byte[] older = snapshot();
+        Write<?> creation = new Write.CreateRoom("final").withLimits(8, 0);
+        apply(creation);
+        long room = state.catalog().room("final").id();
+        CountLog counts = new CountLog(1);
+        counts.set(room, 10, true);
+        east.on(
+                Topic.COUNTS,
+                (link, in) -> counts.answer(
+                        link,
+                        (CountMessage.Ask) CountMessage.read(in),
+                        List.of(),
+                        directory.env().nowNs()));
+        world.runFor(3 * SECOND);
+
+        state.restore(new ByteArrayInputStream(older));
+        apply(creation);
+        counts.set(room, 9, true);
+        world.runFor(3 * SECOND);
+        write(new Write.EndRoom("final"));
+
+        assertThat(state.events().after("final", 0, 10).events().getLast().totals())
+                .matches(totals -> totals.peakListeners() == 10 && totals.listenerSeconds() > 40);
     }
 
     private byte[] snapshot() throws IOException {

@@ -4,19 +4,32 @@ import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Stores a state as {@link Table}s. Each row is its table's tag (varint) and then its bytes, behind their count. */
 public final class TaggedSnapshot {
+    private static final int MAX_HEAD_BYTES = 10;
+
     private final Map<Integer, Table<?>> tables = new LinkedHashMap<>();
+    private final Set<Integer> restoredLast = new TreeSet<>();
 
     /** Takes the rows of a stored state. */
     public interface Rows {
         void add(int tag, byte[] row);
+    }
+
+    /** Gives the rows of a stored state. */
+    public interface Source {
+        void give(Rows rows) throws IOException;
     }
 
     /** Tables are restored in the order in which they were added. A tag that a release has stored keeps its meaning for good. */
@@ -25,6 +38,12 @@ public final class TaggedSnapshot {
             throw new IllegalArgumentException("two tables have the tag " + tag);
         }
         return this;
+    }
+
+    /** For a table that needs some which are stored after it. */
+    public TaggedSnapshot withRestoredLast(int tag, Table<?> table) {
+        restoredLast.add(tag);
+        return with(tag, table);
     }
 
     /** Copies the tables now. The rows are encoded one at a time, as the result is written. */
@@ -48,20 +67,36 @@ public final class TaggedSnapshot {
         };
     }
 
-    /** Replaces every table by the rows that remain in the reader. */
-    public void restore(Reader in) {
+    /** Replaces every table by the rows that remain in the stream. They may be a large part of the heap, so it reads one at a time. */
+    public void restore(InputStream stream) throws IOException {
+        InputStream in = new BufferedInputStream(stream);
         restoreFrom(rows -> {
-            while (in.remaining() > 0) {
-                rows.add(in.count(), in.bytes());
+            for (Reader head = peek(in); head.remaining() > 0; head = peek(in)) {
+                int tag = head.count();
+                int length = head.count();
+                in.skipNBytes(head.position());
+                byte[] row = in.readNBytes(length);
+                if (row.length < length) {
+                    throw new MalformedException("it is cut short");
+                }
+                rows.add(tag, row);
             }
         });
     }
 
+    private static Reader peek(InputStream in) throws IOException {
+        in.mark(MAX_HEAD_BYTES);
+        Reader head = new Reader(in.readNBytes(MAX_HEAD_BYTES));
+        in.reset();
+        return head;
+    }
+
     /** Replaces every table by the rows that a migration gives. Nothing is replaced unless all of them can be read. */
-    public void restoreFrom(Consumer<Rows> source) {
-        Map<Integer, Loading<?>> loading = new LinkedHashMap<>();
+    public void restoreFrom(Source source) throws IOException {
+        SequencedMap<Integer, Loading<?>> loading = new LinkedHashMap<>();
         tables.forEach((tag, table) -> loading.put(tag, new Loading<>(table)));
-        source.accept((tag, row) -> {
+        restoredLast.forEach(tag -> loading.putLast(tag, loading.get(tag)));
+        source.give((tag, row) -> {
             Loading<?> table = loading.get(tag);
             if (table == null) {
                 throw new MalformedException("it has a table " + tag + ", which only a later release can read");

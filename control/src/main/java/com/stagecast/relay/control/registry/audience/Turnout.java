@@ -68,7 +68,8 @@ public final class Turnout {
         mesh.feed().watch(change -> {
             cellsChanged |= change.touchesNodes();
             if (change.entry() == null) {
-                byRoom.keySet().removeIf((long room) -> catalog.room(room) == null);
+                // A room that is newer than the snapshot may come back with the entries after it.
+                byRoom.keySet().removeIf((long room) -> catalog.hasEnded(room));
             } else if (change.entry() instanceof Entry.Removal && change.before() != null) {
                 byRoom.remove(change.before().id());
             }
@@ -102,7 +103,8 @@ public final class Turnout {
         if (cellsChanged) {
             cellsChanged = false;
             catalog.cells()
-                    .forEach(cell -> byCell.computeIfAbsent(cell.name(), _ -> new CountCopy(catalog, now, this::add)));
+                    .forEach(cell -> byCell.computeIfAbsent(
+                            cell.name(), _ -> new CountCopy(catalog, now, (room, _) -> recount(room))));
             askAtNs = 0;
         }
         if (now >= askAtNs) {
@@ -114,7 +116,7 @@ public final class Turnout {
         if (now >= meterAtNs) {
             meterAtNs = now + METER_EVERY_NS;
             for (int left = Math.min(METERED_AT_ONCE, attended.size()); left > 0; left--) {
-                meter(attended.firstLongKey(), attended.removeFirst(), 0);
+                meter(attended.firstLongKey(), attended.removeFirst());
             }
         }
         return Math.min(askAtNs, capped.onTick(now));
@@ -122,7 +124,7 @@ public final class Turnout {
 
     public RoomTotals totalsOf(Room room, boolean timedOut) {
         Sum sum = byRoom.getOrDefault(room.id(), new Sum());
-        meter(room.id(), sum, 0);
+        meter(room.id(), sum);
         return new RoomTotals(
                 sum.peak,
                 Math.round(sum.seconds),
@@ -171,28 +173,29 @@ public final class Turnout {
                 .toList();
     }
 
-    private void add(long id, int change) {
+    private void recount(long id) {
         Room room = catalog.room(id);
         if (room == null) {
             capped.set(id, 0, false);
             return;
         }
         Sum sum = byRoom.computeIfAbsent(id, _ -> new Sum());
-        meter(id, sum, change);
+        meter(id, sum);
         if (room.options().maxListeners() != 0) {
             capped.set(id, Math.clamp(sum.listeners, 0, Integer.MAX_VALUE), true);
         }
         onChange.accept(id);
     }
 
-    /** Adds the time since the last call, and then changes the count. */
-    private void meter(long id, Sum sum, int change) {
+    /** Adds the time since the last call, and then adds up the cells' counts afresh. */
+    private void meter(long id, Sum sum) {
         Room room = catalog.room(id);
         double seconds = (double) sum.listeners * (env.nowNs() - sum.meteredNs) / Timing.SECOND;
         sum.seconds += seconds;
         sum.bytes += room == null ? 0 : seconds * rolls.speakers.sentKbitPerS(room) * 1000 / Byte.SIZE;
         sum.meteredNs = env.nowNs();
-        sum.listeners = Math.max(0, sum.listeners + change);
+        sum.listeners =
+                byCell.values().stream().mapToLong(copy -> copy.listeners(id)).sum();
         sum.peak = Math.max(sum.peak, sum.listeners);
         if (room != null && sum.listeners > 0) {
             attended.putAndMoveToLast(id, sum);

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
@@ -24,15 +25,32 @@ final class RecentWrites {
 
     final SpentKeys spent = new SpentKeys();
 
-    private final Map<UUID, Done> byId = new HashMap<>();
+    private Answers answers = new Answers();
 
-    /** An array, which a snapshot copies without visiting each result. */
-    private final Queue<Done> oldestFirst = new ArrayDeque<>();
+    /** A snapshot replaces it as a whole. */
+    private static final class Answers {
+        final Map<UUID, Done> byId = new HashMap<>();
 
-    private long bytes;
+        /** An array, which a snapshot copies without visiting each result. */
+        final Queue<Done> oldestFirst = new ArrayDeque<>();
+
+        long bytes;
+
+        void add(Done done, Consumer<UUID> onEvicted) {
+            byId.put(done.id, done);
+            oldestFirst.add(done);
+            bytes += done.result.length;
+            while (byId.size() > KEPT || bytes > KEPT_BYTES) {
+                Done oldest = oldestFirst.remove();
+                byId.remove(oldest.id);
+                bytes -= oldest.result.length;
+                onEvicted.accept(oldest.id);
+            }
+        }
+    }
 
     /** The result is kept as it is written, since a room as an object would take several times as much. */
-    private static final class Done {
+    static final class Done {
         final UUID id;
         final long checksum;
         final byte[] result;
@@ -47,12 +65,12 @@ final class RecentWrites {
     }
 
     boolean has(UUID requestId) {
-        return byId.containsKey(requestId);
+        return answers.byId.containsKey(requestId);
     }
 
     Result once(Command.Call call, Supplier<Result> apply) {
         long checksum = checksumOf(call.write());
-        Done done = byId.get(call.requestId());
+        Done done = answers.byId.get(call.requestId());
         if (done != null) {
             Result first = Result.read(new Reader(done.result));
             return done.checksum == checksum || forcesInVain(call.write(), done.checksum, first)
@@ -60,13 +78,7 @@ final class RecentWrites {
                     : new Result.Refused(Problem.REQUEST_ID_REUSED, "this request id was used for a different request");
         }
         Result result = apply.get();
-        add(new Done(call.requestId(), checksum, result));
-        while (byId.size() > KEPT || bytes > KEPT_BYTES) {
-            Done oldest = oldestFirst.remove();
-            byId.remove(oldest.id);
-            bytes -= oldest.result.length;
-            spent.add(oldest.id);
-        }
+        answers.add(new Done(call.requestId(), checksum, result), spent::add);
         return result;
     }
 
@@ -85,13 +97,8 @@ final class RecentWrites {
         return checksum.getValue();
     }
 
-    private void add(Done done) {
-        byId.put(done.id, done);
-        oldestFirst.add(done);
-        bytes += done.result.length;
-    }
-
-    Table<?> table() {
+    /** It must be restored after the spent keys and the lost versions. */
+    Table<?> table(LostVersions lost) {
         return new Table<Done>(
                 () -> new ArrayList<>(oldestFirst),
                 (out, done) -> {
@@ -100,9 +107,8 @@ final class RecentWrites {
                 },
                 in -> new Done(new UUID(in.u64(), in.u64()), in.varint(), Result.read(in)),
                 stored -> {
-                    byId.clear();
-                    bytes = 0;
-                    stored.forEach(this::add);
+                    answers = new Answers();
+                    StaleAnswers.without(stored, lost, spent.isEmpty()).forEach(done -> answers.add(done, _ -> {}));
                 });
     }
 }

@@ -69,7 +69,7 @@ final class SnapshotFormat {
                 .with(FENCES, state.fences.table())
                 .with(NOTICE_LEAVERS, state.fences.leaversTable())
                 .with(NOTICE_WAITS, state.fences.waitsTable())
-                .with(RECENT_WRITES, state.recentWrites.table())
+                .withRestoredLast(RECENT_WRITES, state.recentWrites.table(state.recordings.lost))
                 .with(SPENT_KEYS_TICK, state.recentWrites.spent.tickTable())
                 .with(SPENT_KEYS, state.recentWrites.spent.table())
                 .with(LAST_FORGOTTEN_EVENT, state.events.forgottenTable())
@@ -102,12 +102,14 @@ final class SnapshotFormat {
     }
 
     static void restore(RegistryState state, InputStream stream) throws IOException {
-        Reader in = new Reader(stream.readAllBytes());
         try {
-            int format = in.u8();
+            int format = stream.read();
             switch (format) {
-                case FORMAT -> tablesOf(state).restore(in);
-                case OldSnapshot.FORMAT -> tablesOf(state).restoreFrom(rows -> new OldSnapshot(in, rows).convert());
+                case FORMAT -> tablesOf(state).restore(stream);
+                case OldSnapshot.FORMAT -> {
+                    Reader in = new Reader(stream.readAllBytes());
+                    tablesOf(state).restoreFrom(rows -> new OldSnapshot(in, rows).convert());
+                }
                 default -> throw new MalformedException("it has format " + format + ", which this build does not know");
             }
         } catch (MalformedException e) {

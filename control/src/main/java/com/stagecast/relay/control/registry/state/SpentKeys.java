@@ -72,6 +72,10 @@ public final class SpentKeys {
         return young > 0 || size > (long) KEPT_IN_BUCKET * BUCKETS;
     }
 
+    boolean isEmpty() {
+        return size == 0;
+    }
+
     void add(UUID id) {
         add(digest(id));
     }
