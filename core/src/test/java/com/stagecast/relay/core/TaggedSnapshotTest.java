@@ -7,8 +7,10 @@ import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.log.TaggedSnapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,7 @@ class TaggedSnapshotTest {
 
     @Test
     void emptiesATableThatAnEarlierSnapshotLacks() throws IOException {
-        Reader stored = store(earlier);
+        InputStream stored = store(earlier);
         rooms.add("newer");
 
         later.restore(stored);
@@ -33,7 +35,7 @@ class TaggedSnapshotTest {
 
     @Test
     void refusesAnUnknownTableAndChangesNothing() throws IOException {
-        Reader stored = store(later);
+        InputStream stored = store(later);
         rooms.add("newer");
 
         assertThatThrownBy(() -> earlier.restore(stored)).hasMessageContaining("table 2");
@@ -44,9 +46,9 @@ class TaggedSnapshotTest {
         return Table.of(rows, Writer::text, Reader::text);
     }
 
-    private static Reader store(TaggedSnapshot tables) throws IOException {
+    private static InputStream store(TaggedSnapshot tables) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         tables.take().writeTo(out);
-        return new Reader(out.toByteArray());
+        return new ByteArrayInputStream(out.toByteArray());
     }
 }

@@ -100,7 +100,7 @@ final class RecentWrites {
     /** It must be restored after the spent keys and the lost versions. */
     Table<?> table(LostVersions lost) {
         return new Table<Done>(
-                () -> new ArrayList<>(oldestFirst),
+                () -> new ArrayList<>(answers.oldestFirst),
                 (out, done) -> {
                     out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
                     out.varint(done.checksum).raw(done.result);

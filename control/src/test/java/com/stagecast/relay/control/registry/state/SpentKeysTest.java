@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.core.log.TaggedSnapshot;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -30,7 +31,7 @@ class SpentKeysTest {
         age(TICKS_IN_15_MINUTES);
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
         tables.take().writeTo(snapshot);
-        tables.restore(new Reader(snapshot.toByteArray()));
+        tables.restore(new ByteArrayInputStream(snapshot.toByteArray()));
         assertThat(first).allMatch(keys::has);
         assertThat(Stream.generate(this::anyKey).limit(1000)).noneMatch(keys::has);
         assertThat(keys.young()).isEqualTo(5_001_000);
@@ -61,7 +62,7 @@ class SpentKeysTest {
     }
 
     @Test
-    void knowsTheKeysOfASnapshotOfRecords2() {
+    void knowsTheKeysOfASnapshotOfRecords2() throws IOException {
         List<UUID> old = Stream.generate(this::anyKey).limit(100).toList();
         Writer snapshot = new Writer().padTo(12); // the sections before, all empty
         snapshot.varint(1).list(old, (out, id) -> out.u64(id.getMostSignificantBits() ^ id.getLeastSignificantBits()));
