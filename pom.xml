@@ -38,6 +38,8 @@
     <!-- Builds that run side by side each get a folder of their own. -->
     <build.folder>target</build.folder>
     <test.jvm/>
+    <!-- Suites that run side by side on the same classes each keep their own files. -->
+    <test.suite>maven</test.suite>
     <bouncycastle.version>1.87</bouncycastle.version>
     <ratis.version>3.3.0</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
@@ -307,6 +309,8 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm}</argLine>
+          <reportsDirectory>${project.build.directory}/surefire-reports/${test.suite}</reportsDirectory>
+          <tempDir>surefire-${test.suite}</tempDir>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- A test that hangs prints its threads and fails. Watchdog ends one that cannot be interrupted. -->
           <properties>

@@ -61,7 +61,7 @@ public final class Trial {
                 trial.hearThroughFaults(example, example + "-without-" + blocked);
             }
         }
-        if (List.of(args).contains("--timed") && trial.longestSilenceMs + CONCEALED_MS >= LONGEST_GAP_MS) {
+        if (trial.longestSilenceMs + CONCEALED_MS >= LONGEST_GAP_MS) {
             fail("a player was silent for " + trial.longestSilenceMs + " ms");
         }
     }

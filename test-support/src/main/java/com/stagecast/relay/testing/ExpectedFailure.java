@@ -31,6 +31,6 @@ final class ExpectedFailure implements InvocationInterceptor {
             }
             throw failure;
         }
-        throw new AssertionError("this test now passes: remove @KnownIssue, and its row in docs/known-issues.md");
+        throw new AssertionError("this test now passes: remove @KnownIssue, and its line in the known issues");
     }
 }

@@ -31,13 +31,12 @@ public class FaultsTest extends WithSampleApp {
         Cluster.shell("nsenter --net=/proc/1/ns/net release/stagecast up >/dev/null");
     }
 
-    /** A starved core makes gaps too, so only a timed run judges their length. */
     private void hearThrough(String fault, Runnable cause) throws Exception {
         GapWatch watch = new GapWatch(() -> phone.remote.stats().playedNs());
         cause.run();
         phone.awaitSpeech();
         long gapMs = watch.stopAndGetMs();
         System.out.printf("%nAPI %d, %s: the longest gap was %d ms%n", Build.VERSION.SDK_INT, fault, gapMs);
-        assertTrue(fault + " cost " + gapMs + " ms", gapMs < 500 || !Boolean.getBoolean("timed"));
+        assertTrue(fault + " cost " + gapMs + " ms", gapMs < 500);
     }
 }

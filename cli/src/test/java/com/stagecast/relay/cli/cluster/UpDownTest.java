@@ -207,6 +207,7 @@ class UpDownTest {
     /** A node that runs out of memory. */
     static final class Glutton {
         static void main(String[] args) {
+            System.err.println("planted");
             System.out.println(new long[1 << 30].length);
         }
     }

@@ -29,6 +29,7 @@ final class Evidence {
     final SortedMap<String, Long> counters = new TreeMap<>();
     final SortedMap<String, Long> cpuNsByNode = new TreeMap<>();
     final List<String> troubles = new ArrayList<>();
+    final List<String> crashes = new ArrayList<>();
 
     /** The most by which any two hosts' clocks may differ. It is counted against the relay. */
     final long clockErrorNs;
@@ -112,6 +113,7 @@ final class Evidence {
         }
         tally.add(record.tally());
         troubles.addAll(record.troubles());
+        crashes.addAll(record.crashes());
         record.counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
         cpuNsByNode.putAll(record.cpuNsByNode());
         lag = record.lag().value() > lag.value() ? record.lag() : lag;

@@ -44,6 +44,8 @@ final class Limits {
             Map<Key, Double> values,
             Map<Key, List<String>> witnesses) {
         this.evidence = evidence;
+        broken.addAll(evidence.crashes);
+        unsafe = !evidence.crashes.isEmpty();
         evidence.scenario.limits().forEach((key, limit) -> check(key, limit, values, witnesses));
         evidence.incidents.forEach(incident -> checkRejoin(incident, silences.ofIncident(incident.id())));
         evidence.tally.servingNsByEvent.forEach(this::checkServing);
@@ -62,8 +64,8 @@ final class Limits {
     }
 
     /**
-     * A rig that misbehaved can break a limit on time, but cannot make the relay reorder or forget. A load that fell
-     * short voids a pass, and does not excuse a failure.
+     * A rig that misbehaved can break a limit on time, but cannot make the relay reorder, forget or crash. A load
+     * that fell short voids a pass, and does not excuse a failure.
      */
     Verdict verdict() {
         if (unsafe || (spoiled.isEmpty() && !broken.isEmpty())) {

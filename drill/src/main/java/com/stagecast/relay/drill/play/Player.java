@@ -157,6 +157,7 @@ public final class Player {
                 cpuNs,
                 counters,
                 lag,
-                troubles);
+                troubles,
+                stage.rig.crashes());
     }
 }

@@ -24,6 +24,7 @@ import java.util.zip.GZIPOutputStream;
  * @param counters those nodes' counters, summed. They explain results and measure cost, and decide no promise
  * @param lag the furthest that a thread of simulated clients fell behind, in nanoseconds
  * @param troubles why the run may not be what the scenario asked for
+ * @param crashes the nodes that died unasked, and the nodes and clients that hit a bug
  */
 public record HostRecord(
         String play,
@@ -32,7 +33,8 @@ public record HostRecord(
         Map<String, Long> cpuNsByNode,
         Map<String, Long> counters,
         Finding lag,
-        List<String> troubles) {
+        List<String> troubles,
+        List<String> crashes) {
     private static final ObjectMapper JSON = JsonMapper.builder()
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .addModule(Histograms.json())
@@ -45,7 +47,7 @@ public record HostRecord(
 
     public HostRecord withTroubles(List<String> more) {
         List<String> all = Stream.concat(troubles.stream(), more.stream()).toList();
-        return new HostRecord(play, tally, incidents, cpuNsByNode, counters, lag, all);
+        return new HostRecord(play, tally, incidents, cpuNsByNode, counters, lag, all, crashes);
     }
 
     public static HostRecord read(Path file) throws IOException {

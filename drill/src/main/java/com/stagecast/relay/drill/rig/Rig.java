@@ -67,8 +67,11 @@ public interface Rig extends Timer, AutoCloseable {
     /** The longest that any node on this host went on sending audio to a node that a fault had silenced. */
     long staleSendNs();
 
-    /** What went wrong with the rig itself, such as a fault that missed or a node that died unasked. */
+    /** What went wrong with the rig itself, such as a fault that missed. */
     List<String> troubles();
+
+    /** The nodes that died unasked, and the nodes and clients that hit a bug. Each fails the run. */
+    List<String> crashes();
 
     @Override
     void close();

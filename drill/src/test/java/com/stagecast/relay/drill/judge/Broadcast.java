@@ -29,6 +29,7 @@ final class Broadcast {
     final Tally tally = new Tally();
     final List<Incident> incidents = new ArrayList<>();
     final List<String> troubles = new ArrayList<>();
+    final List<String> crashes = new ArrayList<>();
     final int firstSlot;
     final int endSlot;
     Finding lag = Finding.of(0);
@@ -115,7 +116,8 @@ final class Broadcast {
         ears.forEach(ear -> ear.close(END_NS));
         tally.add(Tally.Sum.PLACES, ears.size());
         tally.present.put(0, (long) ears.size());
-        return new HostRecord(HostRecord.playOf(scenario), tally, incidents, Map.of(), Map.of(), lag, troubles);
+        return new HostRecord(
+                HostRecord.playOf(scenario), tally, incidents, Map.of(), Map.of(), lag, troubles, crashes);
     }
 
     Report judge() {

@@ -214,6 +214,16 @@ class SilencesTest {
     }
 
     @Test
+    void failsARunInWhichANodeCrashedThoughItsClientsLagged() {
+        Broadcast run = new Broadcast(1, "");
+        run.lag = new Finding(300e6, SECOND, "a thread");
+        run.crashes.add("broker-1 died unasked");
+        run.playAll(run.seat());
+
+        assertThat(run.judge().verdict()).isEqualTo(Verdict.FAILED);
+    }
+
+    @Test
     void theTimelineGivesTheWorstLagOfAnyThreadInEachPeriod() {
         Broadcast run = new Broadcast(1, "");
         run.playAll(run.seat());

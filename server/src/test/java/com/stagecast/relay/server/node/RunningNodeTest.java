@@ -581,9 +581,9 @@ class RunningNodeTest {
 
         private void stumble() {
             if (doomed) {
-                throw new NoClassDefFoundError("a decoder that the test lacks on purpose");
+                throw new NoClassDefFoundError("planted");
             }
-            throw new IllegalStateException("thrown by the test");
+            throw new IllegalStateException("planted");
         }
     }
 

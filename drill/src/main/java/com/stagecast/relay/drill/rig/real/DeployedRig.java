@@ -213,6 +213,11 @@ public final class DeployedRig implements Rig {
     }
 
     @Override
+    public List<String> crashes() {
+        return shards.stream().flatMap(shard -> shard.crashes().stream()).toList();
+    }
+
+    @Override
     public void close() {
         shards.forEach(SwarmShard::close);
         rooms.endAll();

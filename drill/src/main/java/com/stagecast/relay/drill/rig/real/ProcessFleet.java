@@ -17,6 +17,7 @@ import com.stagecast.relay.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +26,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -281,7 +281,17 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     }
 
     List<String> troubles() {
-        return Stream.concat(deaths.stream(), troubles.stream()).toList();
+        return List.copyOf(troubles);
+    }
+
+    List<String> crashes() {
+        List<String> crashes = new ArrayList<>(deaths);
+        usage().forEach((node, usage) -> usage.counters().forEach((counter, count) -> {
+            if (counter.endsWith("loop_errors_total") && count > 0) {
+                crashes.add("%s hit a bug (%s is %d); see %s".formatted(node, counter, count, cluster.log(node)));
+            }
+        }));
+        return crashes;
     }
 
     /** The nodes that ended without a fault, each with the cause. */

@@ -130,6 +130,13 @@ public abstract class RealRig extends ClusterRig {
     }
 
     @Override
+    public final List<String> crashes() {
+        List<String> all = new ArrayList<>(fleet.crashes());
+        shards.forEach(shard -> all.addAll(shard.crashes()));
+        return all;
+    }
+
+    @Override
     public final void close() {
         closed = true;
         shards.forEach(SwarmShard::close);

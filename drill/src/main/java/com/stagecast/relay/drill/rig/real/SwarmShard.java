@@ -14,7 +14,6 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.node.BoringSsl;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -86,15 +85,14 @@ public final class SwarmShard implements Shard, AutoCloseable {
     }
 
     List<String> troubles() {
-        List<String> troubles = new ArrayList<>();
         long drops = swarm.kernelDrops() - dropsBefore;
-        if (drops > 0) {
-            troubles.add("simulated clients read too slowly, and lost " + drops + " datagrams");
-        }
-        if (swarm.counters().get("loop_errors_total").value() > 0) {
-            troubles.add("a simulated client threw an exception; see the log");
-        }
-        return troubles;
+        return drops > 0 ? List.of("simulated clients read too slowly, and lost " + drops + " datagrams") : List.of();
+    }
+
+    List<String> crashes() {
+        return swarm.counters().get("loop_errors_total").value() > 0
+                ? List.of("a simulated client threw an exception; see the log")
+                : List.of();
     }
 
     @Override

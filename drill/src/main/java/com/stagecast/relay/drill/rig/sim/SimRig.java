@@ -121,6 +121,12 @@ public final class SimRig extends ClusterRig implements Shard {
         return 0;
     }
 
+    /** In the simulation an exception ends the run. */
+    @Override
+    public List<String> crashes() {
+        return List.of();
+    }
+
     @Override
     public void close() {}
 

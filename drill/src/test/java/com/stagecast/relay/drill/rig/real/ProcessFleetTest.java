@@ -35,7 +35,7 @@ class ProcessFleetTest {
             """);
 
     @Test
-    void aNodeAnswersInEachOfItsLivesAndOnlyAnUnaskedDeathIsTrouble(@TempDir Path folder) throws Exception {
+    void aNodeAnswersInEachOfItsLivesAndOnlyAnUnaskedDeathIsACrash(@TempDir Path folder) throws Exception {
         try (ProcessFleet fleet = fleet(folder)) {
             Node broker = startBroker(fleet);
             fleet.kill(broker);
@@ -46,11 +46,11 @@ class ProcessFleetTest {
                     .getOrDefault(broker.name(), Status.UNKNOWN)
                     .counters()
                     .containsKey("broker.links_up"));
-            assertThat(fleet.troubles()).isEmpty();
+            assertThat(fleet.crashes()).isEmpty();
 
             process(folder, broker.name()).destroyForcibly();
-            await(() -> !fleet.troubles().isEmpty());
-            assertThat(fleet.troubles()).singleElement().asString().startsWith(broker.name() + " died unasked");
+            await(() -> !fleet.crashes().isEmpty());
+            assertThat(fleet.crashes()).singleElement().asString().startsWith(broker.name() + " died unasked");
         }
     }
 

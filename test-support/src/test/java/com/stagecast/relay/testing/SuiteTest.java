@@ -1,0 +1,64 @@
+package com.stagecast.relay.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@RealTime
+class SuiteTest {
+    /** Logs to a file, which it deletes once the suite's JVM has opened it. */
+    private static final String NODE =
+            "exec 2>node.log; until ls -l /proc/$PPID/fd | grep -q node.log; do sleep 0.1; done; rm node.log; ";
+
+    private record Outcome(int status, String output) {}
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ERROR Loop - voice hit a bug and carries on",
+                "java.io.IOException: core-1 cannot go on: a thread ended",
+                "Terminating due to java.lang.OutOfMemoryError: Java heap space"
+            })
+    void failsASuiteThatPassedThoughANodeCrashed(String lastWords) throws Exception {
+        Outcome outcome = run(NODE + "echo '" + lastWords + "' >&2");
+
+        assertThat(outcome.status).isOne();
+        assertThat(outcome.output).contains("CRASH in ", "node.log", lastWords);
+    }
+
+    @Test
+    void findsABugOfANodeThatRanInsideATest() throws Exception {
+        assertThat(run("echo 'voice hit a bug and carries on' >&2").status).isOne();
+    }
+
+    @Test
+    void keepsTheStatusOfASuiteWhoseOnlyBugWasPlanted() throws Exception {
+        Outcome outcome = run(NODE + "printf 'voice cannot go on\\nError: every tick fails\\n\\tat Loop\\n"
+                + "Caused by: planted\\n' >&2; echo done; exit 3");
+
+        assertThat(outcome).isEqualTo(new Outcome(3, "done\n"));
+    }
+
+    private Outcome run(String script) throws Exception {
+        Process jvm = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--class-path=" + System.getProperty("java.class.path"),
+                        Suite.class.getName(),
+                        "sh",
+                        "-c",
+                        script)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(jvm.getInputStream().readAllBytes(), UTF_8);
+        return new Outcome(jvm.waitFor(), output);
+    }
+}
