@@ -141,6 +141,7 @@ paths:
               properties:
                 voices: { type: array, minItems: 1, maxItems: 4, items: { $ref: "#/components/schemas/StageVoice" } }
                 expected_grant: { $ref: "#/components/schemas/ExpectedGrant" }
+                expected_revision: { $ref: "#/components/schemas/ExpectedRevision" }
       responses:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -371,6 +372,13 @@ paths:
       summary: Start to record a room
       description: It changes nothing if the room is being recorded. It is refused with `conflict` unless the cluster has recorders on two machines.
       parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                expected_revision: { $ref: "#/components/schemas/ExpectedRevision" }
       responses:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -378,7 +386,9 @@ paths:
       operationId: StopRecording
       summary: Stop a room's recording
       description: The event `recording_finished` follows once the file is in the store. The end of a room stops its recording too.
-      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      parameters:
+        - $ref: "#/components/parameters/RequestId"
+        - { name: expected_revision, in: query, schema: { $ref: "#/components/schemas/ExpectedRevision" } }
       responses:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -715,7 +725,7 @@ components:
               error:
                 type: string
                 enum: [invalid, unauthenticated, forbidden, not_found, already_exists, grant_changed, request_id_reused,
-                  conflict, limit_reached, overloaded, unavailable, barrier_pending, answer_forgotten]
+                  conflict, limit_reached, overloaded, unavailable, barrier_pending, answer_forgotten, revision_changed]
               message: { type: string }
               retryable: { type: boolean }
 
@@ -732,6 +742,7 @@ components:
         server: { type: string }
     SilentCells: { type: array, items: { type: string }, description: "Cells that did not answer and are left out, or whose part may be out of date." }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
+    ExpectedRevision: { type: integer, default: -1, description: "Applies only if this is the room's `stage_revision`, or for a recording call its `recording_revision`. -1 means any." }
     Health: { type: string, enum: [up, down, unknown], description: "A voice server that runs but is cut from its directory is unknown, and so is its cell." }
     Lane: { type: string, enum: [a, b] }
     DrainWithin: { type: integer, minimum: 0, maximum: 86400000 }
@@ -759,6 +770,8 @@ components:
         max_listeners: { type: integer }
         slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
         stage: { type: array, items: { $ref: "#/components/schemas/StageVoice" }, description: "The voices, while the floor's speaker is `@stage`." }
+        stage_revision: { type: integer, description: "Rises with each grant, and with each call that sets the stage, even if that changes nothing." }
+        recording_revision: { type: integer, description: "Rises with each call that starts or stops its recording, even if that changes nothing." }
 
     StageVoice:
       type: object

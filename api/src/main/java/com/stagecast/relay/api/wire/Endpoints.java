@@ -17,6 +17,7 @@ public final class Endpoints {
 
     private static final Map<String, Object> PAGE = Map.of("after", "", "limit", 100);
     private static final Map<String, Object> ANY_GRANT = Map.of("expected_grant", Write.ANY_GRANT);
+    private static final Map<String, Object> ANY_REVISION = Map.of("expected_revision", Write.ANY_REVISION);
 
     public static final List<Endpoint> ALL = List.of(
             Endpoint.of("POST /v1/rooms", Write.CreateRoom.class, RoomInfo.class)
@@ -46,7 +47,7 @@ public final class Endpoints {
             Endpoint.of("DELETE /v1/rooms/{room}/floor", Write.RevokeFloor.class, RoomInfo.class)
                     .withDefaults(ANY_GRANT),
             Endpoint.of("PUT /v1/rooms/{room}/stage", Write.SetStage.class, RoomInfo.class)
-                    .withDefaults(ANY_GRANT),
+                    .withDefaults(Map.of("expected_grant", Write.ANY_GRANT, "expected_revision", Write.ANY_REVISION)),
             Endpoint.of("GET /v1/rooms/{room}/speakers", Read.ListSpeakers.class, Read.SpeakerPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}/counts", Read.GetCounts.class, Read.Counts.class),
@@ -65,8 +66,10 @@ public final class Endpoints {
                     RoomInfo.class),
             Endpoint.of("GET /v1/rooms/{room}/presence", Read.ListPresence.class, Read.PresencePage.class)
                     .withDefaults(Map.of("cursor", "")),
-            Endpoint.of("PUT /v1/rooms/{room}/recording", Write.StartRecording.class, RoomInfo.class),
-            Endpoint.of("DELETE /v1/rooms/{room}/recording", Write.StopRecording.class, RoomInfo.class),
+            Endpoint.of("PUT /v1/rooms/{room}/recording", Write.StartRecording.class, RoomInfo.class)
+                    .withDefaults(ANY_REVISION),
+            Endpoint.of("DELETE /v1/rooms/{room}/recording", Write.StopRecording.class, RoomInfo.class)
+                    .withDefaults(ANY_REVISION),
             Endpoint.of("GET /v1/recordings", Read.ListRecordings.class, Read.RecordingPage.class)
                     .withDefaults(Map.of("room", "", "before", 0, "limit", 100)),
             Endpoint.of("GET /v1/events", Read.ListEvents.class, Read.EventPage.class)

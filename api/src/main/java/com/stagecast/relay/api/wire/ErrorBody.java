@@ -14,7 +14,7 @@ public record ErrorBody(Problem error, String message, boolean retryable) {
             case UNAUTHENTICATED -> 401;
             case FORBIDDEN -> 403;
             case NOT_FOUND -> 404;
-            case ALREADY_EXISTS, GRANT_CHANGED, CONFLICT, LIMIT_REACHED -> 409;
+            case ALREADY_EXISTS, GRANT_CHANGED, REVISION_CHANGED, CONFLICT, LIMIT_REACHED -> 409;
             case REQUEST_ID_REUSED, ANSWER_FORGOTTEN -> 422;
             case OVERLOADED, UNAVAILABLE, BARRIER_PENDING -> 503;
         };

@@ -20,7 +20,9 @@ public enum Problem {
     /** The floor change is committed, but the last holder cannot yet be shown to be silent. */
     BARRIER_PENDING,
     /** A write under this request id was applied or refused, but its answer is no longer kept. Only a read tells which. */
-    ANSWER_FORGOTTEN;
+    ANSWER_FORGOTTEN,
+    /** The revision of the stage or the recording is not the expected one. */
+    REVISION_CHANGED;
 
     /** Whether the outcome is open, so that the caller should send the same request id again. */
     public boolean isRetryable() {

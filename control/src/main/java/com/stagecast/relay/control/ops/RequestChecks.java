@@ -101,8 +101,9 @@ public final class RequestChecks {
                 require(w.expectedId() >= Write.EndRoom.ANY_ID, "a room's id cannot be negative");
                 yield new Write.EndRoom(Names.room(w.room()), w.expectedId());
             }
-            case Write.StartRecording w -> new Write.StartRecording(Names.room(w.room()));
-            case Write.StopRecording w -> new Write.StopRecording(Names.room(w.room()));
+            case Write.StartRecording w ->
+                new Write.StartRecording(Names.room(w.room()), revision(w.expectedRevision()));
+            case Write.StopRecording w -> new Write.StopRecording(Names.room(w.room()), revision(w.expectedRevision()));
             case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
             case Write.GrantFloor w -> {
                 require(
@@ -112,7 +113,11 @@ public final class RequestChecks {
                         Names.room(w.room()), person(w.speaker()), grant(w.expectedGrant()), w.cueMs());
             }
             case Write.SetStage w ->
-                new Write.SetStage(Names.room(w.room()), voices(w.voices()), grant(w.expectedGrant()));
+                new Write.SetStage(
+                        Names.room(w.room()),
+                        voices(w.voices()),
+                        grant(w.expectedGrant()),
+                        revision(w.expectedRevision()));
             case Write.RevokeFloor w -> new Write.RevokeFloor(Names.room(w.room()), grant(w.expectedGrant()));
             case Write.RemoveParticipant w ->
                 new Write.RemoveParticipant(Names.room(w.room()), person(w.participant()));
@@ -230,6 +235,11 @@ public final class RequestChecks {
 
     private static long grant(long expected) {
         require(expected >= Write.ANY_GRANT, "a grant cannot be negative");
+        return expected;
+    }
+
+    private static long revision(long expected) {
+        require(expected >= Write.ANY_REVISION, "a revision cannot be negative");
         return expected;
     }
 

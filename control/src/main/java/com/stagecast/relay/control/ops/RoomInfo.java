@@ -18,14 +18,24 @@ public record RoomInfo(
         int emptyTimeoutS,
         int maxListeners,
         List<Integer> slots,
-        List<StageVoice> stage) {
+        List<StageVoice> stage,
+        long stageRevision,
+        long recordingRevision) {
     /** Whether a new speaker waits until the last one's frames have expired everywhere. */
     public enum Handoff {
         BARRIER,
         FAST
     }
 
-    public static RoomInfo of(Room room) {
+    /** What a caller names to have a write refused if another has come between. Each only rises. */
+    public record Revisions(long stage, long recording) {
+        /** Those of a room in which no such write has been counted. */
+        public static Revisions first(Room room) {
+            return new Revisions(Math.max(room.id(), room.floor().grant()), room.id());
+        }
+    }
+
+    public static RoomInfo of(Room room, Revisions revisions) {
         return new RoomInfo(
                 room.name(),
                 room.id(),
@@ -40,6 +50,8 @@ public record RoomInfo(
                 List.of(room.slotA(), room.slotB()),
                 room.stageWithFloor().voices().stream()
                         .map(voice -> new StageVoice(voice.participant(), voice.gainDb(), voice.muted()))
-                        .toList());
+                        .toList(),
+                revisions.stage(),
+                revisions.recording());
     }
 }

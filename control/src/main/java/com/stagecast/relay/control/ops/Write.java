@@ -9,6 +9,9 @@ public sealed interface Write<A> extends Request<A> {
     /** As the expected grant: whichever it is. */
     long ANY_GRANT = -1;
 
+    /** As the expected revision: whichever it is. */
+    long ANY_REVISION = -1;
+
     /** Whether it takes nodes out of service. */
     default boolean withdraws() {
         return this instanceof Drain || this instanceof RemoveNode || this instanceof RemoveCell;
@@ -74,10 +77,18 @@ public sealed interface Write<A> extends Request<A> {
     }
 
     /** It changes nothing while the room is being recorded. */
-    record StartRecording(String room) implements OfRoom {}
+    record StartRecording(String room, long expectedRevision) implements OfRoom {
+        public StartRecording(String room) {
+            this(room, ANY_REVISION);
+        }
+    }
 
     /** It changes nothing unless the room is being recorded. */
-    record StopRecording(String room) implements OfRoom {}
+    record StopRecording(String room, long expectedRevision) implements OfRoom {
+        public StopRecording(String room) {
+            this(room, ANY_REVISION);
+        }
+    }
 
     record AssignCells(String room, List<String> cells) implements OfRoom {}
 
@@ -108,7 +119,11 @@ public sealed interface Write<A> extends Request<A> {
      * Gives the floor to these voices together. If that takes it from anybody, it is a hand-off, and answers once the
      * barrier has passed.
      */
-    record SetStage(String room, List<StageVoice> voices, long expectedGrant) implements OfRoom {
+    record SetStage(String room, List<StageVoice> voices, long expectedGrant, long expectedRevision) implements OfRoom {
+        public SetStage(String room, List<StageVoice> voices, long expectedGrant) {
+            this(room, voices, expectedGrant, ANY_REVISION);
+        }
+
         public SetStage(String room, List<StageVoice> voices) {
             this(room, voices, ANY_GRANT);
         }

@@ -219,7 +219,7 @@ class ReleasedRecordsTest {
                 .isEqualTo(answer(fixture, "cluster", JsonNode.class)
                         .get("version")
                         .asLong());
-        assertThat(catalog.rooms().stream().map(RoomInfo::of)).containsExactly(rooms(fixture));
+        assertThat(catalog.rooms().stream().map(state::infoOf)).containsExactly(rooms(fixture));
         assertThat(state.events().after("", 0, 100).events()).containsExactly(answer(fixture, "events", Event[].class));
         assertThat(catalog.removedParticipant(FINAL, "troll")).isNotNull();
         assertThat(catalog.removedParticipant(catalog.room("late").id(), "heckler"))
@@ -252,6 +252,11 @@ class ReleasedRecordsTest {
                 .put("recording", 0)
                 .put("empty_timeout_s", 0)
                 .put("max_listeners", 0)
+                .put(
+                        "stage_revision",
+                        Math.max(
+                                room.get("id").asLong(), room.at("/floor/grant").asLong()))
+                .put("recording_revision", room.get("id").asLong())
                 .putArray("stage"));
         return Json.MAPPER.treeToValue(rooms, RoomInfo[].class);
     }

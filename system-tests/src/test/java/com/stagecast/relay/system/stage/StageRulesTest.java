@@ -53,7 +53,10 @@ class StageRulesTest {
 
     @Test
     void settingTheSameStageAgainIsNoEvent() {
-        assertThat(cluster.ok(new Write.SetStage(ROOM, ANN))).isEqualTo(staged);
+        assertThat(cluster.ok(new Write.SetStage(ROOM, ANN)))
+                .usingRecursiveComparison()
+                .ignoringFields("stageRevision")
+                .isEqualTo(staged);
 
         assertThat(cluster.ok(new Read.ListEvents(ROOM, 0, 100)).events())
                 .filteredOn(event -> event.type() == Event.Type.STAGE_CHANGED)

@@ -104,6 +104,9 @@ public final class Calls {
 
         long judgedAtVersion = Turnstile.UNJUDGED;
 
+        /** Of its room, once it is applied. */
+        RoomInfo.Revisions revisions = new RoomInfo.Revisions(0, 0);
+
         Open(Command.Awaited command, long deadlineNs, Consumer<Answer<Object>> done) {
             this.command = command;
             this.deadlineNs = deadlineNs;
@@ -265,7 +268,8 @@ public final class Calls {
         switch (result) {
             case Result.Refused(Problem problem, String message) -> fail(call, problem, message);
             case Result.Changed(long version) -> finish(call, new Answer.Ok<>(new Write.Change(version)));
-            case Result.RoomIs(Room room) -> {
+            case Result.RoomIs(Room room, RoomInfo.Revisions revisions) -> {
+                call.revisions = revisions;
                 if (writeOf(call) instanceof Write.CreateRoom && endedNames.isUnconfirmed(room.name())) {
                     // A lane's only voter may be away, and then the brokers' word will do.
                     long version = state.catalog().version();
@@ -302,7 +306,7 @@ public final class Calls {
 
     private void answerOnceSpread(Open call, Room room) {
         call.expire = () -> failAsPending(call);
-        spread.await(room, call.deadlineNs, () -> finish(call, new Answer.Ok<>(RoomInfo.of(room))));
+        spread.await(room, call.deadlineNs, () -> finish(call, new Answer.Ok<>(RoomInfo.of(room, call.revisions))));
     }
 
     /** Listeners are shut out by no fence. But the catalog goes wherever a broker's audio does. */

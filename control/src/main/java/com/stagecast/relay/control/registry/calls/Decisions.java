@@ -56,7 +56,8 @@ public final class Decisions implements Proposer.Decider {
         }
         return switch (call.write()) {
             case Write.CreateRoom create -> placer.place(call, create);
-            case Write.SetStage _ -> new Command.Staged(call, MOST_STAGES_PER_SLOT);
+            case Write.SetStage _, Write.StartRecording _, Write.StopRecording _ ->
+                new Command.Revise(call, MOST_STAGES_PER_SLOT);
             case Write.EndRoom end -> {
                 Room room = catalog.room(end.room());
                 yield room == null

@@ -3,7 +3,6 @@ package com.stagecast.relay.control.registry.reports;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
-import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
 import com.stagecast.relay.control.registry.state.RegistryState;
@@ -39,6 +38,7 @@ final class Overviews {
     private static final Set<Read.Air> DEAD_AIR = Set.of(Read.Air.LOST, Read.Air.SILENT, Read.Air.LATE);
 
     private final Env env;
+    private final RegistryState state;
     private final Catalog catalog;
     private final ConnectedSpeakers speakers;
     private final Attendance attendance;
@@ -46,6 +46,7 @@ final class Overviews {
 
     Overviews(Env env, RegistryState state, Rolls rolls) {
         this.env = env;
+        this.state = state;
         this.catalog = state.catalog();
         this.speakers = state.speakers();
         this.attendance = rolls.speakers;
@@ -151,7 +152,7 @@ final class Overviews {
     private List<Read.RoomNow> describe(List<Room> rooms, Headcount count) {
         return rooms.stream()
                 .map(room -> new Read.RoomNow(
-                        RoomInfo.of(room),
+                        state.infoOf(room),
                         attendance.air(room),
                         attendance.isUnprotected(room),
                         attendance.kbitPerS(room),

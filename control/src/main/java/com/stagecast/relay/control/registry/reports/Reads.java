@@ -110,7 +110,7 @@ public final class Reads {
             done.accept(page);
         };
         switch (read) {
-            case Read.GetRoom r -> done.accept(RoomInfo.of(room(r.room())));
+            case Read.GetRoom r -> done.accept(state.infoOf(room(r.room())));
             case Read.ListRooms r -> done.accept(rooms(r.after(), r.limit()));
             case Read.GetOverview r -> overviews.overview(r, cells, done::accept);
             case Read.ListSpeakers r -> done.accept(overviews.speakers(room(r.room()), r.after(), r.limit()));
@@ -186,7 +186,7 @@ public final class Reads {
         Iterator<Room> rest = state.catalog().rooms().after(after);
         List<RoomInfo> page = new ArrayList<>();
         while (page.size() < limit && rest.hasNext()) {
-            page.add(RoomInfo.of(rest.next()));
+            page.add(state.infoOf(rest.next()));
         }
         return new Read.RoomPage(page, rest.hasNext() ? page.getLast().name() : "");
     }

@@ -107,7 +107,10 @@ public sealed interface Command {
     /** A room has grown large. It becomes a main room, unless there are this many already. */
     record Promote(long room, int mostMainRooms) implements Command {}
 
-    /** A call that sets a stage. A new one is refused if a slot of its room has this many already. */
+    /** A call about a stage or a recording, which {@link RoomRevisions} counts. The limit is that of {@link Staged}. */
+    record Revise(Call call, int mostStagesPerSlot) implements Command {}
+
+    /** In older logs, a call that sets a stage. A new one is refused if a slot of its room has this many already. */
     record Staged(Call call, int mostPerSlot) implements Command {}
     /** A call that ends a room, with the totals that the leader has for the room of this id. */
     record Totalled(Call call, long room, RoomTotals totals) implements Command {}
@@ -249,6 +252,10 @@ public sealed interface Command {
             case AddMainSlot(int slot, String broker) ->
                 out.u8(123).varint(slot).text(broker);
             case Promote(long room, int most) -> out.u8(124).varint(room).varint(most);
+            case Revise(Call call, int most) -> {
+                write(out.u8(180), call);
+                out.varint(most);
+            }
             case Staged(Call call, int most) -> {
                 write(out.u8(160), call);
                 out.varint(most);
@@ -349,6 +356,7 @@ public sealed interface Command {
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
             case 123 -> new AddMainSlot(in.count(), in.text());
+            case 180 -> new Revise(readInnerCall(in), in.count());
             case 160 -> new Staged(readInnerCall(in), in.count());
             case 124 -> new Promote(in.varint(), in.count());
             case 100 -> new ChangeNodes(readInnerCall(in), in.bool());

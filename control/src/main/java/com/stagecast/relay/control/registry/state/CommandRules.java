@@ -15,6 +15,7 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies each command of the log, by handing it to the part of the state that it changes. */
@@ -72,6 +73,7 @@ final class CommandRules {
             case Command.Depose(int slot, long epoch) -> state.slots.depose(slot, epoch);
             case Command.Fill(int slot, long epoch, String broker) -> state.slots.fill(slot, epoch, broker);
             case Command.Nominate(int slot, long epoch, String broker) -> state.slots.nominate(slot, epoch, broker);
+            case Command.Revise revise -> answer(revise.call(), command);
             case Command.Staged staged -> answer(staged.call(), command);
             case Command.Place place -> answer(place.call(), command);
             case Command.Regroup regroup -> regroup(regroup);
@@ -152,22 +154,19 @@ final class CommandRules {
         try {
             return switch (call.write()) {
                 case Write.CreateRoom w ->
-                    new Result.RoomIs(state.rooms.create(w, form instanceof Command.Place place ? place : null, atMs));
-                case Write.EndRoom w -> new Result.RoomIs(end(w, atMs, totalsFor(w, form)));
-                case Write.StartRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), true, atMs));
-                case Write.StopRecording w -> new Result.RoomIs(state.rooms.setRecording(w.room(), false, atMs));
-                case Write.AssignCells w -> new Result.RoomIs(state.rooms.assign(w.room(), w.cells(), atMs));
-                case Write.GrantFloor w when w.cueMs() > 0 -> new Result.RoomIs(state.rooms.cueFloor(w, atMs));
+                    roomIs(state.rooms.create(w, form instanceof Command.Place place ? place : null, atMs));
+                case Write.EndRoom w -> roomIs(end(w, atMs, totalsFor(w, form)));
+                case Write.StartRecording w -> roomIs(setRecording(w.room(), true, w.expectedRevision(), form, atMs));
+                case Write.StopRecording w -> roomIs(setRecording(w.room(), false, w.expectedRevision(), form, atMs));
+                case Write.AssignCells w -> roomIs(state.rooms.assign(w.room(), w.cells(), atMs));
+                case Write.GrantFloor w when w.cueMs() > 0 -> roomIs(state.rooms.cueFloor(w, atMs));
                 case Write.GrantFloor w ->
-                    new Result.RoomIs(state.rooms.setFloor(
+                    roomIs(state.rooms.setFloor(
                             w.room(), w.speaker(), w.expectedGrant(), form instanceof Command.Announce, atMs));
-                case Write.SetStage w ->
-                    new Result.RoomIs(state.rooms.setStage(
-                            w, form instanceof Command.Staged staged ? staged.mostPerSlot() : Integer.MAX_VALUE, atMs));
-                case Write.RevokeFloor w ->
-                    new Result.RoomIs(state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
+                case Write.SetStage w -> roomIs(setStage(w, form, atMs));
+                case Write.RevokeFloor w -> roomIs(state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
                 case Write.RemoveParticipant w ->
-                    new Result.RoomIs(state.rooms.removeParticipant(
+                    roomIs(state.rooms.removeParticipant(
                             w.room(),
                             w.participant(),
                             atMs,
@@ -200,8 +199,32 @@ final class CommandRules {
         }
     }
 
+    private Result roomIs(Room room) {
+        return new Result.RoomIs(room, state.revisions.of(room));
+    }
+
+    private Room setRecording(String room, boolean records, long expectedRevision, Command form, long atMs) {
+        Supplier<Room> change = () -> state.rooms.setRecording(room, records, atMs);
+        return form instanceof Command.Revise
+                ? state.revisions.recording.revise(room, expectedRevision, change)
+                : change.get();
+    }
+
+    private Room setStage(Write.SetStage write, Command form, long atMs) {
+        return switch (form) {
+            case Command.Revise revise ->
+                state.revisions.stage.revise(
+                        write.room(),
+                        write.expectedRevision(),
+                        () -> state.rooms.setStage(write, revise.mostStagesPerSlot(), atMs));
+            case Command.Staged staged -> state.rooms.setStage(write, staged.mostPerSlot(), atMs);
+            default -> state.rooms.setStage(write, Integer.MAX_VALUE, atMs);
+        };
+    }
+
     private Room end(Write.EndRoom write, long atMs, @Nullable RoomTotals totals) {
-        return state.checkpoints.onEnded(state.speakers.onEnded(state.rooms.end(write, atMs, totals)));
+        return state.checkpoints.onEnded(
+                state.speakers.onEnded(state.revisions.onEnded(state.rooms.end(write, atMs, totals))));
     }
 
     /** Older logs have none. A room that was made after the leader looked has not been seen. */

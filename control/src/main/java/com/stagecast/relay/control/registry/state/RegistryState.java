@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Floor;
@@ -43,6 +44,7 @@ public final class RegistryState implements ReplicatedState {
     final DenialRules denials;
     final RecordingRules recordings;
     final RoomRules rooms;
+    final RoomRevisions revisions;
     final SlotRules slots;
     final ClusterRules cluster;
     final RestoreRules restores;
@@ -84,6 +86,7 @@ public final class RegistryState implements ReplicatedState {
         checkpoints = new Checkpoints(catalog);
         recordings = new RecordingRules(catalog, feed, events);
         rooms = new RoomRules(catalog, feed, fences, placement, events, restoreBarrier, recordings);
+        revisions = new RoomRevisions(catalog, feed);
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
         restores = new RestoreRules(this);
@@ -137,6 +140,10 @@ public final class RegistryState implements ReplicatedState {
 
     public Webhooks webhooks() {
         return webhooks;
+    }
+
+    public RoomInfo infoOf(Room room) {
+        return RoomInfo.of(room, revisions.of(room));
     }
 
     /** Whether a write under this request id would only get an earlier answer again. */

@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -9,7 +10,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 
 /** What applying a write came to. A retry gets the same again. */
 public sealed interface Result {
-    record RoomIs(Room room) implements Result {}
+    record RoomIs(Room room, RoomInfo.Revisions revisions) implements Result {}
 
     record Changed(long version) implements Result {}
 
@@ -17,7 +18,12 @@ public sealed interface Result {
 
     static void write(Writer out, Result result) {
         switch (result) {
-            case RoomIs(Room room) -> Entry.write(out.u8(1), room);
+            case RoomIs(Room room, RoomInfo.Revisions revisions) ->
+                Entry.write(
+                        revisions.equals(RoomInfo.Revisions.first(room))
+                                ? out.u8(1)
+                                : out.u8(4).varint(revisions.stage()).varint(revisions.recording()),
+                        room);
             case Changed(long version) -> out.u8(2).varint(version);
             case Refused(Problem problem, String message) ->
                 out.u8(3).choice(problem).text(message);
@@ -26,7 +32,14 @@ public sealed interface Result {
 
     static Result read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new RoomIs(WriteFormat.entry(in, Room.class));
+            case 1 -> {
+                Room room = WriteFormat.entry(in, Room.class);
+                yield new RoomIs(room, RoomInfo.Revisions.first(room));
+            }
+            case 4 -> {
+                RoomInfo.Revisions revisions = new RoomInfo.Revisions(in.varint(), in.varint());
+                yield new RoomIs(WriteFormat.entry(in, Room.class), revisions);
+            }
             case 2 -> new Changed(in.varint());
             case 3 -> new Refused(in.choice(Problem.values()), in.text());
             default -> throw new MalformedException("unknown result");

@@ -47,6 +47,8 @@ final class SnapshotFormat {
     static final int RESTORE_VERSION = 21;
     static final int AWAITED_BROKERS = 22;
     static final int SPENT_KEYS_TICK = 23;
+    static final int STAGE_REVISIONS = 180;
+    static final int RECORDING_REVISIONS = 181;
 
     private SnapshotFormat() {}
 
@@ -88,6 +90,8 @@ final class SnapshotFormat {
                 .with(LEAVING_NODES, state.denials.table())
                 .with(FOUNDED_CELLS, state.foundedCells.table())
                 .with(REMOVED_CELLS, Table.of(state.cluster.removedCells, Writer::text, Reader::text))
+                .with(STAGE_REVISIONS, state.revisions.stage.table())
+                .with(RECORDING_REVISIONS, state.revisions.recording.table())
                 .with(RESTORE_VERSION, state.restoreBarrier.versionTable())
                 .with(AWAITED_BROKERS, state.restoreBarrier.awaitedTable());
     }

@@ -32,8 +32,10 @@ final class WriteFormat {
             case Write.EndRoom w
             when w.expectedId() == Write.EndRoom.ANY_ID -> out.u8(2).text(w.room());
             case Write.EndRoom w -> out.u8(15).text(w.room()).varint(w.expectedId());
-            case Write.StartRecording w -> out.u8(151).text(w.room());
-            case Write.StopRecording w -> out.u8(152).text(w.room());
+            case Write.StartRecording w ->
+                expecting(out, w.expectedRevision()).u8(151).text(w.room());
+            case Write.StopRecording w ->
+                expecting(out, w.expectedRevision()).u8(152).text(w.room());
             case Write.AssignCells w -> out.u8(3).text(w.room()).list(w.cells(), Writer::text);
             case Write.GrantFloor w
             when w.cueMs() > 0 ->
@@ -45,7 +47,8 @@ final class WriteFormat {
             case Write.GrantFloor w ->
                 out.u8(4).text(w.room()).text(w.speaker()).u64(w.expectedGrant());
             case Write.SetStage w ->
-                out.u8(160)
+                expecting(out, w.expectedRevision())
+                        .u8(160)
                         .text(w.room())
                         .list(
                                 w.voices(),
@@ -75,16 +78,13 @@ final class WriteFormat {
             case 1 -> readCreation(in, Tier.STANDARD);
             case 120 -> readCreation(in, Tier.MAIN);
             case 150 -> readCreationWithOptions(in);
+            case 180 -> readExpecting(in.varint(), in);
             case 151 -> new Write.StartRecording(in.text());
             case 152 -> new Write.StopRecording(in.text());
             case 2 -> new Write.EndRoom(in.text());
             case 3 -> new Write.AssignCells(in.text(), in.list(Reader::text));
             case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64());
-            case 160 ->
-                new Write.SetStage(
-                        in.text(),
-                        in.list(from -> new StageVoice(from.text(), (byte) from.u8(), from.bool())),
-                        in.u64());
+            case 160 -> readStage(in, Write.ANY_REVISION);
             case 140 -> new Write.GrantFloor(in.text(), in.text(), in.u64(), in.varint());
             case 5 -> new Write.RevokeFloor(in.text(), in.u64());
             case 6 -> new Write.RemoveParticipant(in.text(), in.text());
@@ -103,6 +103,27 @@ final class WriteFormat {
             case 100 -> new Write.RetireTokenKey(in.text());
             default -> throw new MalformedException("unknown write");
         };
+    }
+
+    private static Writer expecting(Writer out, long revision) {
+        return revision == Write.ANY_REVISION ? out : out.u8(180).varint(revision);
+    }
+
+    private static Write<?> readExpecting(long revision, Reader in) {
+        return switch (in.u8()) {
+            case 151 -> new Write.StartRecording(in.text(), revision);
+            case 152 -> new Write.StopRecording(in.text(), revision);
+            case 160 -> readStage(in, revision);
+            default -> throw new MalformedException("no such write expects a revision");
+        };
+    }
+
+    private static Write.SetStage readStage(Reader in, long revision) {
+        return new Write.SetStage(
+                in.text(),
+                in.list(from -> new StageVoice(from.text(), (byte) from.u8(), from.bool())),
+                in.u64(),
+                revision);
     }
 
     private static Write.CreateRoom readCreationWithOptions(Reader in) {
