@@ -643,7 +643,7 @@ class RunningNodeTest {
 
     @Test
     void failsWhenTheThreadOfARoleEnds() throws Exception {
-        Error shortage = new OutOfMemoryError("no direct memory");
+        Error shortage = new OutOfMemoryError("planted");
         CompletableFuture<Env> broker = new CompletableFuture<>();
         running.add(RunningNode.start(dir, "two", new Hooks() {
             @Override
