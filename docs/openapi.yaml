@@ -623,7 +623,7 @@ paths:
               required: [secret, phase, cell, address, other_addresses, machine, seats, edge_url]
               properties:
                 secret: { type: string, description: "32 random bytes in base64. The server's name is their digest." }
-                phase: { type: string, enum: [starting, serving, leaving], description: Only a server that is serving is offered to listeners. }
+                phase: { type: string, enum: [starting, serving, leaving, gone], description: Only a server that is serving is offered to listeners. }
                 cell: { type: string }
                 address: { type: string, description: Its advertised IP address and first port. }
                 other_addresses: { type: array, items: { type: string }, description: The same port in the other IP family. }
@@ -643,8 +643,27 @@ paths:
                   machine: { type: string }
                   starting: { type: boolean, description: Whether the registry has yet to hear that it is serving. }
                   identity: { type: string, description: "The server's secret keys." }
-                  cluster_toml: { type: string }
-                  jwks: { type: string }
+                  cluster_toml: { $ref: "#/components/schemas/DatedFile" }
+                  jwks: { $ref: "#/components/schemas/DatedFile" }
+                  authority: { $ref: "#/components/schemas/DatedFile" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/enrolments/authority/{nonce}:
+    parameters: [{ name: nonce, in: path, required: true, schema: { type: string } }]
+    get:
+      operationId: ProveAuthority
+      summary: Tell a joined server of a new certificate authority
+      security: []
+      responses:
+        "200":
+          description: The member's `ca.pem`, which is no secret.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  pem: { type: string }
+                  proof: { type: string, description: "The member's certificate, and its signature of the nonce and the file." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/nodes/{name}/fence:
@@ -745,6 +764,11 @@ components:
     ExpectedRevision: { type: integer, default: -1, description: "Applies only if this is the room's `stage_revision`, or for a recording call its `recording_revision`. -1 means any." }
     Health: { type: string, enum: [up, down, unknown], description: "A voice server that runs but is cut from its directory is unknown, and so is its cell." }
     Lane: { type: string, enum: [a, b] }
+    DatedFile:
+      type: object
+      properties:
+        text: { type: string }
+        changed_ms: { type: integer, description: "The file's date on the member's host, as a Unix time." }
     DrainWithin: { type: integer, minimum: 0, maximum: 86400000 }
     DrainForce: { type: boolean, default: false, description: "Drain even if listeners have nowhere to go, or a speaker is on air through its edge. Without this that is a `conflict`." }
     DrainBy: { type: integer, description: "The drain's deadline as Unix time in milliseconds, or 0." }
@@ -928,5 +952,6 @@ components:
                   stray_peers: { type: integer, description: "Servers of its cell that tell it that they have listeners and reach no directory." }
                   reports: { type: integer, description: How many times since it started its listeners have reported what they heard. }
                   poor_reports: { type: integer, description: "Those reports with a gap over 500 ms, plus those with a loss over 5%." }
+                  key_serial: { type: integer, description: How many changes of the cluster's keys it has taken. }
                   canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }

@@ -11,6 +11,8 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.host.http.Request;
@@ -53,6 +55,11 @@ public final class ApiRoutes {
             Claims claims = authenticate(http.bearer());
             var request = endpoint.decode(http.params(), http.query(), http.body());
             requireScope(claims, request);
+            if (request instanceof Write.PutNode(Node node) && Joined.isName(node.name())) {
+                // Whoever has such a name listed is given its cell's keys.
+                throw new RefusedException(
+                        Problem.FORBIDDEN, "only a join token can add a server under the name " + node.name());
+            }
             if (!caughtUp && !(request instanceof Write.FoundCluster)) {
                 return serveOnceCaughtUp(endpoint, http);
             }

@@ -16,6 +16,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.token.Claims;
@@ -137,6 +138,16 @@ class ApiTest {
         assertThat(first.rooms()).extracting(RoomInfo::name).containsExactly("a", "b");
         assertThat(last.rooms()).extracting(RoomInfo::name).containsExactly("c");
         assertThat(last.next()).isEmpty();
+    }
+
+    @Test
+    void anAdminCannotListAServerUnderAJoinedNameAndSoHaveItEnrolled() {
+        String name = Joined.nameOf(new byte[32]);
+
+        assertThat(problem(new Write.PutNode(registry.node(name, Role.VOICE, "west", Lane.A))))
+                .isEqualTo(Problem.FORBIDDEN);
+        assertThat(ok(new Read.GetCluster()).nodes())
+                .noneMatch(node -> node.name().equals(name));
     }
 
     @Test

@@ -49,7 +49,7 @@ class OpenApiTest {
 
         assertThat(documented)
                 .containsExactlyInAnyOrderElementsOf(Stream.concat(
-                                Stream.of("POST " + Enrolment.PATH),
+                                Stream.of("POST " + Enrolment.PATH, "GET " + Enrolment.AUTHORITY_PATH),
                                 Endpoints.ALL.stream().map(endpoint -> endpoint.method() + " " + endpoint.path()))
                         .toList());
     }

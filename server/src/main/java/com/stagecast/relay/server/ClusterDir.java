@@ -3,6 +3,8 @@ package com.stagecast.relay.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.stagecast.relay.api.ApiClient;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -10,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.HostNames;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
@@ -22,6 +25,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +91,12 @@ public record ClusterDir(Path path) {
         if (!addresses.isEmpty() || Files.exists(addressesFile())) {
             SafeFiles.writePublic(addressesFile(), addresses);
         }
+    }
+
+    /** When the files that {@link #read} reads were last changed. */
+    public long describedAtMs() {
+        return Math.max(
+                clusterFile().toFile().lastModified(), addressesFile().toFile().lastModified());
     }
 
     public Path addressesFile() {
@@ -174,6 +184,15 @@ public record ClusterDir(Path path) {
         return read().nodes(Role.REGISTRY).stream()
                 .map(node -> URI.create(node.url(NodeConfig.Service.API)))
                 .toList();
+    }
+
+    /** Calls the API with tokens that it mints itself. */
+    public ApiClient adminClient() throws IOException {
+        Minter minter = minter();
+        return new ApiClient(
+                apiUrls(),
+                () -> minter.mint(FreshClaims.of("cli", "", Claims.Access.ADMIN, Duration.ofMinutes(1))),
+                authorityFile());
     }
 
     public Secrets secrets() {

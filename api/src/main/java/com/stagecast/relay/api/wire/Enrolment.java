@@ -22,6 +22,14 @@ public record Enrolment(
         String edgeUrl) {
     public static final String PATH = "/v1/enrolments";
 
+    public static final String AUTHORITY_PATH = PATH + "/authority/{nonce}";
+
+    /** One of a member's public files, with the date that it has on that host. */
+    public record File(String text, long changedMs) {}
+
+    /** A member's {@code ca.pem}. Its identity and its signature, in base64, vouch for that where TLS cannot. */
+    public record Authority(String pem, String proof) {}
+
     /**
      * All that a host of the cluster file has in its files.
      *
@@ -33,6 +41,7 @@ public record Enrolment(
             String machine,
             boolean starting,
             String identity,
-            String clusterToml,
-            String jwks) {}
+            File clusterToml,
+            File jwks,
+            File authority) {}
 }

@@ -5,10 +5,7 @@ import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -22,11 +19,7 @@ final class KeyRetirement {
     private KeyRetirement() {}
 
     static void tellRegistry(ClusterDir dir) throws IOException, InterruptedException {
-        Minter minter = dir.minter();
-        try (ApiClient api = new ApiClient(
-                dir.apiUrls(),
-                () -> minter.mint(FreshClaims.of("cli", "", Claims.Access.ADMIN, Duration.ofMinutes(1))),
-                dir.authorityFile())) {
+        try (ApiClient api = dir.adminClient()) {
             long untilNs = System.nanoTime() + NEW_KEY_TRUSTED_WITHIN.toNanos();
             for (String thumbprint : dir.tokenKeys().replacedThumbprints()) {
                 while (api.call(new Write.RetireTokenKey(thumbprint)) instanceof Answer.Failed<Write.Change> failed) {

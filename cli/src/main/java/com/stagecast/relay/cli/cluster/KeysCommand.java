@@ -1,21 +1,20 @@
 package com.stagecast.relay.cli.cluster;
 
-import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.install.InstallFiles;
 import com.stagecast.relay.server.join.JoinToken;
-import com.stagecast.relay.server.join.Membership;
 import com.stagecast.relay.server.keys.KeyHistory;
+import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.keys.TokenKeyFiles;
-import com.stagecast.relay.server.local.LocalCluster;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -62,7 +61,13 @@ public final class KeysCommand {
                             defaultValue = "86400",
                             paramLabel = "SECONDS",
                             description = "For how long servers can join with it (default: ${DEFAULT-VALUE}).")
-                    int lifeS)
+                    int lifeS,
+            @Option(
+                            names = "--out",
+                            paramLabel = "FILE",
+                            description = "Write it to a file that only you can read, and do not print it.")
+                    @Nullable
+                    Path out)
             throws IOException {
         if (lifeS < 1) {
             throw new IllegalArgumentException("--ttl-s must be at least 1");
@@ -96,7 +101,11 @@ public final class KeysCommand {
                                     "This is the cluster's first join token. Copy the registry's hosts their files, which now include the cluster key.");
                 }
             }
-            say(token.text());
+            if (out == null) {
+                say(token.text());
+            } else {
+                SafeFiles.writeSecret(out, token.text() + "\n");
+            }
         }
     }
 
@@ -146,10 +155,7 @@ public final class KeysCommand {
             KeyHistory before = issuedHistory(dir);
             KeyHistory after = before.take(step);
             if (step != KeyHistory.Step.ADD && !force) {
-                requireEverywhere(dir, before.serial());
-                if (dir.secrets().allowsJoins()) { // Joined servers get the step from the registry, as they renew.
-                    Thread.sleep(Membership.RENEW_EVERY.multipliedBy(2));
-                }
+                KeyRollout.requireEverywhere(dir, before.serial());
             }
             change(dir, after);
         }
@@ -163,10 +169,12 @@ public final class KeysCommand {
                 });
     }
 
-    @Command(description = "Stop trusting a node's identity. If it is still in cluster.toml, it gets a new one.")
+    @Command(
+            description =
+                    "Stop trusting the identity of a node or a joined server. A node that is still in cluster.toml gets a new one.")
     void revoke(@Mixin DirOption cluster, @Parameters(paramLabel = "NODE") String node) throws IOException {
         ClusterDir dir = cluster.dir();
-        if (!Files.exists(dir.keys(Names.node(node)).identityFile())) {
+        if (!Joined.isName(node) && !Files.exists(dir.keys(Names.node(node)).identityFile())) {
             throw new IllegalArgumentException("no keys were issued to a node named " + node);
         }
         try (Closeable _ = alone(dir)) {
@@ -192,21 +200,10 @@ public final class KeysCommand {
 
     private void change(ClusterDir dir, KeyHistory history) throws IOException {
         dir.changeKeys(history);
-        say("Issued key serial " + history.serial() + ". Copy each host its files.");
-    }
-
-    private static void requireEverywhere(ClusterDir dir, int serial) throws IOException {
-        Pattern current = Pattern.compile("(?m)^stagecast_key_serial\\{.*} " + serial + "\\.0$");
-        List<String> behind = dir.read().nodes().parallelStream()
-                .filter(node -> !current.matcher(
-                                LocalCluster.probe(node.addressOf(NodeConfig.Service.METRICS), "/metrics"))
-                        .find())
-                .map(NodeConfig::name)
-                .toList();
-        if (!behind.isEmpty()) {
-            throw new Failure("the metrics of " + String.join(", ", behind) + " do not show key serial " + serial
-                    + ". Copy them their files, or give --force.");
+        if (Files.exists(InstallFiles.folder(dir))) {
+            InstallFiles.write(dir);
         }
+        say("Issued key serial " + history.serial() + ". Copy each host its files.");
     }
 
     private void say(String line) {

@@ -152,6 +152,6 @@ class CellCheckTest {
     }
 
     private static Vitals vitals(int onAir, long reports, long poorReports) {
-        return new Vitals(true, 0, 0, 0, onAir, 0, reports, poorReports, CanaryState.NONE);
+        return new Vitals(true, 0, 0, 0, onAir, 0, reports, poorReports, 0, CanaryState.NONE);
     }
 }

@@ -167,8 +167,8 @@ public final class Registry implements Machine, Operations {
         shares = new RoomShares(env, mesh.catalog(), context.catalogLimitBytes());
         enrolment = new Enrolment(context, mesh, calls, this);
         denials = new Denials(state, context.keys().denyList());
-        joiners = new Joiners(state, this);
         lapses = new Lapses(mesh.catalog(), rolls);
+        joiners = new Joiners(state, this, lapses);
         foundings = new Foundings(mesh, state);
         diagnoses = new Diagnoses(env, mesh, state.restoreBarrier());
         Recorders recorders = new Recorders(env, mesh.clock(), state, proposer);

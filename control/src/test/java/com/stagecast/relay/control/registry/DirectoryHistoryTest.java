@@ -189,7 +189,7 @@ class DirectoryHistoryTest {
         world.runFor(SECOND);
         run(OLD, 0);
 
-        Writer heartbeat = new DirectoryMessage.Heartbeat(Vitals.of(context.env(), true), 0, 0, false, false, 0)
+        Writer heartbeat = new DirectoryMessage.Heartbeat(Vitals.of(context.env(), true, 0), 0, 0, false, false, 0)
                 .write(new Writer());
         server.links(Role.DIRECTORY).forEach(link -> link.send(heartbeat));
         world.runFor(SECOND);

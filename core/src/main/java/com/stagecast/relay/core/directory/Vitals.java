@@ -16,6 +16,7 @@ import java.util.Map;
  * @param strayPeers how many servers of its cell tell it that they have listeners and reach no directory
  * @param reports how many times since it started its listeners have reported what they heard
  * @param poorReports those of them with a gap over 500 ms, and those with a loss over 5%
+ * @param keySerial how many changes of the cluster's keys it has taken
  */
 public record Vitals(
         boolean fed,
@@ -26,8 +27,9 @@ public record Vitals(
         int strayPeers,
         long reports,
         long poorReports,
+        int keySerial,
         CanaryState canary) {
-    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, 0, 0, 0, CanaryState.NONE);
+    public static final Vitals UNKNOWN = new Vitals(false, 0, 0, 0, 0, 0, 0, 0, 0, CanaryState.NONE);
 
     /** The gauge that a voice server keeps for this. */
     public static final String FRAME_AGE_GAUGE = "frame_age_ms";
@@ -41,7 +43,7 @@ public record Vitals(
     public static final String GAP_HISTOGRAM = "listener_gap_ms";
     public static final String LOSS_HISTOGRAM = "listener_loss_percent";
 
-    public static Vitals of(Env env, boolean fed) {
+    public static Vitals of(Env env, boolean fed, int keySerial) {
         Map<String, Long> counters = env.counters().snapshot();
         long dropped = counters.entrySet().stream()
                 .filter(counter -> counter.getKey().startsWith("dropped_total:"))
@@ -59,11 +61,21 @@ public record Vitals(
         long poor =
                 Histogram.countAbove(counters, GAP_HISTOGRAM, 500) + Histogram.countAbove(counters, LOSS_HISTOGRAM, 5);
         return new Vitals(
-                fed, busiestPercent, ageMs, dropped, onAir, strayPeers, reports, poor, CanaryState.shownIn(counters));
+                fed,
+                busiestPercent,
+                ageMs,
+                dropped,
+                onAir,
+                strayPeers,
+                reports,
+                poor,
+                keySerial,
+                CanaryState.shownIn(counters));
     }
 
     public Vitals with(CanaryState state) {
-        return new Vitals(fed, loadPercent, frameAgeMs, dropped, onAir, strayPeers, reports, poorReports, state);
+        return new Vitals(
+                fed, loadPercent, frameAgeMs, dropped, onAir, strayPeers, reports, poorReports, keySerial, state);
     }
 
     /** Leaves out the canary, which goes at the end of the message so that older nodes can ignore it. */
@@ -75,7 +87,8 @@ public record Vitals(
                 .varint(onAir)
                 .varint(strayPeers)
                 .varint(reports)
-                .varint(poorReports);
+                .varint(poorReports)
+                .varint(keySerial);
     }
 
     public static Vitals read(Reader in) {
@@ -88,6 +101,7 @@ public record Vitals(
                 in.count(),
                 in.varint(),
                 in.varint(),
+                in.count(),
                 CanaryState.NONE);
     }
 }

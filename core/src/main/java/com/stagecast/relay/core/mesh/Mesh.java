@@ -42,6 +42,9 @@ public final class Mesh implements Machine {
     /** Starts the names of the counters of datagrams in another version of the protocol. */
     public static final String OTHER_VERSIONS = "other_versions_total:";
 
+    /** The gauge of the links that are up to roles from which this one takes the catalog. A voice server's are its bridges. */
+    public static final String SOURCES_GAUGE = "catalog_sources_up";
+
     private static final long DIAL_FOR_NS = 2 * Timing.SECOND;
     /** Keeps two live copies of a node from passing a link to and fro, which would leave it up but useless. */
     private static final long TAKE_BACK_AFTER_NS = 50 * Timing.MS;
@@ -111,6 +114,10 @@ public final class Mesh implements Machine {
 
     public Catalog catalog() {
         return feed.catalog();
+    }
+
+    public int keySerial() {
+        return context.keys().current().serial();
     }
 
     public CatalogFeed feed() {
@@ -364,6 +371,11 @@ public final class Mesh implements Machine {
         env.counters()
                 .get("links_up")
                 .set(links.values().stream().filter(Link::isUp).count());
+        env.counters()
+                .get(SOURCES_GAUGE)
+                .set(links.values().stream()
+                        .filter(link -> link.isUp() && Topology.follows(role, link.role()))
+                        .count());
         unreachable.set(links.values().stream()
                 .filter(link -> link.role() != Role.VOICE && link.isDialed() && !link.isUp())
                 .map(Link::node)

@@ -179,7 +179,7 @@ final class Outbox {
         heartbeatAtNs = now + HEARTBEAT_NS;
         saidCaughtUp = isCaughtUp();
         new DirectoryMessage.Heartbeat(
-                        Vitals.of(env, fed),
+                        Vitals.of(env, fed, mesh.keySerial()),
                         claims.size(),
                         lease,
                         saidCaughtUp,

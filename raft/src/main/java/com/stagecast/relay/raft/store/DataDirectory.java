@@ -40,7 +40,7 @@ public final class DataDirectory implements AutoCloseable {
     /** Creates the directory if need be. Refuses one that is in use, of another group or in an unknown format. */
     public static DataDirectory open(Path path, Group group) throws IOException {
         Path root = path.toAbsolutePath().normalize();
-        Durable.createDirectories(root);
+        Durable.createPrivateDirectory(root);
         FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         DataDirectory directory = new DataDirectory(root, group, lock);
         try {

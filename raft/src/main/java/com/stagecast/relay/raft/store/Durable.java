@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Set;
 
 /** File operations that survive a power cut once they return. */
 public final class Durable {
@@ -22,9 +24,13 @@ public final class Durable {
         move(partial, file);
     }
 
-    /** The same in a folder that is not ours: it follows links, keeps the file's permissions, and touches no other file. */
+    /** The same in a folder that is not ours: it follows links, keeps the file's permissions, and touches no other file. A new file is its owner's alone. */
     public static void writeForUser(Path name, byte[] bytes) throws IOException {
-        Files.write(name, new byte[0], CREATE, APPEND);
+        FileChannel.open(
+                        name,
+                        Set.of(CREATE, APPEND),
+                        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
+                .close();
         Path file = name.toRealPath();
         Path partial = Files.createTempFile(parentOf(file), ".", ".partial");
         try {
@@ -54,6 +60,12 @@ public final class Durable {
             Files.createDirectories(directory);
             sync(parentOf(directory));
         }
+    }
+
+    /** The same for a folder that only its owner may enter, even if it is there already. */
+    public static void createPrivateDirectory(Path directory) throws IOException {
+        createDirectories(directory);
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
 
     public static void sync(Path fileOrDirectory) throws IOException {

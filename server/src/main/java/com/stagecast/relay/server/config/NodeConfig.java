@@ -41,6 +41,11 @@ public record NodeConfig(
         Service(int offset) {
             this.offset = offset;
         }
+
+        /** Where a node has it, unless its settings put it elsewhere. */
+        public Address at(Node node) {
+            return node.address().withPort(node.address().port() + offset);
+        }
     }
 
     public NodeConfig(Node node, InetAddress bind, List<String> hostNames, VoiceTuning tuning, EdgeSettings edge) {
@@ -119,7 +124,7 @@ public record NodeConfig(
 
     public Address addressOf(Service service) {
         Address apart = apart(service);
-        return apart != null ? apart : node.address().withPort(node.address().port() + service.offset);
+        return apart != null ? apart : service.at(node);
     }
 
     /** Browsers trust plain HTTP to their own machine, and would warn about the cluster's own certificate. */

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.registry.fleet.Joiners;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.host.http.Request;
@@ -15,7 +16,6 @@ import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.NodeKeys;
@@ -26,10 +26,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** The registry's end of an {@link Enrolment}. Files and signatures are kept off both the HTTP threads and the registry's. */
-public final class Enroller implements Routes.Handler {
+public final class Enroller {
     static final int SECRET_BYTES = 32;
 
     /** It goes into the catalog, whose entries must each fit a datagram. */
@@ -40,22 +40,33 @@ public final class Enroller implements Routes.Handler {
     private final Env env;
     private final Joiners joiners;
     private final Secrets secrets;
-    private final Supplier<ClusterFile> file;
-    private final Supplier<String> jwks;
+    private final Keyring own;
+    private final PublicFiles files;
 
-    public Enroller(Env registry, Joiners joiners, Secrets secrets, Supplier<ClusterFile> file, Supplier<String> jwks) {
+    public Enroller(Env registry, Joiners joiners, Secrets secrets, Keyring own, PublicFiles files) {
         this.env = registry;
         this.joiners = joiners;
         this.secrets = secrets;
-        this.file = file;
-        this.jwks = jwks;
+        this.own = own;
+        this.files = files;
     }
 
-    @Override
-    public CompletionStage<Response> handle(Request request) {
+    public void addTo(Routes routes) {
+        routes.add("POST", Enrolment.PATH, request -> aside(request, this::answer))
+                .add("GET", Enrolment.AUTHORITY_PATH, request -> aside(request, this::vouchForAuthority));
+    }
+
+    private static CompletionStage<Response> aside(
+            Request request, Function<Request, CompletionStage<Answer<?>>> work) {
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(this::answer)
+                .thenComposeAsync(work)
                 .thenApply(answer -> ApiRoutes.respond(200, answer));
+    }
+
+    private CompletionStage<Answer<?>> vouchForAuthority(Request request) {
+        String nonce = request.params().getOrDefault("nonce", "");
+        return CompletableFuture.completedFuture(new Answer.Ok<>(
+                AuthorityProof.sign(own.identity(), nonce, files.authority().text())));
     }
 
     private CompletionStage<Answer<?>> answer(Request request) {
@@ -63,6 +74,9 @@ public final class Enroller implements Routes.Handler {
             Enrolment enrolment = parse(request.body());
             Node asked = nodeOf(enrolment);
             KeyHistory keys = keys();
+            if (keys.revocations().contains(asked.name())) {
+                throw new RefusedException(Problem.FORBIDDEN, asked.name() + " has been revoked");
+            }
             Optional<JoinToken> token = Optional.ofNullable(request.bearer()).flatMap(JoinToken::parse);
             RefusedException tokenFault = token.isPresent()
                     ? token.get().faultFor(asked, keys, System.currentTimeMillis())
@@ -83,13 +97,20 @@ public final class Enroller implements Routes.Handler {
                 server.machine(),
                 server.drainByMs() == Joined.STARTING,
                 NodeKeys.encode(keys.keysOf(server)),
-                file.get().toToml(),
-                jwks.get());
+                files.clusterToml().get(),
+                files.jwks().get(),
+                files.authority());
     }
 
     private KeyHistory keys() {
         try {
-            return secrets.history();
+            KeyHistory history = secrets.history();
+            if (history.serial() < own.current().serial()) {
+                throw new RefusedException(
+                        Problem.UNAVAILABLE,
+                        "this member of the registry would enrol servers under old keys. Run `stagecast keys issue`, and copy its host its files");
+            }
+            return history;
         } catch (IOException | IllegalArgumentException e) {
             throw new RefusedException(
                     Problem.UNAVAILABLE,

@@ -9,7 +9,10 @@ import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.host.http.TlsFiles;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Keys;
+import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.Authority;
@@ -18,16 +21,20 @@ import com.stagecast.relay.server.keys.NodeKeys;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.stagecast.relay.server.local.ScratchFolder;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,11 +44,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Membership implements KeySource, AutoCloseable {
     /** How soon a joined server has new keys and files, once the registry has them. */
-    public static final Duration RENEW_EVERY = Duration.ofSeconds(5);
+    private static final Duration RENEW_EVERY = Duration.ofSeconds(5);
 
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final Duration JOIN_WITHIN = Duration.ofSeconds(30);
     private static final Duration GOODBYE_WITHIN = Duration.ofSeconds(2);
+    private static final Duration HEAR_ALL_WITHIN = Duration.ofSeconds(2);
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
@@ -52,21 +60,33 @@ public final class Membership implements KeySource, AutoCloseable {
     private final byte[] secret;
     private final NodeConfig asked;
     private final JoinSettings.Tls tls;
+    private final LatestFile clusterToml = new LatestFile();
+    private final LatestFile jwks = new LatestFile();
+    private final LatestFile authority = new LatestFile();
     private final Thread renewer =
             Thread.ofPlatform().name("membership").daemon().unstarted(this::keepRenewing);
     private volatile Supplier<Joiners.Phase> phase = () -> Joiners.Phase.STARTING;
     private volatile BooleanSupplier isInCell = () -> false;
     private volatile Joiners.Phase known = Joiners.Phase.STARTING;
     private volatile Enrolment.Grant grant;
+    private volatile List<Node> listedMembers = List.of();
+    private List<NodeConfig> filedMembers = List.of();
+    private URI lastToAnswer;
 
     private Membership(JoinSettings settings, ScratchFolder folder) throws IOException, InterruptedException {
         this.folder = folder;
         secret = Keys.random(new SecureRandom(), Enroller.SECRET_BYTES);
         asked = settings.configure(Joined.nameOf(secret));
         tls = settings.tls() == null ? selfSigned(folder.path()) : settings.tls();
-        client = new EnrolmentClient(settings.registry(), settings.tokenFile(), dir().authorityFile());
-        grant = firstGrant();
-        writeFiles(grant);
+        client = new EnrolmentClient(settings.registry(), settings.tokenFile());
+        EnrolmentClient.Granted first = firstGrant();
+        grant = first.grant();
+        lastToAnswer = first.member();
+        take(first);
+        // That member may have old files, with which this server would turn its first listeners away.
+        for (EnrolmentClient.Granted other : client.sendToAll(enrolment(Joiners.Phase.STARTING), HEAR_ALL_WITHIN)) {
+            take(other);
+        }
     }
 
     /** Throws {@link IllegalArgumentException} for settings or a token that will not do, and then the cluster is unchanged. */
@@ -92,11 +112,18 @@ public final class Membership implements KeySource, AutoCloseable {
      * From now on it renews, and tells the registry of each new phase at once.
      *
      * @param hasLinks whether any node of its cell still talks to it
+     * @param trust the running node's
      */
-    public void follow(Supplier<Joiners.Phase> current, BooleanSupplier hasLinks) {
+    public void follow(Supplier<Joiners.Phase> current, BooleanSupplier hasLinks, Trust trust) {
+        client.knowMembersBy(trust);
         phase = current;
         isInCell = hasLinks;
         renewer.start();
+    }
+
+    /** The members that the catalog names. A registry that was restored on other hosts can be found in no other way. */
+    public void alsoAsk(List<Node> members) {
+        listedMembers = members;
     }
 
     /** The last phase that the registry has acknowledged. */
@@ -132,24 +159,34 @@ public final class Membership implements KeySource, AutoCloseable {
         return "the identity from the registry";
     }
 
-    /** A server that is leaving first gives the registry a moment to hear of it, so that no other cell's door names it. */
+    /** A server that is leaving first gives the registry a moment to hear of it, so that it is forgotten at once. */
     @Override
     public void close() throws IOException {
-        if (phase.get() == Joiners.Phase.LEAVING) {
-            CompletableFuture.anyOf(leaveIsKnown, failure)
-                    .completeOnTimeout(null, GOODBYE_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+        try (ScratchFolder _ = folder;
+                Authorities _ = client.authorities()) {
+            if (phase.get() == Joiners.Phase.LEAVING) {
+                long startNs = System.nanoTime();
+                CompletableFuture.anyOf(leaveIsKnown, failure)
+                        .completeOnTimeout(null, GOODBYE_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+                client.sendToAll(enrolment(Joiners.Phase.GONE), GOODBYE_WITHIN.minusNanos(System.nanoTime() - startNs));
+            }
+            renewer.interrupt();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
-        renewer.interrupt();
-        client.close();
-        folder.close();
     }
 
-    private Enrolment.Grant firstGrant() throws IOException, InterruptedException {
+    private EnrolmentClient.Granted firstGrant() throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         for (boolean isFirst = true; ; isFirst = false) {
             try {
-                return send(Joiners.Phase.STARTING);
+                return client.send(enrolment(Joiners.Phase.STARTING), List.of());
+            } catch (SSLHandshakeException e) {
+                throw new IllegalArgumentException(
+                        "the join token is of another cluster, or from before its certificate authority was replaced: "
+                                + e.getMessage(),
+                        e);
             } catch (RefusedException e) {
                 throw new IllegalArgumentException(e.getMessage(), e);
             } catch (IOException e) {
@@ -194,28 +231,55 @@ public final class Membership implements KeySource, AutoCloseable {
     }
 
     private void renew(Joiners.Phase now) throws IOException, InterruptedException {
-        Enrolment.Grant next = send(now);
-        known = next.starting() && now == Joiners.Phase.SERVING ? Joiners.Phase.STARTING : now;
+        findMembers();
+        // News goes to a member that is known to answer.
+        EnrolmentClient.Granted next = client.send(enrolment(now), now == known ? List.of() : List.of(lastToAnswer));
+        lastToAnswer = next.member();
+        known = next.grant().starting() && now == Joiners.Phase.SERVING ? Joiners.Phase.STARTING : now;
         if (now == Joiners.Phase.LEAVING) {
             leaveIsKnown.complete(null);
         }
-        if (next.equals(grant)) {
-            return;
-        }
-        KeySet had = read(asked.node());
-        KeySet given = NodeKeys.decode(next.identity());
-        if (given.serial() >= had.serial()) { // A member may not have been sent its new files yet.
-            if (!given.isRelatedTo(had)) {
-                throw new IllegalStateException("the cluster key was replaced while it was away. Start it again");
-            }
-            writeFiles(next);
-            grant = next;
-        }
+        take(next);
     }
 
-    private Enrolment.Grant send(Joiners.Phase now) throws IOException, InterruptedException {
+    private void take(EnrolmentClient.Granted answer) throws IOException {
+        Enrolment.Grant next = answer.grant();
+        KeySet had = read(asked.node());
+        KeySet given = NodeKeys.decode(next.identity());
+        if (given.serial() < had.serial()) {
+            return; // This member has not been sent its new files yet.
+        } else if (!given.isRelatedTo(had)) {
+            throw new IllegalStateException("the cluster key was replaced while it was away. Start it again");
+        }
+        if (clusterToml.offer(answer.member(), next.clusterToml())) {
+            SafeFiles.writePublic(dir().clusterFile(), clusterToml.text());
+            try {
+                filedMembers = dir().read().nodes(Role.REGISTRY);
+            } catch (IllegalArgumentException _) {
+                // The node reads that file too, and says what is wrong with it.
+            }
+            findMembers();
+        }
+        if (jwks.offer(answer.member(), next.jwks())) {
+            SafeFiles.writePublic(dir().jwksFile(), jwks.text());
+        }
+        authority.offer(answer.member(), next.authority());
+        client.authorities().follow(authority.text(), answer.session());
+        grant = next;
+    }
+
+    /** The file has the DNS names that a member's certificate may need, and the catalog only addresses. */
+    private void findMembers() {
+        Map<Address, String> urls = new LinkedHashMap<>();
+        filedMembers.forEach(member -> urls.put(member.node().address(), member.url(NodeConfig.Service.API)));
+        listedMembers.forEach(
+                member -> urls.putIfAbsent(member.address(), "https://" + NodeConfig.Service.API.at(member)));
+        client.setMembers(urls.values().stream().map(URI::create).toList());
+    }
+
+    private Enrolment enrolment(Joiners.Phase now) {
         Node node = asked.node();
-        return client.send(new Enrolment(
+        return new Enrolment(
                 Base64.getEncoder().encodeToString(secret),
                 now,
                 node.cell(),
@@ -223,17 +287,7 @@ public final class Membership implements KeySource, AutoCloseable {
                 node.otherAddresses(),
                 node.machine(),
                 node.seats(),
-                node.edgeUrl()));
-    }
-
-    private void writeFiles(Enrolment.Grant from) throws IOException {
-        SafeFiles.writePublic(dir().clusterFile(), from.clusterToml());
-        SafeFiles.writePublic(dir().jwksFile(), from.jwks());
-        try {
-            client.alsoAsk(dir().apiUrls());
-        } catch (IllegalArgumentException _) {
-            // The node reads that file too, and says what is wrong with it.
-        }
+                node.edgeUrl());
     }
 
     /** The cluster's authority signs nothing for a joined server, since a token's bearer could then name the registry's address. */

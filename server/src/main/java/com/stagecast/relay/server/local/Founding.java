@@ -3,10 +3,7 @@ package com.stagecast.relay.server.local;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.server.ClusterDir;
-import com.stagecast.relay.server.keys.FreshClaims;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -27,11 +24,7 @@ public final class Founding {
 
     static void found(ClusterDir dir, Check meanwhile) throws IOException {
         long startNs = System.nanoTime();
-        Minter minter = dir.minter();
-        try (ApiClient api = new ApiClient(
-                dir.apiUrls(),
-                () -> minter.mint(FreshClaims.of("founder", "", Claims.Access.ADMIN, PATIENCE)),
-                dir.authorityFile())) {
+        try (ApiClient api = dir.adminClient()) {
             while (api.call(new Write.FoundCluster()) instanceof Answer.Failed<Write.Change> failed) {
                 meanwhile.run();
                 if (!failed.problem().isRetryable() || System.nanoTime() - startNs > PATIENCE.toNanos()) {

@@ -2,6 +2,7 @@ package com.stagecast.relay.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Node;
@@ -15,7 +16,6 @@ import com.stagecast.relay.server.keys.SafeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,7 +43,7 @@ final class Credentials implements Tokens, AutoCloseable {
     private volatile TokenKeys tokens;
     private @Nullable TlsFiles tls;
     private volatile List<String> loaded;
-    private FileTime tokensDate;
+    private volatile Enrolment.File tokensFile;
 
     /** @param keyHistory where it keeps the token keys that it has trusted, for listeners who bring a receipt, and to know a stale file */
     Credentials(Node node, Path jwks, Path keyHistory, KeySource keys, Counters counters) throws IOException {
@@ -57,11 +57,13 @@ final class Credentials implements Tokens, AutoCloseable {
         this.jwks = jwks;
         this.keys = keys;
         this.counters = counters;
-        tokensDate = Files.getLastModifiedTime(jwks);
+        tokensFile = readTokenKeys();
         loaded = readFiles();
         keyring = new Keyring(keys.read(node));
         // Last of what can fail, since it starts a write that only close() waits for.
-        tokens = verifier(Files.isReadable(keyHistory) ? new String(Files.readAllBytes(keyHistory), UTF_8) : "");
+        tokens = verifier(
+                tokensFile.text(),
+                Files.isReadable(keyHistory) ? new String(Files.readAllBytes(keyHistory), UTF_8) : "");
         counters.get("key_serial").set(keyring.current().serial());
         var _ = timer.scheduleWithFixedDelay(this::follow, CHECK_EVERY_S, CHECK_EVERY_S, TimeUnit.SECONDS);
     }
@@ -86,8 +88,8 @@ final class Credentials implements Tokens, AutoCloseable {
     }
 
     /** The token keys in use, as their file had them. */
-    String jwks() {
-        return loaded.getFirst();
+    Enrolment.File jwks() {
+        return tokensFile;
     }
 
     /** Loaded on first use, since many nodes serve no HTTPS. */
@@ -145,12 +147,17 @@ final class Credentials implements Tokens, AutoCloseable {
 
     /** The set has no serial, since it is edited by hand. Hosts' clocks differ, so its date alone is not held against it. */
     private void followTokenKeys() throws IOException {
-        FileTime date = Files.getLastModifiedTime(jwks);
-        if (date.compareTo(tokensDate) < 0 && tokens.isAnyRetiredIn(Files.readString(jwks))) {
+        Enrolment.File next = readTokenKeys();
+        if (next.changedMs() < tokensFile.changedMs() && tokens.isAnyRetiredIn(next.text())) {
             throw new IllegalArgumentException(jwks + " is older than the keys in use, and has one that was retired");
         }
-        tokens = verifier(tokens.history());
-        tokensDate = date;
+        tokens = verifier(next.text(), tokens.history());
+        tokensFile = next;
+    }
+
+    private Enrolment.File readTokenKeys() throws IOException {
+        long changedMs = Files.getLastModifiedTime(jwks).toMillis();
+        return new Enrolment.File(Files.readString(jwks), changedMs);
     }
 
     private List<String> readFiles() throws IOException {
@@ -158,9 +165,9 @@ final class Credentials implements Tokens, AutoCloseable {
                 .toList();
     }
 
-    private TokenKeys verifier(String earlier) throws IOException {
+    private TokenKeys verifier(String set, String earlier) {
         try {
-            TokenKeys next = new TokenKeys(Files.readString(jwks), earlier, keyring.denyList());
+            TokenKeys next = new TokenKeys(set, earlier, keyring.denyList());
             if (!next.history().equals(earlier)) {
                 scribe.thread.execute(() -> remember.accept(next.history()));
             }

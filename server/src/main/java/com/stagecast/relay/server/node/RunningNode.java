@@ -6,6 +6,7 @@ import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
@@ -33,6 +34,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.raft.RaftMember;
+import com.stagecast.relay.raft.store.Durable;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.canary.Canary;
 import com.stagecast.relay.server.canary.CanaryTokens;
@@ -41,6 +43,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.config.NodeConfig.Service;
 import com.stagecast.relay.server.join.Enroller;
 import com.stagecast.relay.server.join.Membership;
+import com.stagecast.relay.server.join.PublicFiles;
 import com.stagecast.relay.server.keys.KeySource;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,6 +58,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -84,6 +88,8 @@ public final class RunningNode implements AutoCloseable {
     private final CatalogMemory memory;
     private volatile List<Node> seeds;
     private volatile ClusterFile clusterFile;
+    private volatile Enrolment.File clusterToml;
+    private Consumer<List<Node>> onMembers = _ -> {};
 
     private RunningNode(ClusterDir dir, ClusterFile cluster, NodeConfig config, KeySource keys, Hooks hooks)
             throws IOException {
@@ -92,12 +98,18 @@ public final class RunningNode implements AutoCloseable {
         this.config = config;
         String name = config.name();
         clusterFile = cluster;
+        clusterToml = new Enrolment.File(cluster.toToml(), dir.describedAtMs());
         seeds = cluster.seeds();
         edgeUrls = new EdgeUrls(cluster);
         cluster.requireRoomForCatalog(config.node(), Runtime.getRuntime().maxMemory());
         catalogBudgetBytes = cluster.catalogBudgetBytes();
         cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));
 
+        try {
+            Durable.createPrivateDirectory(dir.data(name));
+        } catch (IOException e) { // Most roles work on without a disk.
+            LOG.warn("cannot keep {} from other users: {}", dir.data(name), e.toString());
+        }
         // In time for the handshakes with its neighbours.
         Thread.ofPlatform().name("boringssl").daemon().start(BoringSsl::install);
 
@@ -121,11 +133,15 @@ public final class RunningNode implements AutoCloseable {
         try {
             RunningNode node = new RunningNode(member.dir(), member.dir().read(), member.config(), member, hooks);
             node.parts.addLast(member);
+            node.onMembers = member::alsoAsk;
             var _ = member.failure().thenAccept(node.failure::complete);
             node.health.readyWhen(NOT_YET_OFFERED, () -> member.knownPhase() != Joiners.Phase.STARTING);
             start(node);
             Counter links = node.health.counters(label(Role.VOICE)).get("links_up");
-            member.follow(() -> node.phaseAfter(member.knownPhase()), () -> links.value() > 0);
+            member.follow(
+                    () -> node.phaseAfter(member.knownPhase()),
+                    () -> links.value() > 0,
+                    node.credentials.keyring().identity().trust());
             return node;
         } catch (IOException | RuntimeException e) {
             member.close();
@@ -249,6 +265,8 @@ public final class RunningNode implements AutoCloseable {
                     watchFleet(loop, voice);
                     serveEdges(loop, voice);
                     startCanary(voice);
+                    Counter bridges = loop.counters().get(Mesh.SOURCES_GAUGE);
+                    health.readyWhen("voice hears no bridge", () -> bridges.value() > 0);
                 }
             }
             if (role == Role.BROKER || role == Role.DIRECTORY) {
@@ -267,6 +285,7 @@ public final class RunningNode implements AutoCloseable {
         keep(new FileWatch(dir, file -> {
             seeds = file.seeds();
             clusterFile = file;
+            clusterToml = new Enrolment.File(file.toToml(), dir.describedAtMs());
             edgeUrls.follow(file);
         }));
         var _ = timer("versions")
@@ -310,9 +329,13 @@ public final class RunningNode implements AutoCloseable {
     private void watchFleet(MachineLoop loop, Started<VoiceServer> voice) {
         ScheduledExecutorService timer = timer("fleet");
         VoiceServer server = voice.machine();
-        Runnable measure = () -> Demand.of(
-                        server.peers(), server.mesh().catalog(), config.node().cell())
-                .show(loop.counters());
+        Runnable measure = () -> {
+            Catalog catalog = server.mesh().catalog();
+            Demand.of(server.peers(), catalog, config.node().cell()).show(loop.counters());
+            onMembers.accept(catalog.nodes().stream()
+                    .filter(node -> node.has(Role.REGISTRY))
+                    .toList());
+        };
         var _ = timer.scheduleWithFixedDelay(() -> loop.post(measure), 1, 1, TimeUnit.SECONDS);
         var _ = toldToLeave.thenRunAsync(
                 () -> {
@@ -386,14 +409,14 @@ public final class RunningNode implements AutoCloseable {
                 registry.context().env(),
                 registry.machine().joiners(),
                 dir.keys(config.name()).enrolment(),
-                () -> clusterFile,
-                credentials::jwks);
+                credentials.keyring(),
+                new PublicFiles(() -> clusterToml, credentials::jwks, dir.authorityFile()));
         keep(ApiServer.start(
                 registry.context(),
                 registry.machine(),
                 config.bindOf(Service.API),
                 credentials.tls(),
-                routes -> routes.add("POST", Enrolment.PATH, enroller)));
+                enroller::addTo));
     }
 
     private <M extends Machine> Started<M> run(Role role, MachineLoop loop, Function<NodeContext, M> constructor) {

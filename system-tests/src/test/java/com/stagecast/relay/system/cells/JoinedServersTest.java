@@ -25,6 +25,7 @@ import com.stagecast.relay.sdk.listen.Seating;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,22 @@ class JoinedServersTest {
         assertThat(show.cluster.ok(new Read.GetCluster()).nodes())
                 .filteredOn(node -> node.drainByMs() > Joined.STARTING)
                 .hasSize(200);
+    }
+
+    @Test
+    void oneThatSaysGoodbyeIsForgottenAtOnceAndOneThatOnlyFallsSilentIsNot() {
+        List<Node> servers = Stream.generate(() -> Joiner.describe(show.cluster.freshAddress(), ONE, 100))
+                .limit(2)
+                .toList();
+        Joiner.enrolled(show, servers, Joiners.Phase.SERVING);
+
+        Joiner.enrolled(
+                show,
+                Collections.nCopies(show.cluster.nodes(Role.REGISTRY).size(), servers.getFirst()),
+                Joiners.Phase.GONE);
+        show.runFor(3 * SECOND);
+
+        assertThat(joinedNames()).containsExactly(servers.getLast().name());
     }
 
     @Test

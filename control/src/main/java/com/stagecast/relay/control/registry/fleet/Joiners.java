@@ -31,6 +31,7 @@ public final class Joiners {
     private final RegistryState state;
     private final Catalog catalog;
     private final Operations registry;
+    private final Lapses lapses;
     private final List<Node> beingAdded = new ArrayList<>();
     private int strangers;
 
@@ -38,10 +39,13 @@ public final class Joiners {
     public enum Phase {
         STARTING,
         SERVING,
-        LEAVING
+        LEAVING,
+        /** Its process is ending. It tells every member so. */
+        GONE
     }
 
-    public Joiners(RegistryState state, Operations registry) {
+    public Joiners(RegistryState state, Operations registry, Lapses lapses) {
+        this.lapses = lapses;
         this.state = state;
         this.catalog = state.catalog();
         this.registry = registry;
@@ -73,7 +77,7 @@ public final class Joiners {
                     renew(listed, phase, done);
                 } else if (tokenFault != null) {
                     throw tokenFault;
-                } else if (phase == Phase.LEAVING) {
+                } else if (phase == Phase.LEAVING || phase == Phase.GONE) {
                     throw new RefusedException(Problem.NOT_FOUND, "a server that is leaving does not join again");
                 } else {
                     // One that a restore has lost has listeners, whom a deadline that is past would cut off.
@@ -86,6 +90,9 @@ public final class Joiners {
     }
 
     private void renew(Node server, Phase phase, Consumer<Answer<Node>> done) {
+        if (phase == Phase.GONE) {
+            lapses.onGoodbye(server.name());
+        }
         if (phase == Phase.SERVING && server.drainByMs() == Joined.STARTING) {
             write(new Write.CancelDrain(Write.Target.NODE, server.name()), server.withDrain(0), done);
         } else if (phase == Phase.LEAVING && server.drainByMs() == 0) {

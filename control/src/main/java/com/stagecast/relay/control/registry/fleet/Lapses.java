@@ -8,7 +8,9 @@ import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -23,11 +25,16 @@ public final class Lapses {
     /** Looks are counted rather than time, since a member that stood still has heard nobody. */
     private Map<String, Integer> missed = Map.of();
 
+    private final Set<String> saidGoodbye = new HashSet<>();
     private long lookAtNs;
 
     public Lapses(Catalog catalog, Rolls rolls) {
         this.catalog = catalog;
         this.rolls = rolls;
+    }
+
+    void onGoodbye(String server) {
+        saidGoodbye.add(server);
     }
 
     /** Every member counts, so that a new leader need not start again. */
@@ -36,12 +43,13 @@ public final class Lapses {
             return;
         }
         lookAtNs = nowNs + LOOK_EVERY_NS;
+        saidGoodbye.removeIf(server -> catalog.node(server) == null);
         Map<String, Integer> before = missed;
         missed = catalog.nodes().stream()
                 .filter(this::isMissed)
                 .collect(Collectors.toMap(Node::name, server -> before.getOrDefault(server.name(), 0) + 1));
         missed.forEach((server, looks) -> {
-            if (leading && looks * LOOK_EVERY_NS >= Joined.LAPSES_AFTER_NS) {
+            if (leading && (saidGoodbye.contains(server) || looks * LOOK_EVERY_NS >= Joined.LAPSES_AFTER_NS)) {
                 proposer.propose(new Command.Forget(server));
             }
         });
