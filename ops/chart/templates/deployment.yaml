@@ -7,6 +7,11 @@ metadata:
 spec:
   {{- if not .Values.autoscaling.enabled }}
   replicas: {{ int .Values.replicas }}
+  {{- else }}
+  {{- with lookup "apps/v1" "Deployment" .Release.Namespace (printf "%s-voice" .Release.Name) }}
+  # The running count, since Kubernetes would take a missing one for 1.
+  replicas: {{ int .spec.replicas }}
+  {{- end }}
   {{- end }}
   selector:
     matchLabels: {{- include "stagecast.labels" . | nindent 6 }}

@@ -87,6 +87,15 @@ class ChartTest {
                 "--set",
                 "autoscaling.enabled=true,metrics=true,tlsSecret=web,publicUrl=https://$NODE_NAME.test");
 
+        assertThat(get("deployment/cell-1-voice").at("/spec/replicas").asInt())
+                .as("pods once the autoscaler is on")
+                .isEqualTo(3);
+        ok("kubectl", "scale", "deployment/cell-1-voice", "--replicas=17");
+        ok("helm", "upgrade", "cell-1", "../ops/chart", "--reuse-values", "--set", "image=next");
+        assertThat(get("deployment/cell-1-voice").at("/spec/replicas").asInt())
+                .as("pods after an upgrade")
+                .isEqualTo(17);
+
         JsonNode template = get("deployment/cell-1-voice").at("/spec/template");
         assertThat(get("pdb/cell-1-voice").at("/spec/selector/matchLabels")).isEqualTo(template.at("/metadata/labels"));
         JsonNode container = template.at("/spec/containers/0");

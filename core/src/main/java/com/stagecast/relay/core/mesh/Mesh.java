@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.mesh;
 
 import com.stagecast.relay.core.Build;
+import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -107,7 +108,7 @@ public final class Mesh implements Machine {
         on(Topic.PONG, this::onPong);
         on(Topic.CATALOG, feed::onMessage);
         unreachable = new NodeGauges(env.counters(), NodeGauges.UNREACHABLE_BY_UDP);
-        vetting = new Vetting(context);
+        vetting = new Vetting(context, role);
         feed.watch(change -> vetting.onChange(change, feed.catalog()));
         on(Topic.KEYS, vetting::onMessage);
     }
@@ -116,8 +117,8 @@ public final class Mesh implements Machine {
         return feed.catalog();
     }
 
-    public int keySerial() {
-        return context.keys().current().serial();
+    public Keyring keys() {
+        return context.keys();
     }
 
     public CatalogFeed feed() {
@@ -359,6 +360,9 @@ public final class Mesh implements Machine {
                 continue;
             }
             ping(link);
+            if (Topology.vouchesForBridges(role, link.role())) {
+                vetting.vouchForBridges(link, catalog());
+            }
             // The old session stays meanwhile, since a node that was only paused answers on it at once.
             if (node != null && link.isDialed() && !link.isUp()) {
                 dial(link, node);

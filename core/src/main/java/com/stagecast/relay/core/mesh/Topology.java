@@ -51,6 +51,11 @@ final class Topology {
         return follows(role, Role.BRIDGE);
     }
 
+    /** Whether a role tells another, which hears of the catalog from bridges alone, that a removed bridge is back. */
+    static boolean vouchesForBridges(Role from, Role to) {
+        return isFedByBridges(to) && (from == Role.DIRECTORY || from == Role.REGISTRY);
+    }
+
     static boolean isInCell(Role role) {
         return role != Role.BROKER && role != Role.REGISTRY;
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.core.DenyList;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -11,9 +12,12 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Holds open links to keys and denials that have changed since their handshakes. A link to a node that is no longer trusted is cut.
@@ -25,18 +29,23 @@ final class Vetting {
 
     private final Env env;
     private final String self;
+    private final Role role;
     private final Keyring keyring;
+    private final Supplier<List<Node>> clusterFile;
     private final Writer out = new Writer();
 
     private enum Kind {
         ASK,
-        PROOF
+        PROOF,
+        LIFTED
     }
 
-    Vetting(NodeContext context) {
+    Vetting(NodeContext context, Role role) {
+        this.role = role;
         env = context.env();
         self = context.self().name();
         keyring = context.keys();
+        clusterFile = context::seeds;
     }
 
     /** Whether the link may go on. It is called again and again, which repeats a question that was lost. */
@@ -73,6 +82,34 @@ final class Vetting {
         }
     }
 
+    /**
+     * Tells a role that gets its catalog from bridges which of them have been added again. It may have shut them all out, and then
+     * none of them could say so.
+     */
+    void vouchForBridges(Link link, Catalog catalog) {
+        for (Denial denial : catalog.denials()) {
+            Node node = denial.inForce() ? null : catalog.node(denial.name());
+            if (node != null && node.has(Role.BRIDGE) && node.cell().equals(link.cell())) {
+                Denial.write(out.clear().choice(Topic.KEYS).choice(Kind.LIFTED), denial);
+                link.send(out);
+            }
+        }
+    }
+
+    /** Such a word lifts only a denial that is in force, of a bridge that the operator still has in the cluster file. */
+    private void lift(Link from, Denial denial) {
+        DenyList list = keyring.denyList();
+        if (Topology.vouchesForBridges(from.role(), role)
+                && !list.deniesNode(from.node())
+                && denial.kind() == Denial.Kind.NODE
+                && !denial.inForce()
+                && list.deniesNode(denial.name())
+                && clusterFile.get().stream()
+                        .anyMatch(node -> node.has(Role.BRIDGE) && node.name().equals(denial.name()))) {
+            list.add(denial);
+        }
+    }
+
     /** The nodes of a removed cell must go on trusting each other, or none could tell the rest that it has been added again. */
     private void adopt(Denial denial, Catalog catalog) {
         if (denial.kind() == Denial.Kind.TOKEN_KEY || !denial.inForce() || !isRemoved(catalog)) {
@@ -94,6 +131,7 @@ final class Vetting {
         Credential peer = Objects.requireNonNull(link.credential());
         switch (in.choice(Kind.values())) {
             case ASK -> prove(link, peer, in.raw(SigningKey.KEY_BYTES));
+            case LIFTED -> lift(link, Denial.read(in));
             case PROOF -> check(link, peer, Certificate.read(in), in.raw(SigningKey.SIGNATURE_BYTES));
         }
     }

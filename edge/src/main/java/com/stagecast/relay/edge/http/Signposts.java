@@ -31,9 +31,14 @@ public final class Signposts {
         this.config = config;
     }
 
-    /** Null for a node that this one's cluster file lacks. */
+    /** Null for a server that joined with no URL, or a node that this one's cluster file lacks. */
     public @Nullable String urlOf(Node node) {
         return config.urls().apply(node);
+    }
+
+    /** A browser must be given no server that fails this test. */
+    public boolean hasUrl(Node node) {
+        return urlOf(node) != null;
     }
 
     /** Any thread may call it. */
@@ -71,7 +76,6 @@ public final class Signposts {
                 .filter(referral -> !referral.cell().equals(self.cell()))
                 .flatMap(referral -> referral.doors().stream());
         return Stream.concat(seats.servers().stream(), otherCells)
-                .filter(address -> !address.equals(self.address()))
                 .flatMap(address -> voice.mesh().catalog().nodes(Role.VOICE).stream()
                         .filter(node -> node.allAddresses().contains(address)))
                 .findFirst()
@@ -82,7 +86,10 @@ public final class Signposts {
     private @Nullable Route route(String token) {
         try {
             return voice.door()
-                    .route(new Locate(Locate.Purpose.JOIN, Locate.Step.AGAIN, TokenRoom.of(token), ""), self.address());
+                    .routeAmong(
+                            node -> hasUrl(node) && !node.name().equals(self.name()),
+                            new Locate(Locate.Purpose.JOIN, Locate.Step.AGAIN, TokenRoom.of(token), ""),
+                            self.address());
         } catch (IllegalArgumentException namesNoRoom) {
             return null;
         }

@@ -48,6 +48,7 @@ final class OtherMachines {
         return cell == null || cell.drainByMs() != 0
                 ? Stream.empty()
                 : catalog.nodes(Role.VOICE, name).stream()
-                        .filter(node -> node.drainByMs() == 0 && !node.machine().equals(sockets.self.machine()));
+                        .filter(node -> node.drainByMs() == 0 && !node.machine().equals(sockets.self.machine()))
+                        .filter(sockets.signposts::hasUrl);
     }
 }

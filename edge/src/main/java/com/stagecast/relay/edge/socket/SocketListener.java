@@ -67,7 +67,7 @@ final class SocketListener implements SeatEvents, Session {
     void tend() {
 
         soundOut();
-        Node other = handle().otherStandby(standby == null ? "" : standby.name());
+        Node other = handle().otherStandby(standby == null ? "" : standby.name(), sockets.signposts::hasUrl);
         if (other != null) {
             standby = other;
             nameStandby();

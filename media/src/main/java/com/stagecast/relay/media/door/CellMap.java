@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -37,8 +38,13 @@ final class CellMap {
 
     /** For a door in this region. */
     CellMap(Catalog catalog, String region) {
+        this(catalog, region, _ -> true);
+    }
+
+    /** The same with only some of the doors. */
+    CellMap(Catalog catalog, String region, Predicate<Node> isWanted) {
         Map<String, List<Node>> doors = catalog.nodes(Role.VOICE).stream()
-                .filter(node -> node.drainByMs() == 0)
+                .filter(node -> node.drainByMs() == 0 && isWanted.test(node))
                 .collect(Collectors.groupingBy(Node::cell));
         for (Cell cell : catalog.cells()) {
             if (cell.drainByMs() == 0 && doors.containsKey(cell.name())) {

@@ -24,6 +24,8 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +126,17 @@ public final class Door {
         }
     }
 
-    /** The answer to a question, for an edge that asks on behalf of a client of its own. Addresses are in the client's family. */
-    public Route route(Locate locate, Address client) {
+    /** The answer for a client of an edge, who can reach only some of the servers. */
+    public Route routeAmong(Predicate<Node> canReach, Locate locate, Address client) {
+        return route(locate, client, new CellMap(catalog, self.region(), canReach), all -> all.among(canReach));
+    }
+
+    private Route route(Locate locate, Address client) {
+        return route(locate, client, map(), UnaryOperator.identity());
+    }
+
+    /** Addresses are in the client's family. */
+    private Route route(Locate locate, Address client, CellMap cells, UnaryOperator<Placement> narrow) {
         Room room = catalog.room(locate.room());
         if (room == null) {
             return new Route.Unknown(catalog.whyNoRoom());
@@ -133,12 +144,13 @@ public final class Door {
         return locate.purpose() == Locate.Purpose.SPEAK
                 ? new Route.Brokers(
                         broker(room, Lane.A, client), broker(room, Lane.B, client), doorsForASpeaker(room, client))
-                : seats(room, locate, client);
+                : seats(room, locate, client, cells, narrow);
     }
 
-    private Route.Seats seats(Room room, Locate locate, Address client) {
+    private Route.Seats seats(
+            Room room, Locate locate, Address client, CellMap cells, UnaryOperator<Placement> narrow) {
         boolean referred = locate.step() == Locate.Step.REFERRED;
-        List<Route.Referral> referrals = referred ? List.of() : refer(room, locate, client);
+        List<Route.Referral> referrals = referred ? List.of() : refer(room, locate, client, cells);
         Cell own = catalog.cell(cell);
         if (own == null || !room.allows(cell)) {
             return new Route.Seats(cell, Reason.WRONG_SERVER, List.of(), referrals);
@@ -147,7 +159,7 @@ public final class Door {
             return new Route.Seats(cell, Reason.DRAINING, List.of(), referrals);
         }
         boolean hasTicket = hasTicket(locate);
-        Placement placement = peers.placement(!hasTicket);
+        Placement placement = narrow.apply(peers.placement(!hasTicket));
 
         // Clients ask all over the cell, so each that we see stands for one at every door. They are counted in halves,
         // since one that was referred asks two doors.
@@ -202,11 +214,11 @@ public final class Door {
     }
 
     /** A room stays in its first cell until this door sees it outgrow one server, here or at the threshold. */
-    private List<Route.Referral> refer(Room room, Locate locate, Address client) {
+    private List<Route.Referral> refer(Room room, Locate locate, Address client, CellMap cells) {
         int seen = Math.max(fromOutside.recent(room.id(), env.nowNs()), peers.listeners(room.id()));
         fromOutside.add(room.id(), 1);
         boolean scatter = seen >= Placement.LISTENERS_PER_SERVER || locate.step() == Locate.Step.AGAIN;
-        return map().refer(room, locate.preferredCell(), scatter, deadCells.names(), random, client);
+        return cells.refer(room, locate.preferredCell(), scatter, deadCells.names(), random, client);
     }
 
     /** The same for all of a room's speakers, and as many of each cell as of any other. */

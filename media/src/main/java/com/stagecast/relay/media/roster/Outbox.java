@@ -179,7 +179,7 @@ final class Outbox {
         heartbeatAtNs = now + HEARTBEAT_NS;
         saidCaughtUp = isCaughtUp();
         new DirectoryMessage.Heartbeat(
-                        Vitals.of(env, fed, mesh.keySerial()),
+                        Vitals.of(env, fed, mesh.keys().current().serial()),
                         claims.size(),
                         lease,
                         saidCaughtUp,

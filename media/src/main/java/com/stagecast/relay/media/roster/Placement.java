@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +30,24 @@ public final class Placement {
     record Server(Node node, int freeSeats) {}
 
     Placement(List<Server> servers) {
-        live = servers.size();
+        this(servers.size(), servers);
+    }
+
+    private Placement(int live, List<Server> servers) {
+        this.live = live;
         withSeats = servers.stream().filter(server -> server.freeSeats() > 0).toList();
     }
 
     /** A room's liking for a server or a cell, which any two nodes agree on. */
     public static long affinity(long room, String name) {
         return HashCommon.murmurHash3(HashCommon.murmurHash3(room) + name.hashCode());
+    }
+
+    /** The same, as if the servers that fail a test were full. */
+    public Placement among(Predicate<Node> test) {
+        return new Placement(
+                live,
+                withSeats.stream().filter(server -> test.test(server.node())).toList());
     }
 
     /** How many servers there are, full ones included. */

@@ -44,6 +44,8 @@ public final class Standbys {
     /** Shares that differ by less are left alone, since listeners who come and go keep them a little apart. */
     static final double UNEVEN = 1.125;
 
+    private static final Predicate<Node> ANY = _ -> true;
+
     private final Env env;
     private final Mesh mesh;
     private final Node self;
@@ -107,7 +109,7 @@ public final class Standbys {
 
     /** Takes a place for a listener whose standby can never change. Null if this server is alone. */
     public @Nullable Reservation reserve(long room) {
-        Reservation best = best(room, "");
+        Reservation best = best(room, "", ANY);
         if (best != null) {
             best.listeners++;
         }
@@ -123,14 +125,14 @@ public final class Standbys {
 
     /** For a listener who has just joined. */
     public @Nullable Node assign(Claim claim, String avoid) {
-        return name(claim, best(claim.seat().room(), avoid));
+        return name(claim, best(claim.seat().room(), avoid, ANY));
     }
 
     /** For a listener whose standby may have been lost, or was only the best that there was. */
     public @Nullable Node replace(Claim claim, long nowNs) {
         Reservation held = claim.standby;
         if (held != null && !held.lost) {
-            return held.preferred ? null : evenOut(claim, held, "", nowNs);
+            return held.preferred ? null : evenOut(claim, held, "", ANY, nowNs);
         }
         boolean canWait = peers.isBusy() || (held != null && held.drains && draining > 1);
         return canWait || !replacements.trySpend(nowNs) ? null : assign(claim, "");
@@ -172,16 +174,21 @@ public final class Standbys {
 
     /** For a listener who says which standby it has, and which server has failed it. Either name may be empty. */
     public @Nullable Node onPing(Claim claim, String has, String avoid, long nowNs) {
+        return onPing(claim, has, avoid, ANY, nowNs);
+    }
+
+    /** The same for a listener who can dial only some of the servers. */
+    public @Nullable Node onPing(Claim claim, String has, String avoid, Predicate<Node> canDial, long nowNs) {
         Reservation named = claim.standby;
         Reservation held = named != null && named.server.name().equals(has) ? named : byServer.get(has);
         if (held != null && !held.lost) {
             name(claim, held);
-            return evenOut(claim, held, avoid, nowNs);
+            return evenOut(claim, held, avoid, canDial, nowNs);
         }
         if (named != null && !named.lost && !named.server.name().equals(avoid)) {
             return named.server; // the word was lost
         }
-        return assign(claim, avoid);
+        return name(claim, best(claim.seat().room(), avoid, canDial));
     }
 
     /**
@@ -249,13 +256,13 @@ public final class Standbys {
                 && server.drainByMs() > mesh.clock().nowMs();
     }
 
-    private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, long nowNs) {
-        Reservation best = nowNs < evenOutAtNs ? null : best(claim.seat().room(), avoid);
+    private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, Predicate<Node> canDial, long nowNs) {
+        Reservation best = nowNs < evenOutAtNs ? null : best(claim.seat().room(), avoid, canDial);
         if (best != null && held.preferred && peers.isBusy() && peers.seatsToSpare(best.server.name()) <= 0) {
             evenOutAtNs = nowNs + ROUND_NS;
             return null; // The handshake is the other's work, so a busy server may still name one that has time.
         }
-        if (best == null || (held.preferred && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
+        if (best == null || ((held.preferred || !best.preferred) && held.shareWith(0) <= UNEVEN * best.shareWith(1))) {
             return null;
         }
         // All servers turn to a new one at the same moment, so they share one server's pace.
@@ -264,13 +271,15 @@ public final class Standbys {
     }
 
     /** The least used of the room's servers. A small room has few, and goes past one that has its full share. */
-    private @Nullable Reservation best(long room, String avoid) {
-        if (candidates.isEmpty()) {
+    private @Nullable Reservation best(long room, String avoid, Predicate<Node> canDial) {
+        List<Reservation> wanted = new ArrayList<>(sound);
+        wanted.removeIf(each -> !canDial.test(each.server));
+        if (wanted.isEmpty()) {
             return null;
         }
         double fullShare = (double) peers.seats() / seatsOf(candidates);
-        List<Reservation> wanted =
-                prefer(candidates, each -> !each.server.name().equals(avoid));
+        wanted = prefer(wanted, each -> each.preferred);
+        wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
         if (peers.isBusy()) {
             long nowNs = env.nowNs();
             wanted = prefer(wanted, each -> nowNs - each.madeNs > WARM_NS);

@@ -33,17 +33,35 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
     public Minter minter() throws IOException {
         Minter own = secrets.minter();
         try {
-            return own.claiming(purposes(own).getFirst());
+            return own.claiming(purposes(own, parse(lastGoodSet())).getFirst());
         } catch (IOException | IllegalArgumentException e) {
-            return own; // Nodes keep their last good set, and a host that only runs commands needs none.
+            return own; // A host that only runs commands needs no set.
         }
+    }
+
+    /** Nodes keep their last good set while the file is unusable, and so do the commands. */
+    private String lastGoodSet() throws IOException {
+        Path copy = secrets.folder().resolve("last-good-jwks.json");
+        String kept = Files.isReadable(copy) ? Files.readString(copy) : "";
+        String good = kept;
+        try {
+            String set = Files.readString(jwks);
+            check(set);
+            good = set;
+            if (!good.equals(kept)) {
+                SafeFiles.writePublic(copy, good);
+            }
+        } catch (IOException | IllegalArgumentException _) {
+            // The file is unusable, or the folder is read-only.
+        }
+        return good;
     }
 
     /** Makes a new key, which is trusted before it is used, and for all that the old one is. */
     public void rotate() throws IOException {
         Minter next = new Minter(SigningKey.generate(new SecureRandom()));
         List<Map<String, Object>> keys = new ArrayList<>(read());
-        for (Map<String, String> purpose : purposes(secrets.minter())) {
+        for (Map<String, String> purpose : purposes(secrets.minter(), read())) {
             Map<String, Object> key = new LinkedHashMap<>(keyOf(next));
             key.putAll(purpose);
             keys.add(key);
@@ -128,9 +146,9 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
     }
 
     /** The {@code aud} and {@code iss} of each listing of a key that nodes would take, the plainest first. One that is not listed has neither. */
-    private List<Map<String, String>> purposes(Minter minter) throws IOException {
+    private List<Map<String, String>> purposes(Minter minter, List<Map<String, Object>> keys) {
         String wanted = publicPart(keyOf(minter));
-        List<Map<String, String>> purposes = read().stream()
+        List<Map<String, String>> purposes = keys.stream()
                 .filter(key -> publicPart(key).equals(wanted) && isAcceptable(key))
                 .map(key -> Stream.of("aud", "iss")
                         .filter(key::containsKey)

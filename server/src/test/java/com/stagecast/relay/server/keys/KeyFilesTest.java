@@ -154,8 +154,34 @@ class KeyFilesTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"keys\": [", "{\"keys\": []}"})
+    void keepsTheAudienceAndIssuerOfTheLastGoodSetThatACommandSaw(String broken) throws IOException {
+        listOwnKeyWith("\"aud\":\"app\",\"iss\":\"shop\",");
+        String inForce = Files.readString(dir.jwksFile());
+        assertThat(isTrusted(dir.minter())).isTrue();
+
+        Files.writeString(dir.jwksFile(), broken);
+        Minter minter = dir.minter();
+
+        Files.writeString(dir.jwksFile(), inForce);
+        assertThat(isTrusted(minter)).isTrue();
+    }
+
     @Test
     @KnownIssue("a command's token is trusted")
+    void keepsAnAudienceThatNodesTookAndNoCommandSaw() throws IOException {
+        listOwnKeyWith("\"aud\":\"app\",");
+        String inForce = Files.readString(dir.jwksFile());
+
+        Files.writeString(dir.jwksFile(), "{");
+        Minter minter = dir.minter();
+
+        Files.writeString(dir.jwksFile(), inForce);
+        assertThat(isTrusted(minter)).as("a command's token is trusted").isTrue();
+    }
+
+    @Test
     void keepsItsAudienceWhileItsOnlyListingIsRefused() throws IOException {
         listOwnKeyWith("\"aud\":\"app\",");
 

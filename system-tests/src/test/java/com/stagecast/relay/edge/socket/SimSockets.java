@@ -24,13 +24,18 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Listeners' WebSockets to a simulated cluster, in its virtual time. A server's URL is its name. */
 public final class SimSockets {
     private static final long STEP_NS = 10 * Timing.MS;
     private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** The servers that browsers cannot reach, like those that joined with no certificate. */
+    final Set<String> withoutUrl = new HashSet<>();
 
     private final SimCluster cluster;
     private final Map<VoiceServer, SocketListeners> edges = new HashMap<>();
@@ -72,9 +77,10 @@ public final class SimSockets {
                 events);
     }
 
-    private SocketListeners edgeOf(SimNode node) {
+    SocketListeners edgeOf(SimNode node) {
         return edges.computeIfAbsent(node.machine(VoiceServer.class), voice -> {
-            EdgeConfig config = new EdgeConfig(node.node().address(), other -> other.name(), null);
+            EdgeConfig config = new EdgeConfig(
+                    node.node().address(), other -> withoutUrl.contains(other.name()) ? null : other.name(), null);
             return new SocketListeners(
                     new Sockets(node.context(), voice, new Signposts(node.node(), voice, config), new Counters()));
         });

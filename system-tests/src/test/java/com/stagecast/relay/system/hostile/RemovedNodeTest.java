@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.DenyList;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
@@ -16,6 +17,7 @@ import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -24,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemovedNodeTest {
     private final SimCluster cluster = SimCluster.start(Scale.of(3, 3, 10), 1);
@@ -60,6 +63,32 @@ class RemovedNodeTest {
         assertThat(nodes).allMatch(node -> counter(node, "catalog_version") >= latest);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void voiceServersThatHaveShutOutAllTheirBridgesTakeBackEachThatIsAddedAgain(int added) {
+        List<Node> cell = cluster.layout().nodes().stream()
+                .filter(node -> node.cell().equals("cell-2"))
+                .toList();
+        List<Node> bridges = cell.stream().filter(node -> node.has(Role.BRIDGE)).toList();
+        List<Node> servers = cell.stream().filter(node -> node.has(Role.VOICE)).toList();
+        cluster.ok(new Write.Drain(Write.Target.CELL, "cell-2", 0));
+        bridges.forEach(bridge -> cluster.ok(new Write.RemoveNode(bridge.name())));
+        cluster.world().runFor(3 * SECOND);
+        // Whether the last bridge passes on its own denial before it is cut off is a race, which is settled here.
+        Catalog catalog =
+                cluster.nodes(Role.REGISTRY).getFirst().machine(Registry.class).catalog();
+        servers.forEach(server -> catalog.denials().forEach(denyListOf(server)::add));
+        cluster.world().runFor(SECOND);
+
+        cluster.ok(new Write.PutNode(bridges.get(added)));
+
+        long latest = createRoom();
+        assertThat(servers)
+                .allMatch(server -> counter(server, "catalog_version") >= latest)
+                .allMatch(server ->
+                        denyListOf(server).deniesNode(bridges.get(1 - added).name()));
+    }
+
     @Test
     void aRestoredCatalogThatListsARemovedNodeDoesNotBringItsTrustBack() {
         Node removed = cluster.nodes(Role.VOICE).getLast().node();
@@ -94,6 +123,14 @@ class RemovedNodeTest {
         cluster.world().runFor(SECOND);
 
         assertThat(checked.judge(catalog, Claims.Access.LISTENER)).isEqualTo(new Bearer.Refused(Reason.UNAVAILABLE));
+    }
+
+    private DenyList denyListOf(Node node) {
+        return cluster.node(node.name())
+                .machine(VoiceServer.class)
+                .mesh()
+                .keys()
+                .denyList();
     }
 
     private boolean learnsOfANewRoom(Node node) {

@@ -23,6 +23,7 @@ import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -250,6 +251,40 @@ class StaleCatalogTest {
         stage.run(SECOND);
 
         assertThat(ann.ended).isEqualTo(Reason.ROOM_ENDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150})
+    void norDoesOneWhoHasOnlyJustCome(int afterMs) {
+        stage.cluster.ok(new Write.RevokeFloor(Stage.ROOM));
+        stage.run(afterMs * MS);
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.cluster.world().runUntil(() -> ann.lanes > 0, SECOND);
+
+        stage.cluster.call("", new Write.EndRoom(Stage.ROOM), _ -> {});
+        stage.run(30 * MS);
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        stage.run(SECOND);
+
+        assertThat(ann.ended).isEqualTo(Reason.ROOM_ENDED);
+    }
+
+    @Test
+    @KnownIssue("the end of a speaker who missed the first word of it")
+    void norDoesOneWhoHasOnlyJustComeAndMissesTheEnd() {
+        stage.cluster.ok(new Write.RevokeFloor(Stage.ROOM));
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.cluster.world().runUntil(() -> ann.lanes > 0, SECOND);
+
+        stage.lost = (_, to) -> to.equals(ann.device.address());
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        stage.lost = (_, _) -> false;
+        stage.run(3 * SECOND);
+
+        assertThat(ann.ended)
+                .as("the end of a speaker who missed the first word of it")
+                .isEqualTo(Reason.ROOM_ENDED);
     }
 
     /** The cell hears the brokers and the registry, which no longer hear it. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,7 @@ public final class LocalListeners {
     public interface PairedHandle extends Handle {
         /** The server that is to stand by for this seat, if that is not the one named. Ask about once a second. */
         @Nullable
-        Node otherStandby(String named);
+        Node otherStandby(String named, Predicate<Node> canDial);
 
         /** Whether the listener should move to its standby, to free this server's reserve. */
         boolean shouldMove();
@@ -247,9 +248,9 @@ public final class LocalListeners {
         }
 
         @Override
-        public @Nullable Node otherStandby(String named) {
+        public @Nullable Node otherStandby(String named, Predicate<Node> canDial) {
             Claim claim = claim();
-            return claim == null ? null : seats.standbys().onPing(claim, named, "", env.nowNs());
+            return claim == null ? null : seats.standbys().onPing(claim, named, "", canDial, env.nowNs());
         }
 
         @Override
