@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a suite's command, ends whatever that has left running, and fails if any of its processes crashed. */
@@ -17,9 +19,9 @@ final class Suite {
                 .redirectInput(ProcessBuilder.Redirect.INHERIT)
                 .redirectErrorStream(true)
                 .start();
-        StringBuffer output = new StringBuffer();
+        Queue<String> output = new ConcurrentLinkedQueue<>();
         Thread copier = new Thread(() -> process.inputReader(ISO_8859_1).lines().forEach(line -> {
-            output.append(line).append('\n');
+            output.add(line);
             System.out.writeBytes((line + '\n').getBytes(ISO_8859_1));
         }));
         copier.start();
@@ -29,7 +31,7 @@ final class Suite {
         descendants.end();
         copier.join(TimeUnit.SECONDS.toMillis(10));
 
-        List<String> found = crashes.find(output.toString());
+        List<String> found = crashes.find(String.join("\n", output));
         found.forEach(crash -> System.out.println("CRASH in " + crash));
         System.exit(found.isEmpty() ? process.exitValue() : 1);
     }
