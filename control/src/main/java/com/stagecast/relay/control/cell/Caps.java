@@ -10,8 +10,6 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.List;
-import java.util.Objects;
 
 /**
  * Keeps rooms within their {@code max_listeners}. This cell's count is exact, and the registry says, a moment later, what all cells have.
@@ -38,28 +36,30 @@ final class Caps {
         inAllCells = CountCopy.lasting(mesh.catalog(), nowNs);
     }
 
-    /** Whoever has a seat here keeps it. One who comes with a receipt may be counted in the cell that they have just left. */
-    boolean refuses(Seat.Report report) {
+    /**
+     * Whoever has a seat here keeps it, through a failover too. Nobody else is listed in a full room. A join also waits until all seats
+     * are known, and for a share, unless it shows a receipt and so may be counted in the cell that it has just left.
+     */
+    boolean refuses(Seat.Report report, long nowNs) {
         long room = report.seat().room();
-        int cap = capOf(room);
-        if (cap == 0
-                || report.joining() == 0
-                || report.seated() != 0
-                || report.covered() != 0
-                || table.listed(report.seat()) != null) {
+        if (report.cap().listeners() == 0 || report.highest() == 0 || table.listed(report.seat()) != null) {
             return false;
+        } else if (table.listedCount(room) >= report.cap().listeners()) {
+            return true;
         }
-        return table.listedCount(room) >= cap || (!report.rejoins() && (!knowsAllSeats || !takeShare(room, cap)));
+        return !report.hears() && (!knowsAllSeats || (!report.rejoins() && !takeShare(room, report.cap(), nowNs)));
     }
 
-    private boolean takeShare(long id, int cap) {
+    private boolean takeShare(long id, Seat.Cap cap, long nowNs) {
+        if (cap.cells() == 1 && nowNs - inAllCells.freshNs() >= CountCopy.LAPSES_AFTER_NS) {
+            return true; // The sum only keeps seats for those who are moving here, and an old one is this cell's own
+            // count.
+        }
         int here = table.listedCount(id);
         int low = Math.min(here, lowest.getOrDefault(id, here));
         int settled = Math.min(low, lowestInLastPeriod.getOrDefault(id, here));
-        List<String> named = Objects.requireNonNull(mesh.catalog().room(id)).cells();
-        long cells = named.isEmpty() ? mesh.catalog().cells().size() : named.size();
-        long unheard = cells == 1 ? 0 : cells * (here - settled);
-        if (Math.max(settled, inAllCells.listeners(id)) + unheard >= cap) {
+        long unheard = cap.cells() == 1 ? 0 : (long) cap.cells() * (here - settled);
+        if (Math.max(settled, inAllCells.listeners(id)) + unheard >= cap.listeners()) {
             return false;
         }
         lowest.put(id, low);

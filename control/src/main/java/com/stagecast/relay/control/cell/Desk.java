@@ -163,7 +163,7 @@ final class Desk {
             account.early.put(batch.number(), batch);
         } else if (batch.number() > account.lastBatch) {
             for (Batch next = batch; next != null; next = account.early.remove(account.lastBatch + 1)) {
-                answer(server, take(account, next));
+                answer(server, take(server, account, next));
             }
         } else {
             Taken repeated = account.recent.get(batch.number());
@@ -179,14 +179,18 @@ final class Desk {
                 && report.seat().participant().length() <= Names.MAX_BYTES;
     }
 
-    private Taken take(Account account, Batch batch) {
+    private Taken take(Link server, Account account, Batch batch) {
         table.prefetch(batch.seats());
         Boolean takesNewcomers = null; // costly to find out, and a crowd that rejoins has none
         List<Verdict> verdicts = new ArrayList<>(batch.seats().size());
         List<Seat.At> uncommitted = new ArrayList<>();
+        List<Seat.At> givenAway = new ArrayList<>();
         for (Seat.Report report : batch.seats()) {
             Seat seat = report.seat();
-            if (caps.refuses(report)) {
+            if (caps.refuses(report, env.nowNs())) {
+                if (report.hears()) {
+                    givenAway.add(seat.at(report.highest()));
+                }
                 verdicts.add(Verdict.FULL);
                 continue;
             }
@@ -203,6 +207,7 @@ final class Desk {
             }
             verdicts.add(table.report(account.lease, report));
         }
+        tell(server, givenAway, DirectoryMessage.GivenAway::new);
         Taken taken = new Taken(new DirectoryMessage.Recorded(batch.lease(), batch.number(), verdicts), uncommitted);
         account.recent.put(++account.lastBatch, taken);
         account.recent.remove(account.lastBatch - DirectoryMessage.WINDOW);

@@ -18,6 +18,9 @@ public final class CountCopy {
 
     private static final long ASK_EVERY_NS = Timing.SECOND;
 
+    /** By then the next question has had half an interval to be answered. */
+    public static final long MISSED_AFTER_NS = ASK_EVERY_NS * 3 / 2;
+
     private final Catalog catalog;
     private final Watcher watcher;
     private final Long2IntMap counts = new Long2IntOpenHashMap();
@@ -64,6 +67,10 @@ public final class CountCopy {
 
     public int listeners(long room) {
         return counts.get(room);
+    }
+
+    public boolean hasMissedAnAnswer(long nowNs) {
+        return nowNs - freshNs > MISSED_AFTER_NS;
     }
 
     public boolean hasLapsed() {

@@ -89,6 +89,9 @@ public sealed interface DirectoryMessage {
     /** Seats of this server whose listeners took the same assignment to another long ago. */
     record Moved(List<Seat.At> seats) implements DirectoryMessage {}
 
+    /** Seats that this server has claimed, in rooms that others have filled since they were freed. It is said at each such claim. */
+    record GivenAway(List<Seat.At> seats) implements DirectoryMessage {}
+
     /** Standbys of this server have been asked to play. Nearly all their listeners have a seat, so it skips the log. */
     record Covers(List<Seat.At> seats) implements DirectoryMessage {}
 
@@ -139,6 +142,7 @@ public sealed interface DirectoryMessage {
             case Moved(List<Seat.At> seats) -> out.u8(12).list(seats, (to, seat) -> seat.write(to));
             case Covers(List<Seat.At> seats) -> out.u8(13).list(seats, (to, seat) -> seat.write(to));
             case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
+            case GivenAway(List<Seat.At> seats) -> out.u8(15).list(seats, (to, seat) -> seat.write(to));
             case Missing(String server) -> out.u8(9).text(server);
             case Sighting(String server, boolean seen) ->
                 out.u8(10).text(server).bool(seen);
@@ -171,6 +175,7 @@ public sealed interface DirectoryMessage {
             case 12 -> new Moved(in.list(Seat.At::read));
             case 13 -> new Covers(in.list(Seat.At::read));
             case 14 -> new Unheld(in.list(Seat.At::read));
+            case 15 -> new GivenAway(in.list(Seat.At::read));
             default -> throw new MalformedException("unknown directory message");
         };
     }
@@ -202,6 +207,12 @@ public sealed interface DirectoryMessage {
         int generations = Writer.varintBytes(report.seated())
                 + Writer.varintBytes(report.covered())
                 + Writer.varintBytes(report.joining());
-        return Math.max(bytesOf(report.seat()) - MAX_GENERATION_BYTES + generations + 1, Verdict.MAX_BYTES);
+        return Math.max(
+                bytesOf(report.seat())
+                        - MAX_GENERATION_BYTES
+                        + generations
+                        + 1
+                        + report.cap().bytes(),
+                Verdict.MAX_BYTES);
     }
 }

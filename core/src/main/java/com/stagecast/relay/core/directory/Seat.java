@@ -17,6 +17,27 @@ public record Seat(long room, String participant) {
         }
     }
 
+    /** A room's {@code max_listeners}, or 0, and the number of cells that share them. */
+    public record Cap(int listeners, int cells) {
+        public static final Cap NONE = new Cap(0, 0);
+
+        int bytes() {
+            return Writer.varintBytes(listeners) + (listeners == 0 ? 0 : Writer.varintBytes(cells));
+        }
+
+        void write(Writer out) {
+            out.varint(listeners);
+            if (listeners != 0) {
+                out.varint(cells);
+            }
+        }
+
+        static Cap read(Reader in) {
+            int listeners = in.count();
+            return listeners == 0 ? NONE : new Cap(listeners, in.count());
+        }
+    }
+
     /**
      * All that one voice server claims of this seat: its highest generation of each kind, or 0.
      *
@@ -24,14 +45,20 @@ public record Seat(long room, String participant) {
      * @param covered of a standby that plays
      * @param joining of a join that may yet be refused or given up
      * @param rejoins whether a joining device has shown its receipt
+     * @param cap by the server's catalog, which has the room even when the directory's does not
      */
-    public record Report(Seat seat, long seated, long covered, long joining, boolean rejoins) {
+    public record Report(Seat seat, long seated, long covered, long joining, boolean rejoins, Cap cap) {
         public Report(Seat seat, long seated, long covered, long joining) {
-            this(seat, seated, covered, joining, false);
+            this(seat, seated, covered, joining, false, Cap.NONE);
         }
 
         public long highest() {
             return Math.max(seated, Math.max(covered, joining));
+        }
+
+        /** Whether the server is sending audio for it already. */
+        public boolean hears() {
+            return seated != 0 || covered != 0;
         }
 
         public boolean hasClaimBelow(long generation) {
@@ -41,11 +68,12 @@ public record Seat(long room, String participant) {
         public void write(Writer out) {
             seat.at(seated).write(out);
             out.varint(covered).varint(joining).bool(rejoins);
+            cap.write(out);
         }
 
         public static Report read(Reader in) {
             At seated = At.read(in);
-            return new Report(seated.seat(), seated.generation(), in.varint(), in.varint(), in.bool());
+            return new Report(seated.seat(), seated.generation(), in.varint(), in.varint(), in.bool(), Cap.read(in));
         }
 
         private static boolean isBelow(long claimed, long generation) {

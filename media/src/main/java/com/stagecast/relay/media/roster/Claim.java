@@ -68,6 +68,9 @@ public final class Claim {
         /** Its ticket has taken a seat on another server, so this claim is to be released. */
         default void onMoved() {}
 
+        /** Its seat was freed, and its room has filled since, so this claim is to be released. */
+        default void onGivenAway() {}
+
         /** A rejoin has found a newer device seated in the cell, so this claim is to be released. */
         default void onOutranked(Receipt receipt) {
             onReplaced();

@@ -25,10 +25,10 @@ final class ClaimTable {
 
     /** 0 if the seat is not claimed. */
     long highestGeneration(Seat seat) {
-        return report(seat).highest();
+        return report(seat, Seat.Cap.NONE).highest();
     }
 
-    Seat.Report report(Seat seat) {
+    Seat.Report report(Seat seat, Seat.Cap cap) {
         long seated = 0;
         long covered = 0;
         long joining = 0;
@@ -41,7 +41,7 @@ final class ClaimTable {
                 case FIRST_JOIN, REJOIN -> joining = Math.max(joining, claim.generation);
             }
         }
-        return new Seat.Report(seat, seated, covered, joining, rejoins);
+        return new Seat.Report(seat, seated, covered, joining, rejoins, cap);
     }
 
     /** How many seats are claimed. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
@@ -85,6 +86,8 @@ final class Outbox {
 
         void onMoved(Seat.At seat);
 
+        void onGivenAway(Seat.At seat);
+
         void onUnheld(Seat.At covered);
 
         /** Whoever moved to another server of the cell before this time is on record there. */
@@ -143,6 +146,8 @@ final class Outbox {
             case DirectoryMessage.Contested(List<Seat.At> joins)
             when from == leader -> joins.forEach(hearer::onContested);
             case DirectoryMessage.Moved(List<Seat.At> moved) when from == leader -> moved.forEach(hearer::onMoved);
+            case DirectoryMessage.GivenAway(List<Seat.At> lost)
+            when from == leader -> lost.forEach(hearer::onGivenAway);
             case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(hearer::onUnheld);
             default -> env.counters().dropped("stale_directory_message").increment();
         }
@@ -279,7 +284,8 @@ final class Outbox {
         int bytes = 0;
         while (hasNews()) {
             SequencedSet<Seat> queue = changed.isEmpty() ? unreported : changed.sequencedKeySet();
-            Seat.Report report = claims.report(queue.getFirst());
+            Seat.Report report =
+                    claims.report(queue.getFirst(), capOf(queue.getFirst().room()));
             bytes += DirectoryMessage.bytesOf(report);
             if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
                 break;
@@ -288,6 +294,17 @@ final class Outbox {
             taken.add(report);
         }
         return taken;
+    }
+
+    private Seat.Cap capOf(long id) {
+        Room room = mesh.catalog().room(id);
+        if (room == null || room.options().maxListeners() == 0) {
+            return Seat.Cap.NONE;
+        }
+        int cells = room.cells().isEmpty()
+                ? mesh.catalog().cells().size()
+                : room.cells().size();
+        return new Seat.Cap(room.options().maxListeners(), cells);
     }
 
     private void sendNew(List<Seat.Report> reports) {

@@ -100,6 +100,13 @@ public final class Roster {
             }
 
             @Override
+            public void onGivenAway(Seat.At lost) {
+                claims.on(lost.seat()).stream()
+                        .filter(claim -> claim.state == Claim.State.HELD && claim.generation <= lost.generation())
+                        .forEach(claim -> claim.holder.onGivenAway());
+            }
+
+            @Override
             public void onUnheld(Seat.At covered) {
                 onUnheld.accept(covered);
             }

@@ -22,12 +22,14 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoomLimitsTest {
     private static final String LOUNGE = "lounge";
@@ -171,6 +173,101 @@ class RoomLimitsTest {
     }
 
     @Test
+    void listenersWhoseSeatsWereGivenAwayInADropoutWaitAndHearNothing() {
+        createInOneCell(4);
+        List<Show.Fan> first = show.join(4, LOUNGE, "");
+        show.runFor(3 * SECOND);
+        List<Show.Fan> second = show.join(4, LOUNGE, "");
+        first.forEach(fan -> fan.phone.pause());
+        show.runFor(14 * SECOND);
+        first.forEach(fan -> fan.phone.resume());
+        show.runFor(5 * SECOND);
+        long takeovers = show.total(Role.VOICE, "takeovers_total");
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(first)).isEmpty();
+        assertThat(seated(second)).isEqualTo(second);
+        assertThat(show.total(Role.VOICE, "takeovers_total")).isEqualTo(takeovers);
+        assertThat(cluster.ok(new Read.GetCounts(LOUNGE)).listeners()).isEqualTo(4);
+
+        second.forEach(Show.Fan::leave);
+        show.runFor(15 * SECOND);
+        assertThat(seated(first)).isEqualTo(first);
+    }
+
+    @Test
+    void aNewLeaderAdmitsNobodyByAReceiptBeforeItKnowsAllSeats() {
+        createInOneCell(1);
+        Show.Fan former = show.join(1, LOUNGE, "").getFirst();
+        show.runFor(3 * SECOND);
+        byte[] receipt = former.receiptOfTheSameDevice();
+        former.leave();
+        show.runFor(3 * SECOND);
+        Show.Fan holder = show.join(1, LOUNGE, "").getFirst();
+        show.runFor(3 * SECOND);
+
+        show.cut(show.serverOf(holder), show.nodes(Role.DIRECTORY, "cell-1"));
+        cluster.fleet().kill(show.leaders("cell-1").getFirst());
+        Show.Fan returning = former.startAnotherApp(receipt, "cell-1");
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(List.of(holder, returning))).containsExactly(holder);
+    }
+
+    @Test
+    void aDirectoryThatHasNotHeardOfARoomKeepsItsCap() {
+        show.nodes(Role.DIRECTORY, "cell-1").forEach(member -> show.cut(member, show.nodes(Role.REGISTRY, "")));
+        createInOneCell(4);
+        List<Show.Fan> crowd = show.join(30, LOUNGE, "");
+        show.runFor(10 * SECOND);
+
+        assertThat(seated(crowd)).hasSize(4);
+    }
+
+    @Test
+    void aRoomOfOneCellThatEmptiesWithoutTheRegistryFillsAgain() {
+        createInOneCell(4);
+        List<Show.Fan> first = show.join(4, LOUNGE, "");
+        show.runFor(4 * SECOND);
+        show.nodes(Role.REGISTRY, "").forEach(cluster.fleet()::kill);
+        first.forEach(Show.Fan::leave);
+        List<Show.Fan> second = show.join(6, LOUNGE, "");
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(second)).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listenersWhoChangeCellsCountOnceInThePeak(boolean cellDies) {
+        List<Show.Fan> fans = show.seat(10, "cell-1");
+        if (cellDies) {
+            show.nodes("cell-1").forEach(cluster.fleet()::kill);
+        } else {
+            cluster.ok(new Write.AssignCells(Show.ROOM, List.of("cell-2")));
+        }
+        show.runFor(30 * SECOND);
+        assertThat(fans).allMatch(fan -> fan.seat().cell().equals("cell-2"));
+
+        cluster.ok(new Write.EndRoom(Show.ROOM));
+
+        assertThat(totalsOf(Show.ROOM).peakListeners()).isEqualTo(10);
+    }
+
+    @Test
+    @KnownIssue("listeners in all cells")
+    void theCapHoldsAcrossCellsWhileOneIsCutOffFromTheRegistry() {
+        create(0, 4);
+        List<Show.Fan> fans = new ArrayList<>(show.join(4, LOUNGE, "cell-1"));
+        show.runFor(8 * SECOND);
+        show.nodes(Role.DIRECTORY, "cell-1").forEach(member -> show.cut(member, show.nodes(Role.REGISTRY, "")));
+        fans.addAll(show.join(4, LOUNGE, "cell-2"));
+        show.runFor(20 * SECOND);
+
+        assertThat(seated(fans)).as("listeners in all cells").hasSize(4);
+    }
+
+    @Test
     void theCapHoldsAcrossCellsAndLetsTheListenersOfADeadCellMove() {
         create(0, 5);
         show.runFor(SECOND);
@@ -284,6 +381,11 @@ class RoomLimitsTest {
 
     private void create(int emptyTimeoutS, int maxListeners) {
         cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(emptyTimeoutS, maxListeners));
+    }
+
+    private void createInOneCell(int maxListeners) {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of("cell-1"), RoomInfo.Handoff.BARRIER, "")
+                .withLimits(0, maxListeners));
     }
 
     private void assertEndsAfter(int seconds) {

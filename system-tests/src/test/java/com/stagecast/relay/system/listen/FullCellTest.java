@@ -57,16 +57,27 @@ class FullCellTest {
         assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(3000);
     }
 
-    /** The survivors have the seats, but only once those of the sessions that were left behind no longer count. */
+    /** The cell has the seats, but only once those of the sessions that were left behind no longer count. */
     @Test
     @Slow
-    void seatsThatACrowdHasLeftBehindGoToAnotherThatWaits() {
-        IntStream.range(0, LISTENERS).forEach(n -> show.phone(show.token("early" + n), ListenerOptions.DEFAULT, 20));
-        show.run(4000);
-        show.phones.forEach(phone -> phone.process.kill());
-        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setWorkNs(5 * MS));
+    void aCrowdThatReturnsDoesNotWaitForTheSeatsThatItLeftBehind() {
+        leaveSeatsBehind("fan");
 
         assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(3000);
+    }
+
+    /** Until those seats expire, their listeners cannot be told from ones whose pings are lost. */
+    @Test
+    @Slow
+    void anotherCrowdGetsTheFreeSeatsAtOnceAndThoseLeftBehindAsTheyExpire() {
+        leaveSeatsBehind("early");
+        show.world.after(
+                3 * SECOND,
+                () -> assertThat(show.phones.subList(LISTENERS, 2 * LISTENERS))
+                        .filteredOn(phone -> phone.played > 0)
+                        .hasSizeGreaterThanOrEqualTo(8 * 200 - LISTENERS));
+
+        assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(7000);
     }
 
     @Test
@@ -79,6 +90,13 @@ class FullCellTest {
         assertThat(msUntilAllHear(n ->
                         ListenerOptions.DEFAULT.restoring(before.get(n).machine.resumption())))
                 .isLessThan(2000);
+    }
+
+    private void leaveSeatsBehind(String names) {
+        IntStream.range(0, LISTENERS).forEach(n -> show.phone(show.token(names + n), ListenerOptions.DEFAULT, 20));
+        show.run(4000);
+        show.phones.forEach(phone -> phone.process.kill());
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setWorkNs(5 * MS));
     }
 
     private long rejoinMs(int replaced) {

@@ -3,11 +3,17 @@ package com.stagecast.relay.system.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.media.voice.VoiceServer;
+import com.stagecast.relay.media.voice.local.LocalListeners;
+import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.testing.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -23,9 +29,68 @@ class OverbookingTest {
     }
 
     @Test
-    @KnownIssue("listeners in the cell")
     void aRushDoesNotOverbookACellWhoseListenersPingsAreLostMeanwhile() {
         assertThat(listedAfterARush(true)).as("listeners in the cell").isLessThanOrEqualTo(SEATS);
+    }
+
+    @Test
+    void aServerThatReturnsToASoldOutCellKeepsItsSeatsUntilItHasHeardItsPeers() {
+        for (int n = 0; n < 3 * SEATS; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
+        }
+        show.run(10_000);
+        assertThat(show.listed()).isEqualTo(SEATS);
+        List<SimNode> servers = show.nodes(Role.VOICE, 0);
+        show.kill(servers.getFirst());
+        show.run(8000);
+
+        Address returning = servers.getFirst().node().addressOf(Role.VOICE).host();
+        Address slowPeer = servers.getLast().node().addressOf(Role.VOICE).host();
+        show.loses = (from, to, _) -> from.host().equals(slowPeer) && to.host().equals(returning);
+        show.cluster.fleet().start(servers.getFirst().node());
+        show.run(1200);
+        show.loses = (_, _, _) -> false;
+        show.run(15_000);
+
+        assertThat(show.listed()).isEqualTo(SEATS);
+    }
+
+    @Test
+    void aSoldOutCellAdmitsABrowserByItsReceiptOnlyWhileItHoldsItsEarlierSeat() {
+        String token = show.token("browser");
+        Phone browser = show.phone(token, ListenerOptions.DEFAULT, 20);
+        show.run(2000);
+        byte[] receipt = browser.machine.receipt();
+        for (int n = 0; n < SEATS + 5; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
+        }
+        show.run(10_000);
+        browser.process.kill();
+        SimNode server = show.nodes(Role.VOICE, 0).getFirst();
+        List<String> answers = new ArrayList<>();
+        SeatEvents events = new SeatEvents() {
+            @Override
+            public void onSeated(long room, String participant, byte[] pass) {
+                answers.add("seated");
+            }
+
+            @Override
+            public void onEnded(Reason reason, int retryMs) {
+                answers.add(reason.name());
+            }
+        };
+        LocalListeners edge = server.machine(VoiceServer.class).local();
+
+        LocalListeners.Handle seat = edge.seat(browser.process.address(), token, receipt, events);
+        show.run(500);
+        assertThat(answers).containsExactly("seated");
+
+        server.process().post(seat::close);
+        show.run(15_000);
+        edge.seat(browser.process.address(), token, receipt, events);
+        show.run(4000);
+        assertThat(answers).containsExactly("seated", "OVERLOADED");
+        assertThat(show.listed()).isEqualTo(SEATS);
     }
 
     private long listedAfterARush(boolean losesPings) {

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
@@ -22,8 +23,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Each room's listeners in all cells, now and so far. Every member follows the cells, so a new leader has the totals at hand. */
 public final class Turnout {
@@ -53,7 +56,7 @@ public final class Turnout {
 
     private static final class Sum {
         long listeners;
-        long peak;
+        final Peak peak = new Peak();
         double seconds;
         double bytes;
         long meteredNs;
@@ -126,7 +129,7 @@ public final class Turnout {
         Sum sum = byRoom.getOrDefault(room.id(), new Sum());
         meter(room.id(), sum);
         return new RoomTotals(
-                sum.peak,
+                sum.peak.most(),
                 Math.round(sum.seconds),
                 Math.round(sum.bytes),
                 room.id() > unseenUpTo && !missesACell(),
@@ -187,6 +190,14 @@ public final class Turnout {
         onChange.accept(id);
     }
 
+    private boolean isBeingLeft(String name, @Nullable Room room) {
+        Cell cell = catalog.cell(name);
+        return cell == null
+                || cell.drainByMs() != 0
+                || (room != null && !room.allows(name))
+                || Objects.requireNonNull(byCell.get(name)).hasMissedAnAnswer(env.nowNs());
+    }
+
     /** Adds the time since the last call, and then adds up the cells' counts afresh. */
     private void meter(long id, Sum sum) {
         Room room = catalog.room(id);
@@ -196,7 +207,17 @@ public final class Turnout {
         sum.meteredNs = env.nowNs();
         sum.listeners =
                 byCell.values().stream().mapToLong(copy -> copy.listeners(id)).sum();
-        sum.peak = Math.max(sum.peak, sum.listeners);
+        List<String> left =
+                byCell.keySet().stream().filter(cell -> isBeingLeft(cell, room)).toList();
+        long leaving = left.stream()
+                .map(byCell::get)
+                .mapToLong(copy -> copy.listeners(id))
+                .sum();
+        long largest = byCell.values().stream()
+                .mapToLong(copy -> copy.listeners(id))
+                .max()
+                .orElse(0);
+        sum.peak.add(largest, sum.listeners - leaving, leaving, left, env.nowNs());
         if (room != null && sum.listeners > 0) {
             attended.putAndMoveToLast(id, sum);
         } else {

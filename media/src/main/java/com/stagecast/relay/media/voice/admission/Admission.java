@@ -63,7 +63,7 @@ public final class Admission {
         }
     }
 
-    /** @param hasFreeSeat false for a restore that found the server full */
+    /** @param hasFreeSeat if not, it is let in only in place of its participant's earlier seat */
     private record Unfed(Seat seat, @Nullable Receipt receipt, boolean hasFreeSeat, long begunNs, long untilNs) {}
 
     public Admission(
@@ -145,7 +145,7 @@ public final class Admission {
             if (objection != null || seats.isFullOfRestores()) {
                 refuse(applicant, objection != null ? objection : Reason.OVERLOADED);
             } else if (applicant.isWaiting()) {
-                boolean hasFreeSeat = !seats.isFull();
+                boolean hasFreeSeat = seats.hasFreeSeat();
                 Seat seat = applicant.seatFor(saved);
                 seats.reserve(seat);
                 commit(new Unfed(seat, null, hasFreeSeat, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
@@ -215,13 +215,13 @@ public final class Admission {
         long datedMs = rules.dateOf(admitted);
         Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, checked.token());
         Reason objection = rules.objection(pass);
-        if (objection != null || seats.isFull()) {
+        if (objection != null || (seats.isFull() && (receipt == null || seats.isFullOfRestores()))) {
             return objection != null ? objection : Reason.OVERLOADED;
         }
+        boolean hasFreeSeat = seats.hasFreeSeat();
         Seat seat = applicant.seatFor(pass);
         seats.reserve(seat);
-
-        commit(new Unfed(seat, receipt, true, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
+        commit(new Unfed(seat, receipt, hasFreeSeat, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
         return null;
     }
 

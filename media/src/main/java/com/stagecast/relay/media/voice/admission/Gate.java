@@ -36,6 +36,11 @@ public final class Gate {
         restores = new AdmissionQueue(env, this::passageWithSeat);
     }
 
+    /** One who shows a receipt may still have a seat in the cell, and so need no free one. */
+    public AdmissionQueue queueFor(boolean hasReceipt) {
+        return hasReceipt && !vacancy.get().hasSeat() ? restores : queue;
+    }
+
     public QueueState state() {
         return queue.state().plus(restores.state());
     }

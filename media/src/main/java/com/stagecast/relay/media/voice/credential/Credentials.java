@@ -106,7 +106,10 @@ public final class Credentials {
         if (replacements.contains(shown.pass().assignment())) {
             return Reason.REPLACED;
         }
-        return hasLapsed(shown.renewedNs(), env.nowNs()) ? Reason.TOKEN_EXPIRED : null;
+        return hasLapsed(shown.renewedNs(), env.nowNs())
+                        || replacements.isGivenAway(shown.pass().assignment())
+                ? Reason.TOKEN_EXPIRED
+                : null;
     }
 
     public static boolean hasLapsed(long renewedNs, long nowNs) {

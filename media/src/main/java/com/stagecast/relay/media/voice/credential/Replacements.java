@@ -7,6 +7,7 @@ import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
@@ -83,6 +84,21 @@ public final class Replacements {
     public void addOutgrown(At next) {
         remember(device(next.seat(), next.generation() - 1));
         tell(device(next.seat(), next.generation() - 1));
+    }
+
+    /** A session's seat has gone to somebody else, so its ticket lapses at once. */
+    public void addGivenAway(At session) {
+        remember(givenAway(session));
+        tell(givenAway(session));
+    }
+
+    boolean isGivenAway(At session) {
+        return contains(givenAway(session));
+    }
+
+    /** Its number is above every generation, so it does not say that the session was replaced. */
+    private static At givenAway(At session) {
+        return session.seat().at(Receipt.GENERATION_LIMIT + session.generation());
     }
 
     boolean isOutgrown(At session) {

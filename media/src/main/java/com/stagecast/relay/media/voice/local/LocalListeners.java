@@ -94,7 +94,7 @@ public final class LocalListeners {
     public PairedHandle seat(Address from, String token, byte[] receipt, SeatEvents events) {
         Application application = new Application(events);
         QueuedJoin join = new QueuedJoin(admission, new JoinRequest(token, receipt), env.nowNs(), application, events);
-        env.post(() -> admission.gate().queue.add(from, receipt.length > 0, join));
+        env.post(() -> admission.gate().queueFor(receipt.length > 0).add(from, receipt.length > 0, join));
         return application;
     }
 

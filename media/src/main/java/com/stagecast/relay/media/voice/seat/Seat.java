@@ -134,6 +134,11 @@ public abstract class Seat implements Claim.Holder {
     }
 
     @Override
+    public final void onGivenAway() {
+        owner().close(this, Reason.OVERLOADED);
+    }
+
+    @Override
     public final void onReplaced() {
         owner().close(this, Reason.REPLACED);
     }

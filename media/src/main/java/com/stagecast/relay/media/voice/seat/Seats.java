@@ -65,9 +65,18 @@ public final class Seats implements Seat.Owner {
         return roster.standbys();
     }
 
+    /** Overdue seats count as free here, since a join may be that of a listener who has left one. */
     public boolean isFull() {
-        return table.count(Seat.State.SEATED) + table.count(Seat.State.JOINING)
-                >= roster.peers().seatsForNewcomers();
+        return taken() >= roster.peers().seatsForNewcomers();
+    }
+
+    /** Whether the cell can have one more listener here, even if all who are overdue come back. */
+    public boolean hasFreeSeat() {
+        return taken() < roster.peers().seatsNotOwed();
+    }
+
+    private int taken() {
+        return table.count(Seat.State.SEATED) + table.count(Seat.State.JOINING);
     }
 
     /**
@@ -155,6 +164,8 @@ public final class Seats implements Seat.Owner {
         }
         if (reason == Reason.REPLACED && seat.state() == Seat.State.SEATED) {
             credentials.replacements.add(seat.pass(), seat.claim == null ? null : seat.claim.standbyName());
+        } else if (reason == Reason.OVERLOADED && seat.state() != Seat.State.JOINING) {
+            credentials.replacements.addGivenAway(seat.pass().assignment());
         }
         table.setState(seat, Seat.State.CLOSED);
         if (seat.claim != null && (reason == null || reason == Reason.DRAINING)) {
