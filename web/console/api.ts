@@ -59,6 +59,8 @@ export interface Room {
   cells: string[];
   floor: { grant: number; speaker: string; pending: boolean };
   stage: Voice[];
+  stage_revision: number;
+  recording_revision: number;
 }
 
 export interface Recording {
@@ -119,10 +121,11 @@ export function path(parts: TemplateStringsArray, ...values: (string | number)[]
   return String.raw(parts, ...values.map(encodeURIComponent));
 }
 
-export async function call<T>(method: string, target: string, body?: object): Promise<T> {
+/** A write that is sent again under its key applies once, and gets its first answer. */
+export async function call<T>(method: string, target: string, body?: object, key?: string): Promise<T> {
   const response = await fetch(target, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, ...(key && { "Idempotency-Key": key }) },
     body: body ? JSON.stringify(body) : null,
     signal: AbortSignal.timeout(method === "GET" ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS),
   }).catch(() => {
@@ -132,4 +135,11 @@ export async function call<T>(method: string, target: string, body?: object): Pr
   const answer = await response.json();
   if (!response.ok) throw new ApiError(response.status, answer.message);
   return answer;
+}
+
+/** The room as it is now. Refuses if its name has gone to a later room. */
+export async function readAgain({ name, id }: Room): Promise<Room> {
+  const now = await call<Room>("GET", path`/v1/rooms/${name}`);
+  if (now.id !== id) throw new ApiError(409, `that room has ended, and "${name}" is now another one`);
+  return now;
 }

@@ -7,7 +7,7 @@ export interface Question {
   title: string;
   explanation: string;
   change(field: Fields): Promise<unknown>;
-  /** Whether the change has come about. One that failed for lack of an answer still may. */
+  /** Whether the change has come about. One that failed for lack of an answer still may. Throws a 409 once it cannot. */
   isDone(): Promise<boolean>;
 }
 
@@ -19,6 +19,11 @@ let failed: Question | undefined;
 
 function isShown(question: Question): boolean {
   return question === current && find<HTMLDialogElement>(`#${question.dialog}`).open;
+}
+
+function showFailure(question: Question, { message }: Error): void {
+  if (isShown(question)) say(`#${question.dialog} .problem`, message);
+  else say("#failed", `${question.title} ${message}`);
 }
 
 function clearFailure(): void {
@@ -49,8 +54,7 @@ export function ask(question: Question): void {
     } catch (error) {
       if (!current) return;
       if (!(error instanceof ApiError && error.status < 500)) failed = question;
-      if (isShown(question)) say(`${id} .problem`, (error as Error).message);
-      else say("#failed", `${question.title} ${(error as Error).message}`);
+      showFailure(question, error as Error);
     }
     if (isShown(question)) {
       say(`${id} .explanation`, question.explanation);
@@ -64,7 +68,12 @@ export function ask(question: Question): void {
 /** Takes back the news of a failure once its change has come about after all. */
 export async function reviewFailure(): Promise<void> {
   const question = failed;
-  if (!question || !(await question.isDone().catch(() => false)) || question !== failed) return;
+  const outcome = await question?.isDone().catch((error) => error instanceof ApiError && error.status === 409 && error);
+  if (!question || !outcome || question !== failed) return;
+  if (outcome instanceof ApiError) {
+    failed = undefined;
+    return showFailure(question, outcome);
+  }
   if (isShown(question)) find<HTMLDialogElement>(`#${question.dialog}`).close();
   clearFailure();
 }

@@ -1,4 +1,4 @@
-import { ApiError, call, path, type Room, type RoomNow } from "./api.js";
+import { ApiError, call, path, type Room, type RoomNow, readAgain } from "./api.js";
 import { ask, type Question } from "./dialogs.js";
 import { legible } from "./names.js";
 
@@ -21,9 +21,8 @@ function askToMove(room: Room, dialog: string, title: string, explain: (room: Ro
     async change(field) {
       speaker = field("speaker");
       if (dialog === "floor" && !speaker) throw new ApiError(400, "Type the speaker's name.");
-      const now = await call<Room>("GET", target);
+      const now = await readAgain(room);
       const { grant } = now.floor;
-      if (now.id !== room.id) throw new ApiError(409, `that room has ended, and "${room.name}" is now another one`);
       if (grant !== shownGrant && now.floor.speaker !== speaker) {
         shownGrant = grant;
         question.explanation = explain(now);

@@ -1,4 +1,4 @@
-import { call, path, type Recording, type Room } from "./api.js";
+import { ApiError, call, path, type Recording, type Room, readAgain } from "./api.js";
 import { ask } from "./dialogs.js";
 import { legible } from "./names.js";
 import { find } from "./page.js";
@@ -39,16 +39,30 @@ export function showRecordings(recordings: Recording[]): void {
   fill(find("#recordings"), columns, recordings);
 }
 
-export function recordButton({ name, recording }: Room): HTMLElement {
-  const starts = !recording;
-  const label = `${starts ? "Record" : "Stop recording"} ${legible(name)}`;
-  return button(starts ? "Record" : "Stop recording", label, () =>
-    ask({
-      dialog: "confirm",
-      title: `${label}?`,
-      explanation: starts ? "Stagecast does not tell its speakers or listeners." : "The room goes on.",
-      change: () => call(starts ? "PUT" : "DELETE", path`/v1/rooms/${name}/recording`),
-      isDone: async () => Boolean((await call<Room>("GET", path`/v1/rooms/${name}`)).recording) === starts,
-    }),
-  );
+function askToRecord(room: Room, title: string): void {
+  const starts = !room.recording;
+  const target = path`/v1/rooms/${room.name}/recording`;
+  ask({
+    dialog: "confirm",
+    title,
+    explanation: starts ? "Stagecast does not tell its speakers or listeners." : "The room goes on.",
+    async change() {
+      const { recording, recording_revision } = await readAgain(room);
+      if (recording_revision !== room.recording_revision && Boolean(recording) !== starts)
+        throw new ApiError(
+          409,
+          "Somebody has started or stopped a recording meanwhile. Close this, and open it again.",
+        );
+      if (starts) await call("PUT", target, { expected_revision: recording_revision });
+      else await call("DELETE", `${target}?expected_revision=${recording_revision}`);
+    },
+    isDone: async () => Boolean((await readAgain(room)).recording) === starts,
+  });
+}
+
+/** `shown` gives the room as the page shows it at that moment. */
+export function recordButton(shown: () => Room): HTMLElement {
+  const action = shown().recording ? "Stop recording" : "Record";
+  const label = `${action} ${legible(shown().name)}`;
+  return button(action, label, () => askToRecord(shown(), `${label}?`));
 }

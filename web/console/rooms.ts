@@ -68,7 +68,7 @@ function controls(now: RoomNow): HTMLElement {
   const pass = button("Pass floor", `Pass the floor of ${name}`, () => askToPassFloor(latest(now)));
   const stage = button("Stage", `Set the stage of ${name}`, () => askForStage(latest(now)));
   const free = button("Free floor", `Free the floor of ${name}`, () => askToFreeFloor(latest(now)));
-  const record = recordButton(now.room);
+  const record = recordButton(() => latest(now).room);
   const end = button("End", `End ${name}`, () => askForEnd(latest(now)));
   Object.assign(free, { disabled: floor.speaker === "" });
   return element("span", pass, " ", stage, " ", free, " ", record, " ", end);
@@ -121,16 +121,23 @@ find("#previous").onclick = () => turnTo(offset - PAGE);
 find("#next").onclick = () => turnTo(offset + PAGE);
 find("#new-room").onclick = () => {
   let room = "";
+  let key = "";
+  const create = () => call("POST", "/v1/rooms", { room }, key);
   ask({
     dialog: "create",
     title: "New room",
     explanation: "",
     async change(field) {
       room = field("room");
-      await call("POST", "/v1/rooms", { room });
+      key = crypto.randomUUID();
+      await create();
       search.value = room; // An empty room would be pages away.
       offset = 0;
     },
-    isDone: async () => (await idOfRoom(room)) !== undefined,
+    async isDone() {
+      if ((await idOfRoom(room)) === undefined) return false;
+      await create(); // Only the answer under our key tells whose room that is.
+      return true;
+    },
   });
 };

@@ -1,4 +1,4 @@
-import { ApiError, call, path, type Room, type RoomNow, type Speaker, type Voice } from "./api.js";
+import { ApiError, call, path, type Room, type RoomNow, readAgain, type Speaker, type Voice } from "./api.js";
 import { ask } from "./dialogs.js";
 import { legible } from "./names.js";
 import { type Fields, find } from "./page.js";
@@ -84,16 +84,13 @@ export function askForStage({ room, speakers }: RoomNow): void {
     explanation: `These voices get the floor together, and are mixed. ${holders(room) ? `Now it is with ${holders(room)}.` : "It is free now."}`,
     async change(field) {
       voices = voicesIn(field);
-      const now = await call<Room>("GET", target);
-      if (
-        !isSame([now.id, now.floor.grant, now.stage], [room.id, room.floor.grant, room.stage]) &&
-        !isSame(now.stage, voices)
-      )
+      const now = await readAgain(room);
+      if (!isSame([now.floor.grant, now.stage], [room.floor.grant, room.stage]) && !isSame(now.stage, voices))
         throw new ApiError(
           409,
           "Somebody has changed the floor or the stage meanwhile. Close this, and open it again.",
         );
-      await call("PUT", `${target}/stage`, { voices, expected_grant: now.floor.grant });
+      await call("PUT", `${target}/stage`, { voices, expected_revision: now.stage_revision });
     },
     async isDone() {
       const { floor, stage } = await call<Room>("GET", target);
