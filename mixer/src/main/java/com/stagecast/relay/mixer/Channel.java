@@ -35,6 +35,7 @@ final class Channel {
     private long grant;
     private long takenNs;
     private long ageOnArrivalNs;
+    private long soundsUntilNs = Long.MIN_VALUE;
     private long nextCaptureNs;
     private int concealed;
     private long leastWaitNs = Long.MAX_VALUE;
@@ -53,9 +54,11 @@ final class Channel {
         boolean isNews =
                 copy == null ? waiting.size() < Sequencer.MAX_WAITING : frame.captureNs() > copy.frame.captureNs();
         if (frame.sequence() > passedSequence && isNews) {
-            waiting.put(frame.sequence(), new Waiting(frame, copy == null ? nowNs : copy.arrivedNs));
+            long arrivedNs = copy == null ? nowNs : copy.arrivedNs;
+            waiting.put(frame.sequence(), new Waiting(frame, arrivedNs));
             takenNs = nowNs;
-            ageOnArrivalNs = nowNs - frame.captureNs();
+            ageOnArrivalNs = arrivedNs - frame.captureNs();
+            soundsUntilNs = arrivedNs + frame.durationUs() * 1000L + Pcm.nsOf(MOST_CONCEALED);
         }
     }
 
@@ -67,6 +70,11 @@ final class Channel {
     /** {@link Timing#MAX_AGE_NS} for a voice that sends nothing. */
     long ageOnArrivalNs(long nowNs) {
         return isQuiet(nowNs) ? Timing.MAX_AGE_NS : ageOnArrivalNs;
+    }
+
+    /** Whether its frames keep coming. */
+    boolean sounds(long nowNs) {
+        return nowNs < soundsUntilNs;
     }
 
     /** When the block that was read last was captured. */

@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,11 +92,7 @@ public final class Mix {
         if (underGrant != grant) {
             begin(underGrant);
         }
-        long quickestNs = Timing.MAX_AGE_NS - SPREAD_NS;
-        for (Strip strip : strips.values()) {
-            quickestNs = Math.min(quickestNs, strip.channel.ageOnArrivalNs(dueNs));
-        }
-        long earliestNs = dueNs - Math.max(Lateness.IN_TIME_FOR_MIX_NS + BLOCK_NS, quickestNs + SPREAD_NS);
+        long earliestNs = dueNs - oldestMixedNs(dueNs);
         long captureNs = Long.MAX_VALUE;
         Arrays.fill(sum, 0);
         for (Strip strip : strips.values()) {
@@ -121,6 +118,26 @@ public final class Mix {
                 isNews || blocksSinceChange % NAMED_EVERY == 0 ? Talking.add(packet, talking) : packet,
                 Math.min(captureNs, dueNs),
                 others());
+    }
+
+    /** About how old a block would be now, without making one. {@link SpeakerMachine#NO_SOUND} if it would have no voice. */
+    long ageNs(long nowNs) {
+        long oldestNs = oldestMixedNs(nowNs);
+        return strips.values().stream()
+                .filter(strip -> strip.channel.sounds(nowNs))
+                .mapToLong(strip -> strip.channel.ageOnArrivalNs(nowNs))
+                .filter(ageNs -> ageNs <= oldestNs)
+                .map(ageNs -> ageNs + BLOCK_NS)
+                .max()
+                .orElse(SpeakerMachine.NO_SOUND);
+    }
+
+    private long oldestMixedNs(long nowNs) {
+        long quickestNs = Timing.MAX_AGE_NS - SPREAD_NS;
+        for (Strip strip : strips.values()) {
+            quickestNs = Math.min(quickestNs, strip.channel.ageOnArrivalNs(nowNs));
+        }
+        return Math.max(Lateness.IN_TIME_FOR_MIX_NS + BLOCK_NS, quickestNs + SPREAD_NS);
     }
 
     /** An encoder carries a little of each block into the next, so none outlives its grant. */

@@ -109,6 +109,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     }
 
     private void mixBlock() {
+        speaker().setMixAgeNs(mix.ageNs(env.nowNs()));
         long grant = speaker().grant();
         leadInLeft = grant != lastGrant || speaker().base() != lastBase ? LEAD_IN_BLOCKS : leadInLeft;
         lastGrant = grant;

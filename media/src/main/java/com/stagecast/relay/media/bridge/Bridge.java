@@ -77,6 +77,7 @@ public final class Bridge implements Machine, FrameSink {
                 this::liveSlots,
                 () -> Publisher.NO_LEASE,
                 this::onDemand);
+        voiceServers.onComplaints(brokers::complain);
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         deadCells = new DeadCells.Reporter(env, mesh);

@@ -88,6 +88,7 @@ public final class Broker implements Machine {
                 new Gate());
         census = new CensusTaker(mesh, airtime, microphones);
         admitted = env.counters().get("frames_admitted_total");
+        bridges.onComplaints(speakers::onComplaint);
         mesh.serve(speakers);
         DeadCells.judge(env, mesh);
         mesh.on(Topic.STREAM, bridges::onMessage);

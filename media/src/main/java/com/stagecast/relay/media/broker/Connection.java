@@ -10,12 +10,13 @@ import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.Lateness;
+import com.stagecast.relay.protocol.speak.Offer;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.time.WallCredit;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,12 @@ final class Connection {
     /** A main source that took the air back sooner could cost a gap each time that its link fails again. */
     private static final long STEADY_AFTER_NS = 2 * Timing.SECOND;
 
+    /** A source that is better for a shorter time may only be ahead of the other in a backlog, or at the start of a sound. */
+    private static final long BETTER_FOR_NS = 150 * Timing.MS;
+
+    /** A source is overdue this long before it counts as dead, which leaves time to renew a lease in between. */
+    private static final long OVERDUE_BEFORE_NS = 100 * Timing.MS;
+
     final Session session;
     final Claims claims;
     final SpeakMessage.Hello hello;
@@ -46,6 +53,7 @@ final class Connection {
     /** Counts the frames that have expired by the time they get here. */
     final Lateness expiry = new Lateness();
 
+    final Arrival arrival = new Arrival();
     final WallCredit wall = new WallCredit(clock);
     final Flow flow;
     long heardNs;
@@ -65,6 +73,11 @@ final class Connection {
 
     boolean wasAnswered;
     boolean hasPinged;
+
+    /** Whether its pings say what audio it has, and whether it is {@link #alone}. */
+    boolean offers;
+
+    boolean alone;
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private final long deadAfterNs;
     private @Nullable Address onTrial;
@@ -74,6 +87,7 @@ final class Connection {
     private long falteredNs;
     private long audioNs = Long.MIN_VALUE;
     private boolean saysLate;
+    private long betterSinceNs = Long.MAX_VALUE;
 
     Connection(
             Session session, Claims claims, SpeakMessage.Hello hello, Microphone microphone, Witness witness, Env env) {
@@ -81,7 +95,7 @@ final class Connection {
         this.session = session;
         this.claims = claims;
         this.hello = hello;
-        shownBase = Math.min(hello.base(), Frame.MAX_SEQUENCE);
+        shownBase = microphone.numbering.isPlausible(hello.base()) ? hello.base() : 0;
         defers = hello.yields() && hello.defers();
         mayBeReplaced = !hello.yields() && hello.defers();
         boolean idle = defers || (hello.yields() && hello.base() == 0);
@@ -101,6 +115,7 @@ final class Connection {
 
     void onHeard(long nowNs) {
         falteredNs = isInTime(nowNs) ? falteredNs : nowNs;
+        betterSinceNs = isAlive(nowNs) ? betterSinceNs : Long.MAX_VALUE;
         heardNs = nowNs;
     }
 
@@ -146,7 +161,7 @@ final class Connection {
         sureOfRoom = true;
     }
 
-    void onPing(SpeakMessage.Ping ping) {
+    void onPing(SpeakMessage.Ping ping, long nowNs) {
         supply = hello.yields() ? ping.supply() : Supply.IN_TIME;
         saysLate = ping.supply() == Supply.LATE;
         audioNs = supply == Supply.IDLE ? audioNs : heardNs;
@@ -155,7 +170,40 @@ final class Connection {
         hasPinged = true;
         rests = ping.rests();
         hears = ping.hears();
-        shownBase = Math.max(shownBase, Math.min(ping.base(), Frame.MAX_SEQUENCE));
+        shownBase = Math.max(shownBase, microphone.numbering.isPlausible(ping.base()) ? ping.base() : 0);
+        alone = ping.alone();
+        Offer offer = ping.offer();
+        offers = offer != null;
+        if (offer != null && clock.isKnown()) {
+            arrival.set(
+                    offer.hasSound() && supply != Supply.IDLE,
+                    nowNs - clock.earliestLocalNs(offer.captureUs(), nowNs) - wall.creditNs());
+        } else if (supply == Supply.IDLE) {
+            arrival.forget();
+        }
+    }
+
+    /** For each new frame. A mixer's say nothing, since it goes on sending for a while when it gets no voices. */
+    void onFrame(FrameHead frame, long nowNs) {
+        long ageNs = nowNs - frame.captureNs();
+        expiry.onFrame(microphone.isVoice ? ageNs <= Lateness.IN_TIME_FOR_MIX_NS : !frame.isTooOld(nowNs), nowNs);
+        if (clock.isKnown() && !microphone.speaker.equals(Names.STAGE)) {
+            arrival.set(true, ageNs);
+        }
+    }
+
+    /** Takes whether its audio arrives better than the live source's just now. */
+    void compare(boolean isBetter, long nowNs) {
+        betterSinceNs = isBetter ? Math.min(betterSinceNs, nowNs) : Long.MAX_VALUE;
+    }
+
+    boolean hasProvedBetter(long nowNs) {
+        return betterSinceNs <= nowNs - BETTER_FOR_NS;
+    }
+
+    /** By then a source that is well has been heard again. */
+    long overdueAtNs() {
+        return heardNs + deadAfterNs - OVERDUE_BEFORE_NS + (rests ? SpeakMessage.Ping.REST_NS : 0);
     }
 
     /** For each status, so that the pass is renewed for as long as the speaker is here. */

@@ -115,6 +115,13 @@ final class Filing {
         return self.lane();
     }
 
+    long otherTenure(long id) {
+        Room room = mesh.catalog().room(id);
+        Slot slot =
+                room == null ? null : mesh.catalog().slot(room.slot(self.lane().other()));
+        return slot != null && mesh.catalog().node(slot.broker()) != null ? slot.epoch() : NO_TENURE;
+    }
+
     /** The epoch in which this broker holds the room's slot. */
     long tenure(long id) {
         Room room = mesh.catalog().room(id);

@@ -40,6 +40,7 @@ final class Lease {
     private volatile long untilNs;
 
     private long askAtNs;
+    private long lastAskedNs;
     private long reckonedVersion;
 
     /** One grantor's latest grant in force, and those that wait for the catalog. A nonce is the time of asking. */
@@ -71,6 +72,16 @@ final class Lease {
     /** Whether the lease was asked for after this moment, so that the catalog has all that its grantors had by then. */
     boolean isRenewedSince(long ns) {
         return askedNs() >= ns;
+    }
+
+    /** Asks the voters out of turn, unless they have been asked since this moment. */
+    void renewSince(long ns) {
+        long now = env.nowNs();
+        if (lastAskedNs < ns && ns <= now && now - lastAskedNs >= ASK_INTERVAL_NS / 10) {
+            lastAskedNs = now;
+            new FenceMessage.LeaseRequest(now).write(out);
+            mesh.links(Role.BRIDGE).forEach(link -> link.send(out));
+        }
     }
 
     /** When the lease was asked for. */
@@ -164,6 +175,7 @@ final class Lease {
         if (now >= askAtNs) {
             // Brokers whose clocks agree ask together, and so share one entry of the registry's log.
             askAtNs = now + ASK_INTERVAL_NS - Math.floorMod(env.wallMs(), ASK_INTERVAL_NS / Timing.MS) * Timing.MS;
+            lastAskedNs = now;
             env.counters().get("leased").set(isHeld(now) ? 1 : 0);
             new FenceMessage.LeaseRequest(now).write(out);
             mesh.links(Role.REGISTRY).forEach(link -> link.send(out));

@@ -3,8 +3,10 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.source.Application;
 import com.stagecast.relay.core.source.Checkpoint;
+import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
+import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
@@ -47,6 +49,9 @@ final class Microphone {
 
     private final ReplayWindow admitted = new ReplayWindow();
 
+    private final StrayMarks strayMarks = new StrayMarks();
+    private long otherTenure;
+    private long admittedUnder;
     private boolean hasSource;
     private long source;
     private long base;
@@ -81,6 +86,7 @@ final class Microphone {
         this.room = room;
         this.speaker = speaker;
         this.numbering = numbering;
+        otherTenure = numbering.otherTenure();
     }
 
     /** A source that has left, and comes back waiting, is not live for having been so when this broker last saw it. */
@@ -104,6 +110,14 @@ final class Microphone {
 
     /** For any change that may have given the room another broker. */
     void checkTenure(long nowNs) {
+        long before = otherTenure;
+        otherTenure = numbering.otherTenure();
+        // The other broker's source may have gone with it, and not every kind of listener can complain.
+        outranked |= otherTenure != before
+                && hasSource
+                && numbering.known().source() != source
+                && numbering.known().sequence() > reached()
+                && mayBeRaised();
         if (numbering.checkTenure()) {
             knowsCount = false;
             if (!connections.isEmpty()) {
@@ -132,12 +146,10 @@ final class Microphone {
                         && connection.hello.base() > application().base());
     }
 
-    /**
-     * Makes the connection's source the live one if it may be.
-     *
-     * @param isLeased whether this broker is sure that it holds the room's slot, and so may give out bases
-     */
-    void claim(Connection connection, boolean isLeased, long nowNs) {
+    /** Makes the connection's source the live one if it may be. Only a broker that is sure of its slot gives out bases. */
+    void claim(Connection connection, Lease lease, long nowNs) {
+        boolean isLeased = lease.isHeld(nowNs) && numbering.isCarried() && numbering.hasBasesLeft();
+        connection.compare(beatsLiveSource(connection, Arrival::isBetterThan, nowNs), nowNs);
 
         // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
         // one.
@@ -151,7 +163,13 @@ final class Microphone {
             boolean keepsBase = isAboveAllOthers(connection)
                     && !(connection.mayBeReplaced
                             && numbering.overrules(application().base(), shown));
-            if (connection.defers
+            if (connection.hello.yields() && connection.supply != Supply.IDLE) {
+                mayNumber &= isInTouchSinceLoss(lease, nowNs);
+            }
+            // The other broker's word is no reason to wait: it may be behind the same slow link as the live source.
+            boolean overtakes = connection.hasProvedBetter(nowNs)
+                    && beatsLiveSource(connection, (own, its, _) -> own.overtakes(its, Lateness.IN_TIME_NS), nowNs);
+            if ((connection.defers && !overtakes)
                     || mayBeStale(connection)
                     || isKeptOut(connection, nowNs)
                     || !(keepsBase || mayNumber)) {
@@ -179,6 +197,79 @@ final class Microphone {
         Application application = connection.hello.yields() ? Application.NONE : new Application(source, base);
         numbering.add(new Checkpoint(base, source, base, application));
         numbering.onLive(connection.cameOnAir());
+        if (numbering.mayLackThePast()) {
+            strayMarks.onPastMissing();
+        } else if (connection.alone && numbering.otherTenure() != Filing.NO_TENURE) {
+            strayMarks.onAlone();
+        }
+    }
+
+    /**
+     * A broker that has lost its live source may itself be what is cut off. It would then number another for the few listeners that it
+     * still reaches, who would drop the real one wherever they went. So it first has its lease renewed.
+     */
+    private boolean isInTouchSinceLoss(Lease lease, long nowNs) {
+        long overdueAtNs = connections.stream()
+                .filter(this::isLive)
+                .mapToLong(Connection::overdueAtNs)
+                .max()
+                .orElse(Long.MAX_VALUE);
+        lease.renewSince(overdueAtNs);
+        return nowNs < overdueAtNs || lease.isRenewedSince(overdueAtNs);
+    }
+
+    private interface Comparison {
+        boolean test(Arrival own, Arrival other, long limitNs);
+    }
+
+    /** Whether the live source is here, and a waiting one's audio arrives better than each of its connections'. */
+    private boolean beatsLiveSource(Connection claimant, Comparison by, long nowNs) {
+        if (!claimant.hello.yields() || isLive(claimant)) {
+            return false;
+        }
+        List<Connection> holders = connections.stream()
+                .filter(each -> isLive(each) && each.isAlive(nowNs))
+                .toList();
+        return !holders.isEmpty()
+                && holders.stream().allMatch(each -> by.test(claimant.arrival, each.arrival, inTimeUpToNs()));
+    }
+
+    private long inTimeUpToNs() {
+        return isVoice ? Lateness.IN_TIME_FOR_MIX_NS : Lateness.IN_TIME_NS;
+    }
+
+    /** Whether listeners' marks under this grant count its frames. */
+    boolean wasAiredUnder(long grant) {
+        return hasSource && !isVoice && grant == admittedUnder;
+    }
+
+    /** Says whether the live source is to get a higher base. */
+    boolean onComplaint(Complaint complaint, long nowNs) {
+        if (outranked || !mayBeRaised()) {
+            return false;
+        }
+        // An application that the other broker does not air may have been replaced there.
+        boolean mayGuess = connections.stream()
+                .anyMatch(each ->
+                        isLive(each) && each.isAlive(nowNs) && (each.hello.yields() || (each.offers && !each.alone)));
+        long mark = strayMarks.toPass(complaint, reached(), numbering.known().sequence(), mayGuess, nowNs);
+        if (mark != 0) {
+            recall();
+            numbering.add(new Checkpoint(mark, source, base, Application.NONE));
+            outranked = true;
+        }
+        return outranked;
+    }
+
+    /** An application that has a successor must stay below it. */
+    private boolean mayBeRaised() {
+        return connections.stream()
+                .anyMatch(each -> isLive(each)
+                        && (each.hello.yields() || (source == application().source() && !each.mayBeReplaced)));
+    }
+
+    private long reached() {
+        return Math.max(base, highest());
     }
 
     /** A hello is repeated unchanged for seconds, so only a ping shows that an application which would replace another is new. */
@@ -284,6 +375,7 @@ final class Microphone {
 
     /**
      * An application replaces an encoder, and any earlier run of itself. An encoder waits for a source that has audio.
+     * Of two encoders or mixers, what arrives here counts for more than what they say of themselves.
      * Between equals the higher base wins, which settles it where the two brokers have chosen differently.
      */
     private boolean keepsOut(Connection holder, Connection claimant, long nowNs) {
@@ -296,6 +388,12 @@ final class Microphone {
         }
         if (!holder.isAlive(nowNs)) {
             return false;
+        }
+        if (holder.hello.yields() && claimant.hasProvedBetter(nowNs)) {
+            return false;
+        }
+        if (holder.arrival.isBetterThan(claimant.arrival, inTimeUpToNs())) {
+            return true;
         }
         if (holder.supply != claimant.supply) {
             return holder.supply.compareTo(claimant.supply) > 0;
@@ -414,6 +512,7 @@ final class Microphone {
 
     void onAdmitted(FrameBuffer frame) {
         admitted.add(frame.sequence());
+        admittedUnder = frame.grant();
         knowsCount = true;
 
         newestMediaUs = frame.sequence() == highest() ? frame.mediaUs() : newestMediaUs;

@@ -3,6 +3,7 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.source.Application;
 import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,20 @@ final class Numbering {
 
     Checkpoint known() {
         return known;
+    }
+
+    /** The checkpoint outlives grants, so no speaker may take it far into the upper half of the sequences at one stroke. */
+    boolean isPlausible(long sequence) {
+        return sequence >= 0 && sequence <= Math.max(Frame.MAX_SEQUENCE / 2, known.sequence()) + 2 * BLOCK;
+    }
+
+    boolean hasBasesLeft() {
+        return known.sequence() < Frame.MAX_SEQUENCE - BLOCK;
+    }
+
+    /** The epoch of the room's other broker, or {@link Filing#NO_TENURE} if it has none. */
+    long otherTenure() {
+        return filing.otherTenure(room);
     }
 
     /** Whether this broker holds the room's slot. */

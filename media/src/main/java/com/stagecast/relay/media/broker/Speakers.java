@@ -6,9 +6,11 @@ import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.WallClocks;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Session;
@@ -131,10 +133,11 @@ final class Speakers implements Guests {
             case FRAMES -> uplinks.onFrames(connection, in, now);
             case CLOCK -> onClock(connection, from, in, now);
             case PING -> {
-                connection.onPing(SpeakMessage.Ping.read(in));
+                connection.onPing(SpeakMessage.Ping.read(in), now);
                 statuses.claim(connection, from);
             }
             case VOICE -> uplinks.onMixFor(in.varint(), connection, in, now);
+            case STUCK -> onComplaint(new Complaint(connection.microphone.room, Mark.read(in), true));
             case TOKEN -> {} // a piece that was asked for twice
             case GOODBYE -> disconnect(connection);
             default -> throw new MalformedException("not a message from a speaker");
@@ -189,6 +192,10 @@ final class Speakers implements Guests {
     /** Brings the records of speakers up to date with what the forwarders have heard. */
     void collect() {
         bySession.values().forEach(each -> each.flow.collect());
+    }
+
+    void onComplaint(Complaint complaint) {
+        statuses.onComplaint(complaint);
     }
 
     int connections() {

@@ -10,9 +10,11 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -88,11 +90,20 @@ final class Statuses {
         if (microphone.mustWait(connection, env.nowNs())) {
             return;
         }
-        microphone.claim(connection, lease.isHeld(env.nowNs()) && microphone.numbering.isCarried(), env.nowNs());
+        microphone.claim(connection, lease, env.nowNs());
         if (connection.hello.yields() || !microphone.isKeptOut(connection, env.nowNs())) {
             inform(connection, from);
         } else {
             end(connection, from, Reason.REPLACED);
+        }
+    }
+
+    /** Numbers the holder's live source above a mark that keeps it out, as far as that can be believed. */
+    void onComplaint(Complaint complaint) {
+        for (Microphone each : microphones.in(complaint.room())) {
+            if (each.wasAiredUnder(complaint.mark().grant()) && each.onComplaint(complaint, env.nowNs())) {
+                reconsider(each);
+            }
         }
     }
 
@@ -226,6 +237,9 @@ final class Statuses {
                 to.equals(connection.session.peer()) ? airtime.forecast(room, microphone.speaker) : null);
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);
+        if (microphone.isVoice && connection.offers && connection.arrival.isLate(Lateness.IN_TIME_FOR_MIX_NS)) {
+            connection.session.send(env, SpeakMessage.LATE.start(out));
+        }
     }
 
     /** Not with a twin, which must notice its death at once, nor before its frames can be dated. */

@@ -2,7 +2,6 @@ package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
-import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -70,9 +69,10 @@ final class Uplinks {
             if (!microphone.isNew(frame) || !connection.spend(now)) {
                 continue;
             }
-            connection.expiry.onFrame(
-                    microphone.isVoice ? now - frame.captureNs() <= Lateness.IN_TIME_FOR_MIX_NS : !frame.isTooOld(now),
-                    now);
+            if (!microphone.numbering.isPlausible(frame.sequence())) {
+                throw new MalformedException("a sequence would leave its speaker no numbers");
+            }
+            connection.onFrame(frame, now);
             if (gate.admit(microphone.room, microphone.speaker, frame, FOR_LISTENERS)) {
                 if (!frame.startsTake() && !connection.flow.wasShed) {
                     askAgain(env, connection, microphone.nextDue(), frame.sequence() - 1);

@@ -53,6 +53,11 @@ public final class CellFeed {
         laneB.want(room);
     }
 
+    public void complain(Complaint complaint) {
+        laneA.complain(complaint);
+        laneB.complain(complaint);
+    }
+
     public void drop(long room) {
         mesh.feed().floors().drop(room);
         laneA.drop(room);

@@ -4,8 +4,10 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class LaneMerge {
 
     private final Sequencer sequencer = new Sequencer();
     private final BetterCopy better = new BetterCopy();
+    private final StuckMark stuck = new StuckMark();
     private final Counter firstOnA;
     private final Counter firstOnB;
     private final Counter copies;
@@ -70,6 +73,11 @@ public final class LaneMerge {
         Sequencer.Verdict passed = sequencer.pass(frame);
         count(frame.lane(), passed != null ? passed : enqueue(frame.toFrame(), nowNs));
         return passed == Sequencer.Verdict.TAKEN;
+    }
+
+    /** The mark, if it keeps this frame out and the brokers should now be told. */
+    public @Nullable Mark stuckAbove(FrameHead frame, long nowNs) {
+        return sequencer.hasPassed(frame) && stuck.isToBeTold(sequencer.mark(), frame, nowNs) ? sequencer.mark() : null;
     }
 
     private void releaseHeld(long nowNs) {

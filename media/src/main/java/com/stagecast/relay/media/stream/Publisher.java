@@ -15,10 +15,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -66,6 +68,7 @@ public final class Publisher {
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
     private LongConsumer onSubscribers = _ -> {};
+    private Consumer<Complaint> onComplaint = _ -> {};
     private long pulseAtNs;
     private long sweepAtNs;
 
@@ -135,6 +138,10 @@ public final class Publisher {
         onSubscribers = watcher;
     }
 
+    public void onComplaints(Consumer<Complaint> hearer) {
+        onComplaint = hearer;
+    }
+
     /** The array does not change once returned. */
     public Link[] subscribers(long room) {
         return linksByRoom.get(room);
@@ -153,7 +160,15 @@ public final class Publisher {
                     bookmarks.offer(in.varint(), Bookmark.read(in));
                 }
             }
-            default -> throw new MalformedException("only subscriptions and bookmarks travel upstream");
+            case COMPLAINTS -> {
+                while (in.remaining() > 0) {
+                    Complaint complaint = Complaint.read(in);
+                    if (Arrays.asList(subscribers(complaint.room())).contains(from)) {
+                        onComplaint.accept(complaint);
+                    }
+                }
+            }
+            default -> throw new MalformedException("only subscriptions, bookmarks and complaints travel upstream");
         }
     }
 

@@ -16,6 +16,8 @@ enum StreamMessage {
     ROLL_CALL,
     /** Either way: room ids, each with a {@link Bookmark} that the other end does not have. */
     BOOKMARKS,
+    /** Upstream: {@link Complaint}s. */
+    COMPLAINTS,
     /** Downstream, for recorders: a room id, and a frame after which its source has sent nothing. */
     LAST_FRAME,
     /** Downstream, for recorders: ids of rooms whose holders' datagrams the broker has just dropped unopened. */

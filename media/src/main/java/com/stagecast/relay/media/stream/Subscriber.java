@@ -41,6 +41,7 @@ public final class Subscriber {
     private final Map<Link, SourceHealth> sources = new HashMap<>();
     private final RoomLists requests = new RoomLists(StreamMessage.SUBSCRIBE);
     private final RoomLists newerBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
+    private final Complaints complaints = new Complaints(this::sourceOf);
     private final FrameBuffer frame = new FrameBuffer();
     private final Counter framesReceived;
     private final Counter expired;
@@ -83,6 +84,10 @@ public final class Subscriber {
             unasked.add(room);
             unconfirmed.add(room);
         }
+    }
+
+    public void complain(Complaint complaint) {
+        complaints.add(complaint);
     }
 
     /** Lets the room's lease run out. */
@@ -134,7 +139,7 @@ public final class Subscriber {
                 }
             }
             case BOOKMARKS -> onBookmarks(from, in);
-            case SUBSCRIBE -> throw new MalformedException("subscriptions travel upstream");
+            case SUBSCRIBE, COMPLAINTS -> throw new MalformedException("subscriptions and complaints travel upstream");
         }
     }
 
@@ -156,7 +161,7 @@ public final class Subscriber {
             subscribe(unasked);
             unasked.clear();
         }
-        return repeatAtNs;
+        return Math.min(repeatAtNs, complaints.onTick(now));
     }
 
     private void onFrames(Link from, SourceHealth health, Reader in) {
@@ -227,10 +232,14 @@ public final class Subscriber {
         return linkStates != before;
     }
 
+    private @Nullable Link sourceOf(long id) {
+        Room room = mesh.catalog().room(id);
+        return room == null ? null : router.sourceOf(room);
+    }
+
     private void subscribe(LongCollection rooms) {
         rooms.forEach((long id) -> {
-            Room room = mesh.catalog().room(id);
-            Link source = room == null ? null : router.sourceOf(room);
+            Link source = sourceOf(id);
             if (source != null) {
                 requests.add(source, id).u16(bookmarks.of(id).digest()).varint(sink.listeners(id));
             }

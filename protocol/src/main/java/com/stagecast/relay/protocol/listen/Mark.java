@@ -28,11 +28,16 @@ public record Mark(long grant, long sequence) {
         return grant > other.grant || (grant == other.grant && sequence > other.sequence);
     }
 
-    Writer write(Writer out) {
+    /** Whether it is of the frame's grant, and further ahead than one source can count in a frame's life. */
+    public boolean isFarAbove(FrameHead frame) {
+        return grant == frame.grant() && sequence - Sequencer.MAX_WAITING > frame.sequence();
+    }
+
+    public Writer write(Writer out) {
         return out.varint(grant).varint(sequence);
     }
 
-    static Mark read(Reader in) {
+    public static Mark read(Reader in) {
         return new Mark(in.varint(), in.varint());
     }
 }

@@ -128,6 +128,11 @@ public final class Sequencer {
         return mark;
     }
 
+    /** Whether a later frame of the same grant has been let through. */
+    public boolean hasPassed(FrameHead frame) {
+        return frame.grant() == markGrant && frame.sequence() < markSequence;
+    }
+
     /** The frame behind the last hole, or null if nothing waits. */
     public @Nullable Mark behindLastHole() {
         for (int i = waiting.size() - 1; i >= 0; i--) {

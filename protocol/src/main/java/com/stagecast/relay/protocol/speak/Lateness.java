@@ -8,7 +8,7 @@ public final class Lateness {
     public static final long IN_TIME_FOR_MIX_NS = 150 * Timing.MS;
 
     /** The promised latency. A frame that is older where it enters may expire on the way to its listeners. */
-    private static final long IN_TIME_NS = 250 * Timing.MS;
+    public static final long IN_TIME_NS = 250 * Timing.MS;
 
     /** A shorter spell is a backlog that is draining. */
     private static final long LATE_AFTER_NS = Timing.SECOND;
@@ -16,11 +16,6 @@ public final class Lateness {
     private boolean inSpell;
     private long spellBeganNs;
     private boolean late;
-
-    /** For the place where a frame enters the relay. */
-    public void onCaptured(long captureNs, long nowNs) {
-        onFrame(nowNs - captureNs <= IN_TIME_NS, nowNs);
-    }
 
     public void onFrame(boolean inTime, long nowNs) {
         spellBeganNs = inSpell ? spellBeganNs : nowNs;

@@ -37,7 +37,11 @@ public enum SpeakMessage {
      * A voice's id, and a frame. From a broker to a mixer it is what that voice said. From a mixer to a broker, and on to
      * the voice, it is the mix of the others.
      */
-    VOICE;
+    VOICE,
+    /** Broker to a source that sends {@link Offer}s, behind a status: it is a voice whose audio comes too late for a mix. */
+    LATE,
+    /** A voice to a broker: its mark in the mix of the others, if that is stuck. */
+    STUCK;
 
     /** A hello has room for this much of a token. A longer one follows in pieces of this size. */
     public static final int TOKEN_PIECE_BYTES = 1080;
@@ -110,15 +114,24 @@ public enum SpeakMessage {
      * @param rests whether the next may be {@link #REST_NS} away, as a status has allowed
      * @param defers whether this is a yielding source that must not go live yet, for the other broker may hear a live one
      * @param hears whether it wants the other voices of a stage that it is on
+     * @param alone whether the other broker has not lately said that this source is the live one
+     * @param offer null from a client of 0.4.0 or earlier, which is never {@code alone} either
      */
-    public record Ping(long base, Supply supply, boolean rests, boolean defers, boolean hears) {
+    public record Ping(
+            long base,
+            Supply supply,
+            boolean rests,
+            boolean defers,
+            boolean hears,
+            boolean alone,
+            @Nullable Offer offer) {
         public static final long REST_NS = Timing.SECOND;
 
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 120;
 
         public Ping(long base, Supply supply, boolean rests, boolean defers) {
-            this(base, supply, rests, defers, false);
+            this(base, supply, rests, defers, false, false, null);
         }
 
         public Writer write(Writer out) {
@@ -129,6 +142,9 @@ public enum SpeakMessage {
                     .bool(defers)
                     .bool(supply == Supply.LATE)
                     .bool(hears)
+                    .bool(alone)
+                    .varint(offer == null ? 0 : offer.captureUs())
+                    .bool(offer != null && offer.hasSound())
                     .padTo(BYTES);
         }
 
@@ -139,8 +155,17 @@ public enum SpeakMessage {
             boolean defers = in.bool();
             Supply audio = in.bool() ? Supply.LATE : Supply.IN_TIME;
             boolean hears = in.bool();
+            boolean alone = in.bool();
+            Offer offer = new Offer(in.varint(), in.bool());
             in.skip(BYTES - in.position());
-            return new Ping(base, idle ? Supply.IDLE : audio, rests, defers, hears);
+            return new Ping(
+                    base,
+                    idle ? Supply.IDLE : audio,
+                    rests,
+                    defers,
+                    hears,
+                    alone,
+                    offer.captureUs() > 0 ? offer : null);
         }
     }
 

@@ -8,7 +8,9 @@ import com.stagecast.relay.protocol.listen.CompactBody;
 import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.listen.FrameReader;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -62,6 +64,7 @@ final class Gate {
 
     private final Env env;
     private final Sequencer sequencer = new Sequencer();
+    private final StuckMark stuck = new StuckMark();
     private final Repair repair = new Repair(jam);
     private Mark tooOld = Mark.NONE; // the last frame that came too late, and so is not waited for
     private Mark newest = Mark.NONE; // of the frames that came in time
@@ -371,6 +374,9 @@ final class Gate {
         Sequencer.Verdict verdict =
                 sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame, nowNs)));
         repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
+        if (stuck.isToBeTold(mark(), frame, nowNs)) {
+            from.send(new Request.Proof(0, mark()));
+        }
         return place;
     }
 

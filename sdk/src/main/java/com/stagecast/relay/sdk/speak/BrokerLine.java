@@ -6,13 +6,13 @@ import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
-import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +44,7 @@ final class BrokerLine {
     private boolean mayRest;
     private boolean mayPair;
     private boolean rests;
+    private boolean findsLate;
     private long dialAtNs;
 
     BrokerLine(Env env, Trust trust, byte[] token, Supplier<SpeakMessage.Hello> hello, Runnable onNewSession) {
@@ -100,14 +101,14 @@ final class BrokerLine {
     }
 
     /** For each regular turn to ping. A speaker that the broker lets rest skips most of them. */
-    void ping(Writer out, long base, Supply supply, boolean defers, boolean wouldRest, boolean hears) {
+    void ping(Writer out, boolean wouldRest, Function<Boolean, SpeakMessage.Ping> byRest) {
         long nowNs = env.nowNs();
         boolean rested = rests;
         rests = wouldRest && mayRest;
         if (!rested || !rests || !answered || nowNs - pingedNs >= SpeakMessage.Ping.REST_NS) {
             pingedNs = nowNs;
             answered = false;
-            send(new SpeakMessage.Ping(base, supply, rests, defers, hears).write(out));
+            send(byRest.apply(rests).write(out));
         }
     }
 
@@ -116,6 +117,16 @@ final class BrokerLine {
         leased = status.leased();
         mayRest = status.mayRest();
         mayPair = status.mayPair();
+        findsLate = false;
+    }
+
+    void onLate() {
+        findsLate = true;
+    }
+
+    /** Whether its broker has said {@link SpeakMessage#LATE} since its last status. */
+    boolean findsLate() {
+        return findsLate && isUp();
     }
 
     void send(Writer message) {

@@ -1,27 +1,35 @@
 package com.stagecast.relay.sdk.speak;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.StuckMark;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.function.Consumer;
 
 /** Gives a voice the mix of the others as a listener is given frames: in rising order, once each, and none that has expired. */
 final class OtherVoices implements StageEvents {
     private final Env env;
     private final SpeakerEvents events;
-    private long grant;
-    private long sequence;
+    private final Consumer<Writer> toBrokers;
+    private final StuckMark stuck = new StuckMark();
+    private Mark mark = Mark.NONE;
 
-    OtherVoices(Env env, SpeakerEvents events) {
+    OtherVoices(Env env, SpeakerEvents events, Consumer<Writer> toBrokers) {
         this.env = env;
         this.events = events;
+        this.toBrokers = toBrokers;
     }
 
     @Override
     public void onVoice(long id, Frame frame) {
-        if (frame.isAfter(grant, sequence) && !frame.hasExpired(env.nowNs() + Timing.CLOCK_MARGIN_NS)) {
-            grant = frame.grant();
-            sequence = frame.sequence();
+        if (frame.isAfter(mark.grant(), mark.sequence()) && !frame.hasExpired(env.nowNs() + Timing.CLOCK_MARGIN_NS)) {
+            mark = Mark.of(frame);
             events.onOtherVoices(frame);
+        } else if (stuck.isToBeTold(mark, frame, env.nowNs())) {
+            toBrokers.accept(mark.write(SpeakMessage.STUCK.start(new Writer())));
         }
     }
 }

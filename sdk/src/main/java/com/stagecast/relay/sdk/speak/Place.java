@@ -33,6 +33,7 @@ final class Place {
     /** What one lane's broker last said. */
     private static final class Word {
         boolean live;
+        long saidNs;
         long objectsUntilNs = Long.MIN_VALUE;
         long newUntilNs = Long.MIN_VALUE;
         long replacedSinceNs = Long.MAX_VALUE;
@@ -102,6 +103,12 @@ final class Place {
         words[lane].objectsUntilNs = Math.max(words[lane].objectsUntilNs, untilNs);
     }
 
+    /** Whether the other lane's broker may be airing another source, whose numbers this lane's cannot know. */
+    boolean isAlone(int lane, boolean rests, long nowNs) {
+        Word other = words[1 - lane];
+        return !other.live || nowNs - other.saidNs > objectionNs + (rests ? SpeakMessage.Ping.REST_NS : 0);
+    }
+
     /** As {@link #defers}, for a hello. */
     boolean defersAtFirst(int lane, boolean isOtherLaneUp, long nowNs) {
         return yields ? !live : defers(lane, nowNs) || (base != 0 && !isOtherLaneUp);
@@ -125,6 +132,7 @@ final class Place {
             watchedUntilNs = Math.max(watchedUntilNs, nowNs);
         }
         words[lane].live = status.base() != 0;
+        words[lane].saidNs = nowNs;
         words[lane].replacedSinceNs = Long.MAX_VALUE;
         words[lane].objectsUntilNs = status.keptOut() ? nowNs + objectionNs : Long.MIN_VALUE;
         live = words[lane].live || (isOtherLaneUp && words[1 - lane].live);

@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.speak.Lateness;
+import com.stagecast.relay.protocol.speak.Offer;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * floor and when a broker has been replaced, and sends every frame to both.
  */
 public final class SpeakerMachine implements Machine {
+    /** In place of an age. */
+    public static final long NO_SOUND = -1;
+
     private static final long PING_INTERVAL_NS = 200 * Timing.MS;
 
     /** While another source is live, a yielding one asks this often whether it has died. */
@@ -71,6 +75,8 @@ public final class SpeakerMachine implements Machine {
     private long boundGrant;
     private Supply supply = Supply.IN_TIME;
     private long offeredNs;
+    private long offeredAgeNs;
+    private long mixAgeNs = NO_SOUND;
     private boolean holdsBack;
     private boolean mixes;
     private boolean givesWay;
@@ -106,7 +112,9 @@ public final class SpeakerMachine implements Machine {
         place = new Place(yields);
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
-        hearing = isMonitor() || events.wantsOtherVoices() ? new Hearing(new OtherVoices(env, events)) : null;
+        hearing = isMonitor() || events.wantsOtherVoices()
+                ? new Hearing(new OtherVoices(env, events, this::sendToBoth))
+                : null;
     }
 
     /** Before the first tick: makes this a stage's mixer, which knows one of its brokers without asking a door. */
@@ -125,6 +133,11 @@ public final class SpeakerMachine implements Machine {
     /** For a mixer: whether the other should take over if it can. */
     public void giveWay(boolean should) {
         givesWay = should;
+    }
+
+    /** For a mixer: how old its mix is, or would be if it were live. {@link #NO_SOUND} while it gets no voice. */
+    public void setMixAgeNs(long ageNs) {
+        mixAgeNs = ageNs;
     }
 
     /** For a mixer: sends a voice the mix of the others. */
@@ -225,8 +238,9 @@ public final class SpeakerMachine implements Machine {
         }
         offeredNs = env.nowNs();
         holdsBack = false;
+        offeredAgeNs = Math.min(Timing.MAX_AGE_NS, Math.max(0, offeredNs - captureNs));
         if (!mixes) { // the other mixer would be as late, since it has the same voices
-            lateness.onCaptured(captureNs, offeredNs);
+            lateness.onFrame(offeredAgeNs <= Lateness.IN_TIME_NS && !isLateAtBrokers(), offeredNs);
         }
         watchForSleep();
         if (grant() == 0 || captureNs < vouchedFromNs) {
@@ -297,14 +311,7 @@ public final class SpeakerMachine implements Machine {
             spokenUs = 0;
             pingAtNs = now + pingIntervalNs();
             for (int lane = 0; lane < lines.size(); lane++) {
-                BrokerLine line = lines.get(lane);
-                line.ping(
-                        out,
-                        place.base(),
-                        supply,
-                        isMonitor() || place.defers(lane, now),
-                        isRoutine && (quiet || line.mayPair()),
-                        hearing != null);
+                ping(lane, isRoutine && (quiet || lines.get(lane).mayPair()), now);
             }
         }
         if (lines.get(0).isFar() || lines.get(1).isFar()) {
@@ -330,6 +337,30 @@ public final class SpeakerMachine implements Machine {
         next = Math.min(
                 next, search.onTick(!lines.get(0).isCurrent() && !lines.get(1).isCurrent()));
         return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
+    }
+
+    private void ping(int lane, boolean wouldRest, long nowNs) {
+        long ageNs = mixes ? mixAgeNs : nowNs - offeredNs > IDLE_AFTER_NS ? NO_SOUND : offeredAgeNs;
+        Offer offer = new Offer((nowNs - Math.max(0, ageNs)) / 1000, ageNs != NO_SOUND);
+        boolean defers = isMonitor() || place.defers(lane, nowNs);
+        lines.get(lane)
+                .ping(
+                        out,
+                        wouldRest,
+                        rests -> new SpeakMessage.Ping(
+                                place.base(),
+                                supply,
+                                rests,
+                                defers,
+                                hearing != null,
+                                place.isAlone(lane, rests, nowNs),
+                                offer));
+    }
+
+    private boolean isLateAtBrokers() {
+        BrokerLine a = lines.get(0);
+        BrokerLine b = lines.get(1);
+        return a.isUp() && b.isUp() ? a.findsLate() && b.findsLate() : a.findsLate() || b.findsLate();
     }
 
     private Supply supplyAt(long nowNs) {
@@ -385,6 +416,7 @@ public final class SpeakerMachine implements Machine {
         SpeakMessage type = in.choice(SpeakMessage.values());
         switch (type) {
             case STATUS -> onStatus(line, SpeakMessage.Status.read(in));
+            case LATE -> line.onLate();
             case MISSING -> recent.resend(in.varint(), in.varint(), line::send);
             case CAST, VOICE -> {
                 watchForSleep();

@@ -54,8 +54,9 @@ final class Booth implements ListenerEvents {
         IntSupplier hz;
         int level = 6000;
         long periodNs = 20 * MS;
+        long ageNs;
         private final Encoder encoder = new Encoder();
-        private final SpeakerMachine machine;
+        final SpeakerMachine machine;
         private final boolean hears;
         private long count;
 
@@ -84,7 +85,7 @@ final class Booth implements ListenerEvents {
             for (int i = 0; i < block.length; i++) {
                 block[i] = (short) (level * Math.sin(2 * Math.PI * tone * i / 48_000));
             }
-            long captureNs = device.nowNs();
+            long captureNs = device.nowNs() - ageNs;
             long number = ++count;
             device.post(() -> machine.send(number, number * 20_000, encoder.encode(block), 20_000, captureNs));
             cluster.world().after(periodNs, this::talk);

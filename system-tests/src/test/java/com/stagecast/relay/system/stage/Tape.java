@@ -7,6 +7,7 @@ import io.github.jaredmdobson.concentus.OpusDecoder;
 import io.github.jaredmdobson.concentus.OpusException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** What one ear was given, decoded. The voices of a test are tones, so their levels tell who was in each frame. */
@@ -104,9 +105,17 @@ final class Tape {
     }
 
     long longestGapMs(long sinceNs) {
+        return longestWithoutMs(Piece::isMixed, sinceNs);
+    }
+
+    long longestWithoutMs(int hz, long sinceNs) {
+        return longestWithoutMs(piece -> piece.has(hz), sinceNs);
+    }
+
+    private long longestWithoutMs(Predicate<Piece> wanted, long sinceNs) {
         long lastNs = sinceNs;
         long longestNs = 0;
-        for (Piece piece : since(sinceNs).stream().filter(Piece::isMixed).toList()) {
+        for (Piece piece : since(sinceNs).stream().filter(wanted).toList()) {
             longestNs = Math.max(longestNs, piece.playedNs - lastNs);
             lastNs = piece.playedNs;
         }

@@ -137,6 +137,11 @@ public final class Broadcast implements DatagramWave.Author {
         return fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, from, to, repeats);
     }
 
+    /** Whether a listener with this mark drops all that is being sent. */
+    public boolean isKeptOutBy(Mark mark) {
+        return backlog.end() > backlog.start() && mark.isFarAbove(backlog.get(backlog.end() - 1));
+    }
+
     /**
      * Sends one member what is kept after one mark and up to another, or else a beacon.
      *

@@ -12,6 +12,7 @@ import com.stagecast.relay.media.voice.shard.SeatAtHub;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Experience;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
@@ -184,6 +185,11 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             keyTurn = server.seats().credentials.keyTurn();
             send(renewed);
         });
+    }
+
+    @Override
+    public void onStuck(Mark mark) {
+        audience.onListenersMark(mark);
     }
 
     @Override

@@ -8,6 +8,7 @@ import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Mirror;
 import com.stagecast.relay.media.voice.delivery.RoomAudio;
 import com.stagecast.relay.media.voice.delivery.Timetable;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -62,6 +63,9 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     public int visitsSinceSurvey;
 
+    /** The highest mark that a listener has shown far above its frames, until the brokers have been told. */
+    Mark listenersMark = Mark.NONE;
+
     private final MixOverlap overlap = new MixOverlap();
     private boolean followsRepeat;
 
@@ -85,6 +89,10 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
         if (shard != null) {
             mirrors.release(shard);
         }
+    }
+
+    public void onListenersMark(Mark mark) {
+        listenersMark = mark.isAfter(listenersMark) ? mark : listenersMark;
     }
 
     public int users() {

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.CellFeed;
+import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.LaneMerge;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
@@ -13,6 +14,7 @@ import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -129,9 +131,21 @@ public final class Audiences implements FrameSink {
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
             noteFloor(audience, frame.grant());
+            complainOfMarks(audience, frame, nowNs);
             audience.offer(frame, nowNs);
             audience.wake(Math.min(audience.merge.dueNs(), nowNs + Schedule.GRACE_NS));
         }
+    }
+
+    private void complainOfMarks(Audience audience, FrameBuffer frame, long nowNs) {
+        Mark own = audience.merge.stuckAbove(frame, nowNs);
+        if (own != null) {
+            feed.complain(new Complaint(audience.room, own, false));
+        }
+        if (audience.listenersMark.isFarAbove(frame)) {
+            feed.complain(new Complaint(audience.room, audience.listenersMark, true));
+        }
+        audience.listenersMark = Mark.NONE;
     }
 
     /** Returns when the room is next due. */

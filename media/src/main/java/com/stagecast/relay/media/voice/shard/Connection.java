@@ -202,15 +202,25 @@ public final class Connection {
             switch (request) {
                 case Request.Ping ping -> onPing(ping, nowNs);
                 case Request.Resend resend -> playback().onResend(resend, nowNs);
-                case Request.Cover cover -> playback().onCover(cover, nowNs);
+                case Request.Cover cover -> {
+                    onMark(cover.after());
+                    playback().onCover(cover, nowNs);
+                }
                 case Request.Warn warn -> playback().broadcast().warn(playback(), warn.after(), nowNs);
                 case Request.Rest _ -> playback().endCover(nowNs);
                 case Request.WhoSpeaks _ -> tell(SeatAtHub::onWhoSpeaks);
                 case Request.Renew _ -> tell(SeatAtHub::onRenew);
                 case Request.Report report -> tell(atHub -> atHub.onReport(report.quality()));
                 case Request.Show show -> tell(atHub -> atHub.onShow(show.ticket()));
-                case Request.Proof _, Request.Leave _ -> {}
+                case Request.Proof proof -> onMark(proof.after());
+                case Request.Leave _ -> {}
             }
+        }
+    }
+
+    private void onMark(Mark mark) {
+        if (playback().broadcast().isKeptOutBy(mark)) {
+            tell(atHub -> atHub.onStuck(mark));
         }
     }
 

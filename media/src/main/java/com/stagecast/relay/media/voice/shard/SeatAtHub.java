@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.shard;
 
 import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Request;
 
@@ -24,6 +25,9 @@ public interface SeatAtHub {
     void onRenew();
 
     void onWhoSpeaks();
+
+    /** The listener has shown a mark that keeps the room's frames out. */
+    void onStuck(Mark mark);
 
     void onReport(QualityReport report);
 

@@ -1,0 +1,108 @@
+package com.stagecast.relay.system.stage;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.speak.Origin;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import io.github.jaredmdobson.concentus.OpusException;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stage whose nodes all run, while a link of theirs is cut one way, or slow. */
+class StageLinksTest {
+    private static final int ANN = 300;
+    private static final int BO = 700;
+    private static final int BOS_BACKUP = 1100;
+
+    private final Booth booth = new Booth(1);
+    private final Booth.Caster ann = booth.new Caster("ann", ANN, SpeakerOptions.DEFAULT, true);
+
+    StageLinksTest() throws OpusException {
+        booth.stage("ann", "bo");
+        booth.run(3000);
+    }
+
+    enum Trouble {
+        DEAF,
+        MUTE,
+        SLOW_TO_HEAR,
+        SLOW_TO_SEND
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DEAF,true",
+        "DEAF,false",
+        "MUTE,true",
+        "MUTE,false",
+        "SLOW_TO_HEAR,true",
+        "SLOW_TO_HEAR,false",
+        "SLOW_TO_SEND,true",
+        "SLOW_TO_SEND,false"
+    })
+    void theMixerWhoseMixArrivesIsHeard(Trouble trouble, boolean atLiveMixer) {
+        Set<Address> host = addressesOf(atLiveMixer ? booth.liveMixer() : booth.waitingMixer());
+        long sinceNs = booth.now();
+        booth.cluster.world().setNetwork((from, to, _, arrive) -> {
+            boolean inward = trouble == Trouble.DEAF || trouble == Trouble.SLOW_TO_HEAR;
+            if (host.contains(from) == host.contains(to)
+                    || host.contains(to) != inward
+                    || booth.now() > sinceNs + 5000 * MS) {
+                arrive.accept(MS / 4);
+            } else if (trouble == Trouble.SLOW_TO_HEAR || trouble == Trouble.SLOW_TO_SEND) {
+                arrive.accept(Math.min(500 * MS, (booth.now() - sinceNs) / 6));
+            }
+        });
+        booth.run(8000);
+
+        assertHeardOnceWithoutALongGap(sinceNs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofTwoMixersThatAreBothLiveEitherMayBeLost(boolean losesTheFirst) {
+        Node lost = (losesTheFirst ? booth.liveMixer() : booth.waitingMixer()).node();
+        long sinceNs = booth.now();
+        booth.cutMixersApart(sinceNs, 0);
+        booth.run(1000);
+        booth.cluster.fleet().kill(lost);
+        booth.run(4000);
+
+        assertHeardOnceWithoutALongGap(sinceNs);
+    }
+
+    @Test
+    void aVoicesSourceThatIsTooLateForTheMixIsToldSoAndMakesWayForItsBackup() throws OpusException {
+        SpeakerOptions yielding = new SpeakerOptions(0, true, 0, Origin.DIRECT, SpeakerOptions.ANY_GRANT);
+        Booth.Caster first = booth.new Caster("bo", BO, yielding, false);
+        booth.run(1500);
+        booth.new Caster("bo", BOS_BACKUP, yielding, false);
+        booth.run(1500);
+        assertThat(booth.heard.hears(BO, BOS_BACKUP)).containsExactly(BO);
+
+        first.ageNs = 200 * MS;
+        booth.run(900);
+        assertThat(booth.heard.hears(BO, BOS_BACKUP)).containsExactly(BOS_BACKUP);
+        booth.run(1000);
+        assertThat(first.machine.isLate()).isTrue();
+    }
+
+    private void assertHeardOnceWithoutALongGap(long sinceNs) {
+        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs)).isLessThan(500);
+        assertThat(ann.others.since(booth.now() - 100 * MS)).isNotEmpty();
+        assertThat(booth.heard.repeats()).isEmpty();
+    }
+
+    private static Set<Address> addressesOf(SimNode broker) {
+        return Set.of(
+                broker.node().addressOf(Role.BROKER), broker.mixers().getFirst().address());
+    }
+}
