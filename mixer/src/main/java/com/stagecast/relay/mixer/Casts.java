@@ -42,6 +42,13 @@ final class Casts {
         return oldestMs(lane) > oldestMs(1 - lane) + NEARER_BY_MS;
     }
 
+    /** How much older a voice usually is at this lane's broker than at the other, if both get it. */
+    long detourNs(int lane, Cast.Voice voice) {
+        int hereMs = at(lane, voice).mapToInt(Cast.Voice::ageMs).sum();
+        int thereMs = at(1 - lane, voice).mapToInt(Cast.Voice::ageMs).sum();
+        return thereMs == 0 ? 0 : Math.max(0, hereMs - thereMs) * Timing.MS;
+    }
+
     /** Of the voices that both brokers get. */
     private int oldestMs(int lane) {
         return byLane[lane].voices().stream()

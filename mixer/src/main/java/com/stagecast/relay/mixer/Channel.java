@@ -3,8 +3,10 @@ package com.stagecast.relay.mixer;
 import com.stagecast.relay.player.sound.Decoder;
 import com.stagecast.relay.player.sound.Pcm;
 import com.stagecast.relay.player.sound.Stretch;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Replays;
 import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.NavigableMap;
@@ -24,6 +26,7 @@ final class Channel {
 
     private final NavigableMap<Long, Waiting> waiting = new TreeMap<>();
     private final Replays replays = new Replays();
+    private final StuckMark stuck = new StuckMark();
     private final Pcm pcm = new Pcm();
     private final Decoder decoder = new Decoder(pcm);
     private final short[] stereo = new short[Mix.BLOCK * Pcm.CHANNELS];
@@ -45,7 +48,8 @@ final class Channel {
     private record Waiting(Frame frame, long arrivedNs) {}
 
     void offer(Frame frame, long nowNs) {
-        if (isQuiet(nowNs)) { // every copy of what has passed has expired, and a new broker may number the voice afresh
+        // In a silence every copy of what has passed expires, and a new broker may number the voice afresh.
+        if (isQuiet(nowNs) || stuck.isToBeTold(new Mark(frame.grant(), passedSequence), frame, nowNs)) {
             waiting.clear();
             passedSequence = -1;
         }

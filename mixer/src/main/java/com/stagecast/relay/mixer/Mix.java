@@ -7,12 +7,13 @@ import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A stage's sound, one block after another: the sum of its voices for listeners, and for each voice the sum of the others. */
@@ -50,6 +51,7 @@ public final class Mix {
         Cast.Voice voice;
         float gain;
         long talksUntilNs;
+        long detourNs;
 
         @Nullable
         Output others;
@@ -57,6 +59,11 @@ public final class Mix {
         Strip(Cast.Voice voice) {
             this.voice = voice;
             gain = wantedGain();
+        }
+
+        long oldestNs(long ofAnyVoiceNs) {
+            return Math.max(
+                    ofAnyVoiceNs, Math.min(Lateness.IN_TIME_FOR_MIX_NS + detourNs, Lateness.IN_TIME_NS) + BLOCK_NS);
         }
 
         float wantedGain() {
@@ -92,11 +99,12 @@ public final class Mix {
         if (underGrant != grant) {
             begin(underGrant);
         }
-        long earliestNs = dueNs - oldestMixedNs(dueNs);
+        long oldestNs = oldestMixedNs(dueNs);
         long captureNs = Long.MAX_VALUE;
         Arrays.fill(sum, 0);
         for (Strip strip : strips.values()) {
-            if (strip.channel.read(strip.sound, dueNs, earliestNs) && strip.channel.grant() == grant) {
+            if (strip.channel.read(strip.sound, dueNs, dueNs - strip.oldestNs(oldestNs))
+                    && strip.channel.grant() == grant) {
                 captureNs = Math.min(captureNs, strip.channel.captureNs());
                 add(strip, dueNs);
             } else {
@@ -120,16 +128,19 @@ public final class Mix {
                 others());
     }
 
-    /** About how old a block would be now, without making one. {@link SpeakerMachine#NO_SOUND} if it would have no voice. */
-    long ageNs(long nowNs) {
+    /** About how old each voice would be in a block now, without making one. */
+    LongSummaryStatistics agesNs(long nowNs) {
         long oldestNs = oldestMixedNs(nowNs);
         return strips.values().stream()
-                .filter(strip -> strip.channel.sounds(nowNs))
-                .mapToLong(strip -> strip.channel.ageOnArrivalNs(nowNs))
-                .filter(ageNs -> ageNs <= oldestNs)
-                .map(ageNs -> ageNs + BLOCK_NS)
-                .max()
-                .orElse(SpeakerMachine.NO_SOUND);
+                .filter(strip ->
+                        strip.channel.sounds(nowNs) && strip.channel.ageOnArrivalNs(nowNs) <= strip.oldestNs(oldestNs))
+                .mapToLong(strip -> strip.channel.ageOnArrivalNs(nowNs) + BLOCK_NS)
+                .summaryStatistics();
+    }
+
+    /** Takes how much older each voice is here than at its nearer broker. That is no fault of the voice's. */
+    void setDetours(ToLongFunction<Cast.Voice> detourNs) {
+        strips.values().forEach(strip -> strip.detourNs = detourNs.applyAsLong(strip.voice));
     }
 
     private long oldestMixedNs(long nowNs) {

@@ -20,6 +20,7 @@ import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sdk.speak.StageEvents;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     public void onCast(int lane, Cast cast) {
         casts.add(lane, cast, env.nowNs());
         mix.setVoices(casts.voices());
+        mix.setDetours(voice -> casts.detourNs(self.lane().ordinal(), voice));
         speaker().giveWay(casts.isFarther(self.lane().ordinal()));
     }
 
@@ -109,7 +111,8 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     }
 
     private void mixBlock() {
-        speaker().setMixAgeNs(mix.ageNs(env.nowNs()));
+        LongSummaryStatistics agesNs = mix.agesNs(env.nowNs());
+        speaker().describeMix((int) agesNs.getCount(), agesNs.getMax());
         long grant = speaker().grant();
         leadInLeft = grant != lastGrant || speaker().base() != lastBase ? LEAD_IN_BLOCKS : leadInLeft;
         lastGrant = grant;

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.cli;
 import com.stagecast.relay.drill.fuzz.Campaign;
 import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
+import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.server.config.Spelling;
@@ -39,6 +40,11 @@ public final class FuzzCommand implements Callable<Integer> {
     private boolean handoffs;
 
     @Option(
+            names = "--sources",
+            description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
+    private boolean sources;
+
+    @Option(
             names = "--bursts",
             split = ",",
             paramLabel = "packets|time",
@@ -55,17 +61,28 @@ public final class FuzzCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) {
             throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         }
-        if (Stream.of(!files.isEmpty(), harsh, failover)
+        if (Stream.of(!files.isEmpty(), harsh, failover, sources)
                         .filter(chosen -> chosen)
                         .count()
                 > 1) {
-            throw new IllegalArgumentException("FILE, --harsh and --failover exclude each other");
+            throw new IllegalArgumentException("FILE, --harsh, --failover and --sources exclude each other");
         }
         if (handoffs && (harsh || !files.isEmpty())) {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
+        }
+        if (sources) {
+            if (handoffs) {
+                throw new IllegalArgumentException("--sources has no hand-offs");
+            }
+            System.out.println("== random --sources");
+            return sumUp(
+                            Campaign.ofSources(from, seeds, threads, FuzzCommand::print),
+                            "fuzz --sources --seeds 1 --from SEED")
+                    ? 0
+                    : 1;
         }
         boolean passed = true;
         for (Series series : files.isEmpty() ? List.of(random()) : written()) {
@@ -107,15 +124,17 @@ public final class FuzzCommand implements Callable<Integer> {
 
     private boolean run(Series series) throws InterruptedException {
         System.out.println("== " + series.title);
-        Campaign campaign = Campaign.run(
-                series.scenarios,
-                from,
-                seeds,
-                threads,
-                run -> run.violations().forEach(line -> System.out.println("seed " + run.seed() + ": " + line)));
+        return sumUp(Campaign.run(series.scenarios, from, seeds, threads, FuzzCommand::print), series.replay);
+    }
+
+    private static void print(SeedRun run) {
+        run.violations().forEach(line -> System.out.println("seed " + run.seed() + ": " + line));
+    }
+
+    private static boolean sumUp(Campaign campaign, String replay) {
         campaign.summary().forEach(System.out::println);
         if (!campaign.passed()) {
-            System.out.println("Replay one: stagecast drill " + series.replay);
+            System.out.println("Replay one: stagecast drill " + replay);
         }
         return campaign.passed();
     }

@@ -4,12 +4,12 @@ import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,11 +40,28 @@ public final class Campaign {
             LongFunction<Scenario> scenarios, long firstSeed, long seeds, int threads, Consumer<SeedRun> onFailure)
             throws InterruptedException {
         Campaign campaign = new Campaign();
+        return campaign.play(firstSeed, seeds, threads, seed -> {
+            Scenario scenario = scenarios.apply(seed);
+            campaign.add(
+                    Stream.concat(scenario.limits().keySet().stream(), scenario.goal().keySet().stream()),
+                    SeedRun.run(scenario),
+                    onFailure);
+        });
+    }
+
+    /** The same for {@link RandomSources}. */
+    public static Campaign ofSources(long firstSeed, long seeds, int threads, Consumer<SeedRun> onFailure)
+            throws InterruptedException {
+        Campaign campaign = new Campaign();
+        return campaign.play(
+                firstSeed, seeds, threads, seed -> campaign.add(Stream.empty(), RandomSources.run(seed), onFailure));
+    }
+
+    private Campaign play(long firstSeed, long seeds, int threads, LongConsumer each) throws InterruptedException {
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long i = taken.getAndIncrement(); i < seeds; i = taken.getAndIncrement()) {
-                Scenario scenario = scenarios.apply(firstSeed + i);
-                campaign.add(scenario, SeedRun.run(scenario), onFailure);
+                each.accept(firstSeed + i);
             }
         };
         List<Thread> workers = IntStream.range(0, threads)
@@ -54,10 +71,10 @@ public final class Campaign {
         for (Thread worker : workers) {
             worker.join();
         }
-        if (campaign.schedules < seeds) {
-            throw new IllegalStateException("only " + campaign.schedules + " of " + seeds + " schedules ran");
+        if (schedules < seeds) {
+            throw new IllegalStateException("only " + schedules + " of " + seeds + " schedules ran");
         }
-        return campaign;
+        return this;
     }
 
     public synchronized boolean passed() {
@@ -73,13 +90,12 @@ public final class Campaign {
         return lines;
     }
 
-    private synchronized void add(Scenario scenario, SeedRun run, Consumer<SeedRun> onFailure) {
+    private synchronized void add(Stream<Key> judged, SeedRun run, Consumer<SeedRun> onFailure) {
         schedules++;
         faults += run.faults();
         handoffs += run.handoffs();
         deliveries += (long) value(run, Key.DELIVERIES);
-        Stream.of(WATCHED, scenario.limits().keySet(), scenario.goal().keySet())
-                .flatMap(Collection::stream)
+        Stream.concat(WATCHED.stream(), judged)
                 .filter(key -> !key.isViolation())
                 .filter(run.values()::containsKey)
                 .forEach(key ->

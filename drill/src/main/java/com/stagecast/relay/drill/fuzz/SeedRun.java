@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * How one simulated schedule went.
@@ -18,6 +19,10 @@ import java.util.Map;
  */
 public record SeedRun(long seed, List<String> violations, Map<Key, Double> values, long faults, long handoffs) {
     public static SeedRun run(Scenario scenario) {
+        return guarded(scenario.seed(), () -> play(scenario));
+    }
+
+    private static SeedRun play(Scenario scenario) {
         try (SimRig rig = new SimRig(scenario.scale(), scenario.seed())) {
             Report report = Judge.judge(scenario, List.of(Player.play(scenario, rig)), 0);
             return new SeedRun(
@@ -31,10 +36,16 @@ public record SeedRun(long seed, List<String> violations, Map<Key, Double> value
                             .filter(each -> !each.incident().victims().isEmpty())
                             .count(),
                     report.details().getOrDefault("handoffs", 0.0).longValue());
+        }
+    }
+
+    static SeedRun guarded(long seed, Supplier<SeedRun> run) {
+        try {
+            return run.get();
         } catch (RuntimeException | AssertionError bug) {
             StackTraceElement[] stack = bug.getStackTrace();
             String where = stack.length == 0 ? "" : " at " + stack[0];
-            return new SeedRun(scenario.seed(), List.of(bug + where), Map.of(), 0, 0);
+            return new SeedRun(seed, List.of(bug + where), Map.of(), 0, 0);
         }
     }
 }

@@ -45,6 +45,14 @@ class RandomSchedulesTest {
         assertThat(run.values().get(Key.HANDOFF_GAP_MS)).isBetween(20.0, 500.0);
     }
 
+    /** Without the rules for several sources, each of these is silent for seconds or repeats sound. */
+    @ParameterizedTest
+    @ValueSource(longs = {12, 42, 47, 67, 78, 83})
+    @Slow
+    void aHolderWithTwoSourcesIsHeardOnceThroughAnyFaultOfOneHost(long seed) {
+        assertHeld(RandomSources.run(seed));
+    }
+
     @Test
     void handOffsLeaveASeedsFaultsAsTheyAre() {
         for (long seed = 1; seed <= 50; seed++) {

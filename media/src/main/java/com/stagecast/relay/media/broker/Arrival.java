@@ -8,12 +8,12 @@ final class Arrival {
     private static final long QUICKER_BY_NS = 20 * Timing.MS;
 
     private boolean isKnown;
-    private boolean hasSound;
+    private int voices;
     private long ageNs;
 
-    void set(boolean sound, long age) {
+    void set(int itsVoices, long age) {
         isKnown = true;
-        hasSound = sound;
+        voices = itsVoices;
         ageNs = age;
     }
 
@@ -32,11 +32,11 @@ final class Arrival {
                 && other.isLate(limitNs)
                 && ageNs + QUICKER_BY_NS < other.ageNs
                 && ageNs < Timing.MAX_AGE_NS
-                && (hasSound || !other.hasSound);
+                && voices >= other.voices;
     }
 
     boolean isBetterThan(Arrival other, long limitNs) {
         return overtakes(other, limitNs)
-                || (isKnown && other.isKnown && hasSound && !other.hasSound && ageNs < Timing.MAX_AGE_NS);
+                || (isKnown && other.isKnown && voices > other.voices && ageNs < Timing.MAX_AGE_NS);
     }
 }

@@ -43,6 +43,9 @@ final class Connection {
     /** A source is overdue this long before it counts as dead, which leaves time to renew a lease in between. */
     private static final long OVERDUE_BEFORE_NS = 100 * Timing.MS;
 
+    /** The longest trip that the promises allow for. */
+    private static final long FARTHEST_NS = 100 * Timing.MS;
+
     final Session session;
     final Claims claims;
     final SpeakMessage.Hello hello;
@@ -87,6 +90,7 @@ final class Connection {
     private long falteredNs;
     private long audioNs = Long.MIN_VALUE;
     private boolean saysLate;
+    private long aliveSinceNs;
     private long betterSinceNs = Long.MAX_VALUE;
 
     Connection(
@@ -102,6 +106,7 @@ final class Connection {
         supply = idle ? Supply.IDLE : Supply.IN_TIME; // until its first ping
         this.microphone = microphone;
         openedNs = nowNs;
+        aliveSinceNs = nowNs;
         deadAfterNs = microphone.speaker.equals(Names.STAGE) ? Cast.MIXER_DEAD_AFTER_NS : DEAD_AFTER_NS;
         heardNs = nowNs;
         falteredNs = nowNs;
@@ -115,12 +120,20 @@ final class Connection {
 
     void onHeard(long nowNs) {
         falteredNs = isInTime(nowNs) ? falteredNs : nowNs;
-        betterSinceNs = isAlive(nowNs) ? betterSinceNs : Long.MAX_VALUE;
+        if (!isAlive(nowNs)) {
+            betterSinceNs = Long.MAX_VALUE;
+            aliveSinceNs = nowNs;
+        }
         heardNs = nowNs;
     }
 
     boolean isAlive(long nowNs) {
         return nowNs - heardNs < deadAfterNs + (rests ? SpeakMessage.Ping.REST_NS : 0);
+    }
+
+    /** Without a break, which shows that the broker itself was neither paused nor deaf. */
+    boolean hasBeenHeardSince(long ns) {
+        return aliveSinceNs <= ns;
     }
 
     boolean isLate() {
@@ -176,7 +189,7 @@ final class Connection {
         offers = offer != null;
         if (offer != null && clock.isKnown()) {
             arrival.set(
-                    offer.hasSound() && supply != Supply.IDLE,
+                    supply == Supply.IDLE ? 0 : offer.voices(),
                     nowNs - clock.earliestLocalNs(offer.captureUs(), nowNs) - wall.creditNs());
         } else if (supply == Supply.IDLE) {
             arrival.forget();
@@ -188,7 +201,7 @@ final class Connection {
         long ageNs = nowNs - frame.captureNs();
         expiry.onFrame(microphone.isVoice ? ageNs <= Lateness.IN_TIME_FOR_MIX_NS : !frame.isTooOld(nowNs), nowNs);
         if (clock.isKnown() && !microphone.speaker.equals(Names.STAGE)) {
-            arrival.set(true, ageNs);
+            arrival.set(1, ageNs);
         }
     }
 
@@ -199,6 +212,11 @@ final class Connection {
 
     boolean hasProvedBetter(long nowNs) {
         return betterSinceNs <= nowNs - BETTER_FOR_NS;
+    }
+
+    /** What distance alone adds to the age of its audio. */
+    long distanceNs() {
+        return Math.min(clock.bestRttNs() / 2, FARTHEST_NS);
     }
 
     /** By then a source that is well has been heard again. */

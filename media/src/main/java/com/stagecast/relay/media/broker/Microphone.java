@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +53,10 @@ final class Microphone {
     private final StrayMarks strayMarks = new StrayMarks();
     private long otherTenure;
     private long admittedUnder;
+
+    /** When a server last complained that this lane brings it nothing to play. */
+    private long missedNs = Long.MIN_VALUE;
+
     private boolean hasSource;
     private long source;
     private long base;
@@ -149,7 +154,11 @@ final class Microphone {
     /** Makes the connection's source the live one if it may be. Only a broker that is sure of its slot gives out bases. */
     void claim(Connection connection, Lease lease, long nowNs) {
         boolean isLeased = lease.isHeld(nowNs) && numbering.isCarried() && numbering.hasBasesLeft();
-        connection.compare(beatsLiveSource(connection, Arrival::isBetterThan, nowNs), nowNs);
+        connection.compare(
+                beatsLiveSource(
+                        connection,
+                        each -> !each.isAlive(nowNs) || connection.arrival.isBetterThan(each.arrival, inTimeUpToNs())),
+                nowNs);
 
         // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
         // one.
@@ -166,10 +175,7 @@ final class Microphone {
             if (connection.hello.yields() && connection.supply != Supply.IDLE) {
                 mayNumber &= isInTouchSinceLoss(lease, nowNs);
             }
-            // The other broker's word is no reason to wait: it may be behind the same slow link as the live source.
-            boolean overtakes = connection.hasProvedBetter(nowNs)
-                    && beatsLiveSource(connection, (own, its, _) -> own.overtakes(its, Lateness.IN_TIME_NS), nowNs);
-            if ((connection.defers && !overtakes)
+            if ((connection.defers && !isNeededHere(connection, nowNs))
                     || mayBeStale(connection)
                     || isKeptOut(connection, nowNs)
                     || !(keepsBase || mayNumber)) {
@@ -218,20 +224,28 @@ final class Microphone {
         return nowNs < overdueAtNs || lease.isRenewedSince(overdueAtNs);
     }
 
-    private interface Comparison {
-        boolean test(Arrival own, Arrival other, long limitNs);
+    /**
+     * Whether the live source comes far too late, or is lost to a lane that a server or a mixer may depend on. That the other broker
+     * hears it is then no reason for a source to wait.
+     */
+    private boolean isNeededHere(Connection claimant, long nowNs) {
+        return claimant.supply != Supply.IDLE
+                && beatsLiveSource(
+                        claimant,
+                        each -> each.isAlive(nowNs)
+                                ? claimant.hasProvedBetter(nowNs)
+                                        && claimant.arrival.overtakes(
+                                                each.arrival, Lateness.IN_TIME_NS + each.distanceNs())
+                                : (isVoice || missedNs > nowNs - SpeakerState.LOST_AFTER_NS)
+                                        && claimant.hasBeenHeardSince(each.overdueAtNs()));
     }
 
-    /** Whether the live source is here, and a waiting one's audio arrives better than each of its connections'. */
-    private boolean beatsLiveSource(Connection claimant, Comparison by, long nowNs) {
-        if (!claimant.hello.yields() || isLive(claimant)) {
-            return false;
-        }
-        List<Connection> holders = connections.stream()
-                .filter(each -> isLive(each) && each.isAlive(nowNs))
-                .toList();
-        return !holders.isEmpty()
-                && holders.stream().allMatch(each -> by.test(claimant.arrival, each.arrival, inTimeUpToNs()));
+    /** Whether the live source is here and yields, and a waiting one beats each of its connections. */
+    private boolean beatsLiveSource(Connection claimant, Predicate<Connection> beats) {
+        return claimant.hello.yields()
+                && !isLive(claimant)
+                && connections.stream().anyMatch(this::isLive)
+                && connections.stream().filter(this::isLive).allMatch(each -> each.hello.yields() && beats.test(each));
     }
 
     private long inTimeUpToNs() {
@@ -241,6 +255,10 @@ final class Microphone {
     /** Whether listeners' marks under this grant count its frames. */
     boolean wasAiredUnder(long grant) {
         return hasSource && !isVoice && grant == admittedUnder;
+    }
+
+    void onMissed(long nowNs) {
+        missedNs = nowNs;
     }
 
     /** Says whether the live source is to get a higher base. */

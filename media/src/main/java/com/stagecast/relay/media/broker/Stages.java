@@ -75,9 +75,10 @@ final class Stages {
         }
     }
 
+    /** A muted voice counts too, or a mute could make the other mixer the nearer, and the change would cost a gap. */
     private int ageMs(Room room, Stage.Voice voice) {
         Microphone microphone = microphones.find(room.id(), voice.participant());
-        return microphone != null && microphone.callsMissed < Census.CHANCES && !voice.muted()
+        return microphone != null && microphone.callsMissed < Census.CHANCES
                 ? (int) Math.ceilDiv(microphone.usualAgeNs, Timing.MS)
                 : 0;
     }

@@ -101,6 +101,9 @@ final class Statuses {
     /** Numbers the holder's live source above a mark that keeps it out, as far as that can be believed. */
     void onComplaint(Complaint complaint) {
         for (Microphone each : microphones.in(complaint.room())) {
+            if (!complaint.ofClient()) {
+                each.onMissed(env.nowNs());
+            }
             if (each.wasAiredUnder(complaint.mark().grant()) && each.onComplaint(complaint, env.nowNs())) {
                 reconsider(each);
             }

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 /**
  * Word of a {@link StuckMark}, on its way up to a room's brokers. Nothing proves it.
  *
+ * @param mark {@link Mark#NONE} from a server that has only one lane, and gets no frames by it
  * @param ofClient whether the mark is a client's, and not a server's own
  */
 public record Complaint(long room, Mark mark, boolean ofClient) {

@@ -9,7 +9,7 @@ import java.util.zip.CRC32;
  * that each saw only one of the two runs.
  *
  * <p>Declared twins are judged by {@link TwinProgress}. Other nodes may have separate encoders, so of theirs only a packet
- * with the very time and bytes of one that was played is dropped.
+ * with the very time and bytes of one that was played is dropped. Separate sources are judged by {@link Overlap}.
  */
 public final class Replays {
 
@@ -20,6 +20,7 @@ public final class Replays {
     private static final long EARLIEST_US = 10_000_000;
 
     private final int[] fingerprints = new int[REMEMBERED];
+    private final Overlap overlap = new Overlap();
     private final CRC32 sum = new CRC32();
     private TwinProgress twins = TwinProgress.NONE;
     private long played;
@@ -30,7 +31,7 @@ public final class Replays {
 
     /** Takes a room's frames in their order, and says whether to play each. */
     public boolean admit(FrameHead frame) {
-        if (twins.hasPassed(frame)) {
+        if (overlap.repeats(frame) || twins.hasPassed(frame)) {
             return false;
         }
         twins = twins.then(frame);

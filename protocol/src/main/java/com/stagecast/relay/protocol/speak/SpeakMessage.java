@@ -144,7 +144,7 @@ public enum SpeakMessage {
                     .bool(hears)
                     .bool(alone)
                     .varint(offer == null ? 0 : offer.captureUs())
-                    .bool(offer != null && offer.hasSound())
+                    .u8(offer == null ? 0 : offer.voices())
                     .padTo(BYTES);
         }
 
@@ -156,7 +156,7 @@ public enum SpeakMessage {
             Supply audio = in.bool() ? Supply.LATE : Supply.IN_TIME;
             boolean hears = in.bool();
             boolean alone = in.bool();
-            Offer offer = new Offer(in.varint(), in.bool());
+            Offer offer = new Offer(in.varint(), in.u8());
             in.skip(BYTES - in.position());
             return new Ping(
                     base,

@@ -4,8 +4,8 @@ import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
-import com.stagecast.relay.media.stream.MixOverlap;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Overlap;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusWriter;
@@ -37,7 +37,7 @@ public final class Assembly {
             new TreeMap<>(Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence));
     private final Gaps gaps;
     private final Speech speech;
-    private final MixOverlap overlap = new MixOverlap();
+    private final Overlap overlap = new Overlap();
     /** A room that goes on is not recorded past the stop, of which a recorder hears a little later. */
     private long cutAtNs;
 

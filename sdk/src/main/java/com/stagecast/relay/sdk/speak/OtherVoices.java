@@ -2,6 +2,7 @@ package com.stagecast.relay.sdk.speak;
 
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Overlap;
 import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -15,6 +16,7 @@ final class OtherVoices implements StageEvents {
     private final SpeakerEvents events;
     private final Consumer<Writer> toBrokers;
     private final StuckMark stuck = new StuckMark();
+    private final Overlap overlap = new Overlap();
     private Mark mark = Mark.NONE;
 
     OtherVoices(Env env, SpeakerEvents events, Consumer<Writer> toBrokers) {
@@ -27,7 +29,9 @@ final class OtherVoices implements StageEvents {
     public void onVoice(long id, Frame frame) {
         if (frame.isAfter(mark.grant(), mark.sequence()) && !frame.hasExpired(env.nowNs() + Timing.CLOCK_MARGIN_NS)) {
             mark = Mark.of(frame);
-            events.onOtherVoices(frame);
+            if (!overlap.repeats(frame)) {
+                events.onOtherVoices(frame);
+            }
         } else if (stuck.isToBeTold(mark, frame, env.nowNs())) {
             toBrokers.accept(mark.write(SpeakMessage.STUCK.start(new Writer())));
         }

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * floor and when a broker has been replaced, and sends every frame to both.
  */
 public final class SpeakerMachine implements Machine {
-    /** In place of an age. */
-    public static final long NO_SOUND = -1;
 
     private static final long PING_INTERVAL_NS = 200 * Timing.MS;
 
@@ -76,7 +74,8 @@ public final class SpeakerMachine implements Machine {
     private Supply supply = Supply.IN_TIME;
     private long offeredNs;
     private long offeredAgeNs;
-    private long mixAgeNs = NO_SOUND;
+    private long mixAgeNs;
+    private int mixVoices;
     private boolean holdsBack;
     private boolean mixes;
     private boolean givesWay;
@@ -135,8 +134,9 @@ public final class SpeakerMachine implements Machine {
         givesWay = should;
     }
 
-    /** For a mixer: how old its mix is, or would be if it were live. {@link #NO_SOUND} while it gets no voice. */
-    public void setMixAgeNs(long ageNs) {
+    /** For a mixer: how many voices its mix has and how old it is, or would be if it were live. */
+    public void describeMix(int voices, long ageNs) {
+        mixVoices = voices;
         mixAgeNs = ageNs;
     }
 
@@ -340,8 +340,9 @@ public final class SpeakerMachine implements Machine {
     }
 
     private void ping(int lane, boolean wouldRest, long nowNs) {
-        long ageNs = mixes ? mixAgeNs : nowNs - offeredNs > IDLE_AFTER_NS ? NO_SOUND : offeredAgeNs;
-        Offer offer = new Offer((nowNs - Math.max(0, ageNs)) / 1000, ageNs != NO_SOUND);
+        int voices = mixes ? mixVoices : nowNs - offeredNs > IDLE_AFTER_NS ? 0 : 1;
+        long ageNs = voices == 0 ? 0 : mixes ? mixAgeNs : offeredAgeNs;
+        Offer offer = new Offer((nowNs - ageNs) / 1000, voices);
         boolean defers = isMonitor() || place.defers(lane, nowNs);
         lines.get(lane)
                 .ping(

@@ -14,9 +14,9 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -29,13 +29,15 @@ final class MixerThreads implements Mixers.Host, AutoCloseable {
     /** The codec is too slow until it is compiled, and a mixer that waits does not run it. */
     private static final int WARM_UP_BLOCKS = 1000;
 
+    private static final long AGAIN_MS = 250;
+
     private final Address anyPort;
     private final Health health;
     private final Consumer<Throwable> onFailure;
     private final boolean goFirst;
 
     /** Starting a thread or opening a socket takes too long for the broker's own. */
-    private final ExecutorService starter = Executors.newSingleThreadExecutor(
+    private final ScheduledExecutorService starter = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("mixer-starter").daemon().factory());
 
     /** How many mixers each has. */
@@ -50,40 +52,39 @@ final class MixerThreads implements Mixers.Host, AutoCloseable {
 
     @Override
     public Runnable run(Function<Env, Mixer> constructor) {
-        CompletableFuture<Runnable> stop = CompletableFuture.supplyAsync(() -> start(constructor), starter);
-        return () -> {
-            var _ = stop.thenAcceptAsync(Runnable::run, starter);
-        };
+        Job job = new Job(constructor);
+        starter.execute(job::start);
+        return () -> starter.execute(job::end);
     }
 
     @Override
     public void close() {
+        starter.shutdownNow();
         starter.close();
         loops.keySet().forEach(MachineLoop::close);
     }
 
-    /** A failure costs that stage one of its mixers, and must cost the broker's other rooms nothing. */
-    private Runnable start(Function<Env, Mixer> constructor) {
-        try {
-            MachineLoop loop = leastBusy();
-            Runnable stop = LoopCalls.call(loop, () -> {
-                Port port = loop.open(anyPort);
+    private Runnable open(Function<Env, Mixer> constructor) throws IOException {
+        MachineLoop loop = leastBusy();
+        Runnable stop = LoopCalls.call(loop, () -> {
+            Port port = loop.open(anyPort);
+            try {
                 Mixer mixer = constructor.apply(port);
                 port.start(mixer);
                 return () -> {
                     mixer.close();
                     port.close();
                 };
-            });
-            loops.merge(loop, 1, Integer::sum);
-            return () -> {
-                loops.merge(loop, -1, Integer::sum);
-                loop.post(stop);
-            };
-        } catch (IOException | RuntimeException e) {
-            LOG.error("a mixer could not start, so its stage depends on the other broker's", e);
-            return () -> {};
-        }
+            } catch (RuntimeException e) {
+                port.close();
+                throw e;
+            }
+        });
+        loops.merge(loop, 1, Integer::sum);
+        return () -> {
+            loops.merge(loop, -1, Integer::sum);
+            loop.post(stop);
+        };
     }
 
     private MachineLoop leastBusy() throws IOException {
@@ -102,6 +103,38 @@ final class MixerThreads implements Mixers.Host, AutoCloseable {
             loops.put(loop, 0);
         }
         return Collections.min(loops.entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
+
+    /** One stage's mixer, on the starter's thread. It is tried until it runs, and a failure costs the broker's other rooms nothing. */
+    private final class Job {
+        private final Function<Env, Mixer> constructor;
+        private Runnable stop = () -> {};
+        private boolean ended;
+        private boolean hasFailed;
+
+        Job(Function<Env, Mixer> constructor) {
+            this.constructor = constructor;
+        }
+
+        void start() {
+            if (ended) {
+                return;
+            }
+            try {
+                stop = open(constructor);
+            } catch (IOException | RuntimeException e) {
+                if (!hasFailed) {
+                    LOG.error("a mixer could not start, so its stage depends on the other broker's until it does", e);
+                }
+                hasFailed = true;
+                var _ = starter.schedule(this::start, AGAIN_MS, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        void end() {
+            ended = true;
+            stop.run();
+        }
     }
 
     /** Mixers come and go on further ports of the loop. */

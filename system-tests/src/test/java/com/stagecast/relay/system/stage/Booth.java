@@ -46,6 +46,7 @@ final class Booth implements ListenerEvents {
     private final Map<Address, LongSupplier> delaysNs = new HashMap<>();
     private final SimProcess phone;
     private final Map<Address, Long> fromClientsNs = new HashMap<>();
+    private final Map<Address, Map<Address, Long>> fromCasterNs = new HashMap<>();
 
     final class Caster implements SpeakerEvents {
         final SimProcess device = cluster.client();
@@ -77,6 +78,10 @@ final class Booth implements ListenerEvents {
         /** A negative delay loses the datagram. */
         void setUplinkNs(LongSupplier delayNs) {
             delaysNs.put(device.address(), delayNs);
+        }
+
+        void placeIn(String region) {
+            fromCasterNs.put(device.address(), distancesFrom(region));
         }
 
         private void talk() {
@@ -131,14 +136,20 @@ final class Booth implements ListenerEvents {
     }
 
     void placeClientsIn(String region) {
-        cluster.layout()
-                .nodes()
-                .forEach(node -> fromClientsNs.put(
-                        node.address().withPort(0), cluster.layout().scale().oneWayNs(region, node.region())));
+        fromClientsNs.putAll(distancesFrom(region));
+    }
+
+    private Map<Address, Long> distancesFrom(String region) {
+        return cluster.layout().nodes().stream()
+                .collect(Collectors.toMap(
+                        node -> node.address().withPort(0),
+                        node -> cluster.layout().scale().oneWayNs(region, node.region())));
     }
 
     private long distanceNs(Address client, Address server) {
-        return fromClientsNs.containsKey(client.withPort(0)) ? 0 : fromClientsNs.getOrDefault(server.withPort(0), 0L);
+        return fromClientsNs.containsKey(client.withPort(0))
+                ? 0
+                : fromCasterNs.getOrDefault(client, fromClientsNs).getOrDefault(server.withPort(0), 0L);
     }
 
     RoomInfo stage(String... names) {

@@ -216,9 +216,9 @@ final class CommandRules {
                 state.revisions.stage.revise(
                         write.room(),
                         write.expectedRevision(),
-                        () -> state.rooms.setStage(write, revise.mostStagesPerSlot(), atMs));
-            case Command.Staged staged -> state.rooms.setStage(write, staged.mostPerSlot(), atMs);
-            default -> state.rooms.setStage(write, Integer.MAX_VALUE, atMs);
+                        () -> state.rooms.setStage(write, revise.mostStagesPerSlot(), true, atMs));
+            case Command.Staged staged -> state.rooms.setStage(write, staged.mostPerSlot(), false, atMs);
+            default -> state.rooms.setStage(write, Integer.MAX_VALUE, false, atMs);
         };
     }
 

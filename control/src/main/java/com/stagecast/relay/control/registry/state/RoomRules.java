@@ -194,11 +194,12 @@ public final class RoomRules {
     }
 
     /** Taking a voice off is a hand-off from the old stage to the new, so it is fenced as any speaker is. */
-    Room setStage(Write.SetStage write, int mostPerSlot, long atMs) {
+    /** @param keepsScheduled false only for the commands of 0.4.0, which gave voices new stays once a hand-off had its deadline */
+    Room setStage(Write.SetStage write, int mostPerSlot, boolean keepsScheduled, long atMs) {
         Room old = require(write.room(), write.expectedGrant());
         boolean keepsGrant = StageRules.keepsGrant(old.stageWithFloor(), write.voices());
-        // Until a hand-off has its deadline, as during a cue, the stage that it would end is still on air.
-        Stage onAir = old.notice().isGiven() && !old.notice().isScheduled()
+        // Until a hand-off is over, as during a cue, the stage that it would end is still on air.
+        Stage onAir = old.notice().isGiven() && (keepsScheduled || !old.notice().isScheduled())
                 ? old.stage().withoutLeavers()
                 : old.stageWithFloor();
         long grant = keepsGrant ? old.floor().grant() : nextVersion();

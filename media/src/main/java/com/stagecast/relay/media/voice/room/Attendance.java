@@ -13,11 +13,17 @@ final class Attendance {
         lostAtNs = nowNs + SpeakerState.LOST_AFTER_NS;
     }
 
-    SpeakerState look(@Nullable Room room, boolean isFeedAlive, long nowNs) {
+    SpeakerState look(@Nullable Room room, boolean isFeedAlive, long lastFrameNs, long nowNs) {
         if (isFeedAlive && room != null && room.floor().isHeldBy(room.floor().speaker())) {
             return nowNs < lostAtNs ? SpeakerState.CONNECTED : SpeakerState.LOST;
         }
         excuse(nowNs);
+        if (isFeedAlive
+                && room != null
+                && room.notice().isGiven()
+                && nowNs - lastFrameNs < SpeakerState.LOST_AFTER_NS) {
+            return SpeakerState.CONNECTED; // the last holder talks on
+        }
         return isFeedAlive ? SpeakerState.NONE : SpeakerState.UNKNOWN;
     }
 }

@@ -3,14 +3,12 @@ package com.stagecast.relay.media.voice.room;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.media.stream.FeedStart;
 import com.stagecast.relay.media.stream.LaneMerge;
-import com.stagecast.relay.media.stream.MixOverlap;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Mirror;
 import com.stagecast.relay.media.voice.delivery.RoomAudio;
 import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
-import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
@@ -35,6 +33,7 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     long usedNs;
     long fedNs;
+    long complainedNs;
     long unfedSinceNs;
 
     /** When the feed was last seen to be out. */
@@ -65,9 +64,6 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     /** The highest mark that a listener has shown far above its frames, until the brokers have been told. */
     Mark listenersMark = Mark.NONE;
-
-    private final MixOverlap overlap = new MixOverlap();
-    private boolean followsRepeat;
 
     public interface Watcher {
         void onFrame(Frame frame);
@@ -156,17 +152,7 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
     }
 
     private void passOn(FrameBuffer frame, long nowNs) {
-        if (heardFloor != null && heardFloor.speaker().equals(Names.STAGE) && overlap.repeats(frame)) {
-            followsRepeat = true;
-        } else if (followsRepeat) {
-            followsRepeat = false;
-            send(new FrameBuffer().set(frame.toFrame().startingTake()), nowNs);
-        } else {
-            send(frame, nowNs);
-        }
-    }
 
-    private void send(FrameBuffer frame, long nowNs) {
         audioBytes += frame.payloadBytes();
         List<String> named = frame.talking();
         if (named != null) {

@@ -15,7 +15,9 @@ import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -31,6 +33,8 @@ public final class Audiences implements FrameSink {
 
     /** Longer than a subscription takes to start. */
     private static final long OUTAGE_NS = 200 * Timing.MS;
+
+    private static final long COMPLAIN_EVERY_NS = 100 * Timing.MS;
 
     private final Env env;
     private final Mesh mesh;
@@ -168,13 +172,22 @@ public final class Audiences implements FrameSink {
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
         }
-        return Math.min(
-                audience.merge.dueNs(),
-                audience.tick(
-                        alive,
-                        audience.attendance.look(
-                                room, alive && mesh.feed().floors().isKnown(audience.room), nowNs),
-                        nowNs));
+        SpeakerState speaker = audience.attendance.look(
+                room, alive && mesh.feed().floors().isKnown(audience.room), audience.fedNs, nowNs);
+        complainOfSilence(audience, speaker, nowNs);
+        return Math.min(audience.merge.dueNs(), audience.tick(alive, speaker, nowNs));
+    }
+
+    /** With one lane out, a silence may mean that the other lane's broker does not hear the live source. */
+    private void complainOfSilence(Audience audience, SpeakerState speaker, long nowNs) {
+        long quietNs = nowNs - audience.fedNs;
+        if (quietNs >= COMPLAIN_EVERY_NS
+                && nowNs - audience.complainedNs >= COMPLAIN_EVERY_NS
+                && (quietNs < SpeakerState.LOST_AFTER_NS || speaker == SpeakerState.LOST)
+                && feed.isAlive(audience.room, Lane.A) != feed.isAlive(audience.room, Lane.B)) {
+            audience.complainedNs = nowNs;
+            feed.complain(new Complaint(audience.room, Mark.NONE, false));
+        }
     }
 
     private void remove(Audience audience) {
