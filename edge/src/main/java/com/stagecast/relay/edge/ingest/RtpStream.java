@@ -39,6 +39,8 @@ final class RtpStream {
     private final List<RtpPacket> held = new ArrayList<>();
     private @Nullable RtpPacket newest;
     private long highest = -1;
+    private long lastAgeNs;
+    private boolean mayHavePaused;
     private boolean beginsAnew;
     private boolean waiting;
     private boolean newEncoder;
@@ -110,10 +112,14 @@ final class RtpStream {
         }
         long captureNs = clock.date(packet);
 
-        if (!renumbered && packet.arrivalNs() - captureNs <= BEHIND_NS) {
+        long ageNs = packet.arrivalNs() - captureNs;
+        // An encoder that pauses falls behind at once. One that falls behind while it sends is waiting in a queue.
+        mayHavePaused = ageNs > BEHIND_NS && (mayHavePaused || ageNs - lastAgeNs > BEHIND_NS);
+        lastAgeNs = ageNs;
+        if (!renumbered && !mayHavePaused) {
             stragglers.clear();
         } else {
-            List<RtpPacket> run = stragglers.add(packet);
+            List<RtpPacket> run = stragglers.add(packet, renumbered);
             if (!run.isEmpty()) {
                 startOver(run, renumbered ? count + WRAP : count, sink);
                 return;
@@ -194,6 +200,8 @@ final class RtpStream {
 
     private void startOver(List<RtpPacket> run, long lastCount, Consumer<Place> sink) {
         clock.restartAt(run.getFirst());
+        mayHavePaused = false;
+        lastAgeNs = 0;
         for (int i = 0; i < run.size(); i++) {
             RtpPacket packet = run.get(i);
             place(packet, packet.header().indexNear(lastCount), clock.date(packet), i == 0, sink);

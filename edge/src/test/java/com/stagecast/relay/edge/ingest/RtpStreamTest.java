@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.sdk.speak.Aired;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +111,33 @@ class RtpStreamTest {
 
         assertThat(stale()).isEmpty();
         assertThat(places.getLast().captureNs()).isEqualTo(599 * 20 * MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aBacklogThatDrainsWithJitterKeepsItsAge(int seed) {
+        Random random = new Random(seed);
+        long[] lastMs = {0};
+        send(0, 1, _ -> 0);
+        send(1, 600, i -> lastMs[0] = Math.max(lastMs[0], Math.max(20L * i, 3000 + 10L * i) + random.nextInt(41)));
+
+        assertThat(stale()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 85})
+    void audioThatQueuesOnAFullLinkKeepsItsAge(int percentCarried) {
+        send(0, 1000, i -> 2000L * i / percentCarried);
+
+        assertThat(stale()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue("played late")
+    void audioOnARouteThatGainsASecondKeepsItsAge() {
+        send(0, 200, i -> 20L * i + (i < 50 ? 0 : 1000));
+
+        assertThat(stale()).as("played late").isEmpty();
     }
 
     @Test

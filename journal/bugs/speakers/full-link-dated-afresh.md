@@ -1,0 +1,15 @@
+# An RTP encoder behind a full link was played seconds late
+
+**Found by** a model-run test of the clients and connectors.
+
+**How it showed.** Its link carried 85% of its rate. The delay grew to 3 s, the API said `on_air`, and its timely backup never took over.
+
+**Cause.** Any pace from half of real time upward passed for an encoder that had paused. So the stream was dated afresh each time that it fell 100 ms behind.
+
+**Fix.** Only a stream that falls behind at once may have paused. One that falls behind while its packets keep coming keeps its age. A budget of time to forgive was rejected, since an encoder may pause as often as it likes.
+
+A route that gains a fixed delay at once still looks exactly like a pause. Telling them apart needs RTCP's sender reports or the round trip of ICE, and has not been tried.
+
+**Cost.** An encoder that itself runs over 1% slower than real time now becomes late and then silent, where it was played with breaks.
+
+**Test.** `RtpStreamTest.audioThatQueuesOnAFullLinkKeepsItsAge`, and the expected failure `audioOnARouteThatGainsASecondKeepsItsAge`.

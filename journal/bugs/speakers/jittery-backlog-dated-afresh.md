@@ -1,0 +1,13 @@
+# An RTP backlog that drained with jitter was played up to 3 s late
+
+**Found by** a model-run test of the clients and connectors.
+
+**How it showed.** A link stalled for 3 s, and drained at twice real time with 40 ms of jitter. Listeners played 80 to 168 old frames.
+
+**Cause.** The pace was judged over 50 ms, again and again, until jitter made one such stretch look like real time.
+
+**Fix.** If the packets have over 5 ms of jitter the first stretch is 150 ms, the pace must be within a third of real time, and each stretch that shows a rush doubles the next, up to 1.2 s. Watching every pause for 150 ms failed the promise that a break costs under 100 ms. A backlog that drains more slowly than that is still taken for a pause.
+
+**Cost.** The first packets after the pause of an encoder with jitter wait 150 ms, where they waited 50.
+
+**Test.** `RtpStreamTest.aBacklogThatDrainsWithJitterKeepsItsAge`.
