@@ -5,6 +5,8 @@ export type TokenSource = string | (() => string | Promise<string>);
 /** The token that let a client in, and the newest receipt for it. All of a client's links share it. */
 export class Admission {
   #token: Promise<string> | undefined;
+  /** A request that the application has yet to answer. Its token is still taken if it comes before the next one's. */
+  #unanswered: Promise<string> | undefined;
   #isAdmitted = false;
   #receipt: string | undefined;
 
@@ -20,7 +22,7 @@ export class Admission {
 
   /** What one attempt shows, and how it reports what came of that. */
   credential(): Credential {
-    this.#token ??= (async () => (typeof this.source === "string" ? this.source : this.source()))();
+    this.#token ??= this.#ask();
     const token = this.#token;
     const own = this.#receipt;
     const { restored } = this;
@@ -53,6 +55,15 @@ export class Admission {
         return wasAdmitted;
       },
     };
+  }
+
+  #ask(): Promise<string> {
+    const fresh = (async () => (typeof this.source === "string" ? this.source : this.source()))();
+    const first = Promise.race([fresh, this.#unanswered ?? fresh]).finally(() => {
+      if (this.#unanswered === first) this.#unanswered = undefined;
+    });
+    this.#unanswered = first;
+    return first;
   }
 }
 

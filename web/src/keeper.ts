@@ -1,4 +1,5 @@
 import type { Admission, Credential, TokenSource } from "./admission.js";
+import type { Company, Doors } from "./doors.js";
 import type { Status } from "./line.js";
 import { Link } from "./link.js";
 import { notify } from "./notify.js";
@@ -17,7 +18,7 @@ export interface Events {
 export interface Options extends Events {
   /** The base URL of any voice node, or of a load balancer. Several are tried in turn. */
   url: string | string[];
-  /** A function is called at the start, and again only if the relay no longer takes the token that it gave. */
+  /** A function is called at the start, and again if it gives no token in 15 s, or the relay no longer takes that. */
   token: TokenSource;
   /** Confines the client to one transport. By default it uses both, and prefers WebRTC. */
   transport?: Transport;
@@ -29,6 +30,10 @@ export interface Policy {
   /** While the old link still plays, this many attempts may fail before the state says so. */
   quietAttempts: number;
 }
+
+/** The application is then asked again at once. */
+const TOKEN_MS = 15_000;
+const TOKEN_OVERDUE = new RelayError("unreachable");
 
 const FIRST_RETRY_MS = 100;
 const LONGEST_RETRY_MS = 5000;
@@ -43,6 +48,7 @@ export abstract class Keeper {
 
   protected constructor(
     protected admission: Admission,
+    protected readonly doors: Doors,
     private readonly policy: Policy,
     private events: Events,
   ) {
@@ -86,7 +92,9 @@ export abstract class Keeper {
     this.#next?.move();
   }
 
-  protected abstract nextUrl(): string;
+  protected company(): Company | undefined {
+    return undefined;
+  }
 
   protected abstract nextTransport(): Transport;
 
@@ -123,7 +131,8 @@ export abstract class Keeper {
         },
         onLost: (from, cause) => this.#onLost(from, cause),
       });
-      const refusal = await this.#attempt(link, elsewhere ?? this.nextUrl(), credential);
+      const url = elsewhere ?? this.doors.next(this.status !== undefined, this.company());
+      const refusal = await this.#attempt(link, url, credential);
       if (refusal || isOver()) link.close();
       else this.#adopt(link);
       const trouble = refusal ?? (await link.trouble);
@@ -131,11 +140,11 @@ export abstract class Keeper {
       if (refusal?.isFinal && credential.dropsRestored()) continue;
       if (trouble.blamesToken && credential.renews()) continue;
       credential.onFailed();
+      if (!refusal) this.doors.onLeaving(trouble);
+      const isFinal = refusal && link.wasDialled ? this.doors.onRefused(refusal) : trouble.isFinal;
       // A standby needs no token to play on, however long no new connection could be made.
-      if (trouble.blamesToken && this.#current?.plays) await this.#current.silent;
+      if (isFinal && trouble.blamesToken && this.#current?.plays) await this.#current.silent;
       if (isOver()) return;
-      // A room that was made a moment ago may not have reached this server yet.
-      const isFinal = trouble.isFinal || (trouble.reason === "no_such_room" && failures >= 3);
       const next = refusal ? this.onRefused(refusal, isFinal) : isFinal ? "end" : "retry";
       if (next === "end") return this.#end(trouble);
 
@@ -143,7 +152,7 @@ export abstract class Keeper {
       elsewhere = elsewhere ? undefined : trouble.elsewhere;
       const covered = this.#current?.plays === true && failures <= this.policy.quietAttempts;
       if (!covered) this.#setState(this.#current ? "reconnecting" : "connecting", trouble);
-      if (next === "retry now" || elsewhere) continue;
+      if (next === "retry now" || elsewhere || trouble === TOKEN_OVERDUE) continue;
       const backOffMs = Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
       if (covered && !refusal) await Promise.race([sleep(Math.random() * this.policy.spreadMs), link.silent]);
       else await sleep(trouble.retryMs + Math.random() * backOffMs);
@@ -154,8 +163,12 @@ export abstract class Keeper {
   async #attempt(link: Link, url: string, credential: Credential): Promise<RelayError | undefined> {
     this.#next = link;
     const connect = async () => {
+      const overdue = setTimeout(() => link.lose(TOKEN_OVERDUE), TOKEN_MS);
+      link.onClose(() => clearTimeout(overdue));
       const token = await credential.text;
+      clearTimeout(overdue);
       if (link.isClosed) return undefined;
+      link.wasDialled = true;
       await this.dial(link, new URL(`${url}/v1/`), token);
       credential.onAdmitted(undefined);
       return undefined;
@@ -167,6 +180,7 @@ export abstract class Keeper {
   #adopt(link: Link): void {
     const former = this.#current;
     this.#current = link;
+    this.doors.onEntered();
     if (former) this.retire(former, link);
     this.onLink(link);
     // The application may have closed it, or changed rooms, when it was given the stream.
@@ -176,6 +190,7 @@ export abstract class Keeper {
 
   #report(link: Link, status: Status): void {
     if (link !== this.#current) return;
+    if (status.otherMachines?.length) this.doors.onNamed(status.otherMachines);
     this.onStatus(link, status);
     notify(() => this.events.onStatus?.(status));
   }

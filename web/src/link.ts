@@ -21,6 +21,8 @@ export class Link {
   readonly trouble: Promise<RelayError>;
   /** Resolves when it no longer plays, which may be long after that. */
   readonly silent: Promise<void>;
+  /** False while it waits for its token. */
+  wasDialled = false;
   /** The WebSocket that `openLine` made last. */
   line: Line | undefined;
   /** Whether a WebRTC listener was given a second address, which it may or may not reach. */

@@ -1,4 +1,5 @@
 import { Admission, type TokenSource } from "./admission.js";
+import { Doors } from "./doors.js";
 import { Gate, MAX_AGE_MS } from "./gate.js";
 import { type Events, Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
@@ -13,7 +14,7 @@ import { SocketPair } from "./socket-pair.js";
 import { Splice } from "./splice.js";
 import { type Transport, Transports } from "./transports.js";
 import { watchUdp } from "./udp-watch.js";
-import { baseUrls, canonical, isBehindProxy } from "./urls.js";
+import { baseUrls } from "./urls.js";
 import { delayMeter, negotiate, packetsReceived, peerConnection, readings } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
@@ -45,19 +46,10 @@ export class Listener extends Keeper {
   #onStream: ListenerEvents["onStream"];
   readonly #urls: string[];
   readonly #transports: Transports;
-  #turn: number;
-  /** The other machines that a server named last. */
-  #named: string[] = [];
-  /** It starts anywhere, so that a lost server's listeners do not all turn to the same machine. */
-  #namedTurn = Math.floor(Math.random() * 2 ** 16);
-  /** Attempts in a row that nobody has answered. */
-  #unanswered = 0;
   /** Where it last got in, and as whom. */
   #seat: { url: string; room: string; participant: string } | undefined;
   /** The resumption that it began from, so that a second reload in an outage loses nothing. */
   #restoring: string;
-  #dialled = "";
-  #entered = "";
   #unfedSinceMs: number | undefined;
   #standbyWaitMs = FIRST_STANDBY_WAIT_MS;
   #standbyDueMs = Infinity;
@@ -65,14 +57,15 @@ export class Listener extends Keeper {
   constructor(options: ListenerOptions) {
     const urls = baseUrls(options.url);
     const restored = readResumption(options.restoring ?? "");
-    super(new Admission(options.token, restored), { spreadMs: SPREAD_MS, quietAttempts: urls.length }, options);
+    const policy = { spreadMs: SPREAD_MS, quietAttempts: urls.length };
+    super(new Admission(options.token, restored), new Doors(urls), policy, options);
     this.#onStream = options.onStream;
     this.#restoring = restored ? (options.restoring ?? "") : "";
     this.#urls = urls;
     this.#transports = new Transports(options.transport, urls.length);
     if (restored?.udpBlocked) this.#transports.beginBySocket();
     // The token goes only to URLs that the application has given now.
-    this.#turn = Math.max(0, urls.indexOf(restored?.url ?? ""));
+    this.doors.beginAt(restored?.url);
     this.#gate = new Gate(restored ? performance.now() : undefined);
   }
 
@@ -93,7 +86,7 @@ export class Listener extends Keeper {
   changeRoom(token: TokenSource, events: ListenerEvents): void {
     if (!this.beginAgain(new Admission(token), events)) return;
     this.#onStream = events.onStream;
-    this.#turn = Math.max(0, this.#urls.indexOf(this.#entered));
+    this.doors.beginAt(this.doors.entered);
     this.#seat = undefined;
     this.#restoring = "";
     this.#gate = new Gate(performance.now());
@@ -114,25 +107,11 @@ export class Listener extends Keeper {
     return this.link?.latencyMs();
   }
 
-  /** After each round in which none of the application's URLs has answered, it tries one machine that was named. */
-  protected override nextUrl(): string {
-    const isRoundOver = this.#unanswered % (this.#urls.length + 1) === this.#urls.length;
-    const named = isRoundOver ? this.#nextNamed() : undefined;
-    this.#dialled = named ?? this.#urls[this.#turn++ % this.#urls.length] ?? "";
-    return this.#dialled;
-  }
-
-  #nextNamed(): string | undefined {
-    const inReach = this.#named.filter((url) => !this.#urls.some((given) => isBehindProxy(url, given)));
-    return inReach.map(canonical)[this.#namedTurn++ % inReach.length];
-  }
-
   protected override nextTransport(): Transport {
     return this.#transports.next;
   }
 
   protected override onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" | "retry now" {
-    this.#unanswered = refusal.isUnanswered ? this.#unanswered + 1 : 0;
     const tried = this.#transports.next;
     this.#transports.onTrouble(refusal);
     if (this.#transports.next === tried) return isFinal ? "end" : "retry";
@@ -199,8 +178,7 @@ export class Listener extends Keeper {
   }
 
   protected override onStatus(link: Link, status: Status): void {
-    this.#seat = { url: this.#entered, room: status.room, participant: status.participant };
-    if (status.otherMachines?.length) this.#named = status.otherMachines;
+    this.#seat = { url: this.doors.entered ?? "", room: status.room, participant: status.participant };
     const meter = this.#meter;
     // A peer that has been closed meanwhile may refuse to give its counters.
     link.takeReading().then(
@@ -232,11 +210,9 @@ export class Listener extends Keeper {
   }
 
   protected override onLink(link: Link | undefined): void {
-    this.#unanswered = 0;
     this.#unfedSinceMs = undefined;
     this.#standbyDueMs = link?.standbyOffered ? performance.now() + this.#standbyWaitMs : Infinity;
     if (link) this.#meter.onConnected(performance.now());
-    if (link) this.#entered = this.#dialled;
     if (link) this.#transports.onConnected(link.transport);
     if (link && link.transport !== this.#transports.next) link.move();
     const stream = link?.stream;

@@ -1,4 +1,5 @@
 import { Admission } from "./admission.js";
+import { Doors } from "./doors.js";
 import { Gate } from "./gate.js";
 import { Keeper, type Options } from "./keeper.js";
 import type { Link } from "./link.js";
@@ -15,17 +16,10 @@ export class Monitor extends Keeper {
   /** The element that plays, for its `volume`, `muted` and `setSinkId`. */
   readonly audio = Object.assign(new Audio(), { autoplay: true });
   readonly #gate = new Gate();
-  readonly #urls: Set<string>;
-  #turn = 0;
 
   constructor(options: Omit<Options, "transport">) {
     const urls = baseUrls(options.url);
-    super(new Admission(options.token), { spreadMs: 0, quietAttempts: urls.length }, options);
-    this.#urls = new Set(urls);
-  }
-
-  protected override nextUrl(): string {
-    return [...this.#urls][this.#turn++ % this.#urls.size] ?? "";
+    super(new Admission(options.token), new Doors(urls, true), { spreadMs: 0, quietAttempts: urls.length }, options);
   }
 
   protected override nextTransport(): Transport {
@@ -44,7 +38,6 @@ export class Monitor extends Keeper {
       const frame = this.#gate.admit(message, clock);
       if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));
     });
-    for (const url of link.status?.otherMachines ?? []) this.#urls.add(url);
   }
 
   protected override onLink(link: Link | undefined): void {

@@ -45,7 +45,7 @@ export class Speaker {
     this.#caster = {
       track,
       admission: new Admission(options.token),
-      urls: new Set(baseUrls(options.url)),
+      urls: baseUrls(options.url),
       ways: () => this.#ways(),
       declaration: () => ({ app, ...(this.#grant && { grant: String(this.#grant) }) }),
     };

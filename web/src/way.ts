@@ -1,12 +1,11 @@
 import type { Admission } from "./admission.js";
+import { type Company, Doors } from "./doors.js";
 import { type Events, Keeper } from "./keeper.js";
-import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { watchPulse } from "./pulse.js";
 import type { RelayError } from "./relay-error.js";
 import { encodeMicrophone, requireEncoder } from "./socket-microphone.js";
 import type { Transport } from "./transports.js";
-import { canonical, isBehindProxy } from "./urls.js";
 import { negotiate, peerConnection } from "./webrtc.js";
 
 const FIRST_MOVE_WAIT_MS = 500;
@@ -16,8 +15,7 @@ const LONGEST_MOVE_WAIT_MS = 60_000;
 export interface Caster {
   readonly track: MediaStreamTrack;
   readonly admission: Admission;
-  /** Those that the application gave, and then any other that has worked. */
-  readonly urls: Set<string>;
+  readonly urls: string[];
   ways(): Way[];
   /** How each source describes itself to its node. */
   declaration(): Record<string, string>;
@@ -27,15 +25,8 @@ export interface Caster {
 export class Way extends Keeper {
   /** Why it is down, unless it has only just begun. */
   setback: RelayError | undefined;
-  #url = "";
-  /** The other machines that its node named last. */
-  #neighbours: string[] = [];
-  /** Attempts that have failed since it was last up. */
-  #failures = 0;
-  #longShots = 0;
   /** Whether its UDP has been found blocked since it was last up. */
   #isBlocked = false;
-  readonly #tried = new Set<string>();
   #move = { dueMs: 0, waitMs: FIRST_MOVE_WAIT_MS };
 
   constructor(
@@ -44,7 +35,7 @@ export class Way extends Keeper {
     private readonly role: "main" | "backup",
     events: Events,
   ) {
-    super(caster.admission, { spreadMs: 0, quietAttempts: Infinity }, events);
+    super(caster.admission, new Doors(caster.urls), { spreadMs: 0, quietAttempts: Infinity }, events);
   }
 
   get isUp(): boolean {
@@ -82,40 +73,26 @@ export class Way extends Keeper {
     return this.transport;
   }
 
-  /** Goes round all that are known, and comes last to those of the other ways. */
-  protected override nextUrl(): string {
-    const others = this.caster.ways().filter((way) => way !== this && !way.setback);
-    const known = [...this.caster.urls, ...others.flatMap((way) => (way.status ? way.#neighbours : []))];
-    const isRoundOver = known.every((url) => this.#tried.has(url));
-    if (isRoundOver) this.#tried.clear();
-    const longShot = isRoundOver && this.#failures > 0 ? this.#longShot(known) : undefined;
-    const untried = known.filter((url) => !this.#tried.has(url));
-    this.#url = longShot ?? untried.find((url) => others.every((way) => way.#url !== url)) ?? untried[0] ?? "";
-    this.#tried.add(this.#url);
-    return this.#url;
-  }
-
-  /**
-   * A machine that a lost node had named, which saves a speaker whose whole cell is gone. It may be out of reach and
-   * take seconds to fail, so only the main way tries one, between rounds, unless its UDP is blocked.
-   */
-  #longShot(known: string[]): string | undefined {
-    const named = [...new Set(this.caster.ways().flatMap((way) => way.#neighbours))].filter(
-      (url) => !known.includes(url),
-    );
-    const tries = this.role === "main" || this.caster.ways().some((way) => way.#isBlocked);
-    return tries ? named[this.#longShots++ % named.length] : undefined;
-  }
-
-  protected override onStatus(_link: Link, { otherMachines = [] }: Status): void {
-    this.#neighbours = otherMachines.filter((url) => !isBehindProxy(url, this.#url)).map(canonical);
+  /** A long shot may take seconds to fail, so only the main way tries one, unless its UDP is blocked. */
+  protected override company(): Company {
+    const others = this.caster.ways().filter((way) => way !== this);
+    const sound = others.filter((way) => !way.setback);
+    return {
+      taken: sound.map(({ doors }) => doors.dialled),
+      alive: [
+        ...others.flatMap(({ doors }) => doors.working),
+        ...sound.flatMap(({ doors, status }) => (status ? doors.named : [])),
+      ],
+      named: others.flatMap(({ doors }) => doors.named),
+      entered: others.map(({ doors }) => doors.entered),
+      triesLongShots: this.role !== "main" && !this.caster.ways().some((way) => way.#isBlocked),
+    };
   }
 
   /** One node may be behind with keys or rooms. While another way is up, it is for that way's node to end the speaker. */
   protected override onRefused(refusal: RelayError, isFinal: boolean): "end" | "retry" {
     this.setback = refusal;
     this.#isBlocked ||= refusal.reason === "udp_blocked";
-    this.#failures++;
     const isVouchedFor = this.caster.ways().some((way) => way !== this && way.isUp);
     return refusal.reason === "unsupported_browser" || (isFinal && !isVouchedFor) ? "end" : "retry";
   }
@@ -124,15 +101,11 @@ export class Way extends Keeper {
     if (!link) return;
     this.setback = undefined;
     this.#isBlocked = false;
-    this.#failures = 0;
-    this.caster.urls.add(this.#url);
   }
 
   protected override onLost(link: Link, cause: RelayError): void {
     this.setback = cause;
     this.#isBlocked ||= cause.reason === "udp_blocked";
-    this.#tried.clear();
-    this.#tried.add(this.#url);
     if (cause.reason === "udp_blocked") link.close();
   }
 
