@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -204,17 +205,32 @@ final class Applier extends BaseStateMachine {
         }
     }
 
-    /** Ratis calls this on the log's thread before each sync, and acknowledges nothing until it has succeeded. */
+    /**
+     * Ratis calls this on the log's thread before each sync. After the sync it gets the result, and only then acknowledges. That is its
+     * only call between the two, so the result does its work when it is asked for.
+     */
     @Override
     public CompletableFuture<Void> flush(long index) {
         try {
             setup.impairment().beforeSync();
-            directory.beforeSync(index);
-            return CompletableFuture.completedFuture(null);
+            directory.beforeSync();
         } catch (IOException e) {
             onFault.accept(e);
             return CompletableFuture.failedFuture(e);
         }
+        return new CompletableFuture<>() {
+            @Override
+            public Void get() throws InterruptedException, ExecutionException {
+                try {
+                    directory.afterSync(index);
+                    complete(null);
+                } catch (IOException e) {
+                    onFault.accept(e);
+                    completeExceptionally(e);
+                }
+                return super.get();
+            }
+        };
     }
 
     /** Ratis calls this before it drops the entries from this one on. */
@@ -227,10 +243,6 @@ final class Applier extends BaseStateMachine {
             onFault.accept(e);
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    void noteSynced(long index) throws IOException {
-        directory.afterSync(index);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -32,6 +33,7 @@ final class Checkpoint {
     private final LongSupplier clock;
 
     private final LongSupplier historyStart;
+    private final BooleanSupplier isOutvoted;
 
     private final Impairment impairment;
     private final Acknowledgements acknowledgements;
@@ -50,12 +52,14 @@ final class Checkpoint {
             Gate gate,
             LongSupplier clock,
             LongSupplier historyStart,
+            BooleanSupplier isOutvoted,
             Impairment impairment,
             Snapshots snapshots,
             Consumer<Throwable> onFault) {
         this.gate = gate;
         this.clock = clock;
         this.historyStart = historyStart;
+        this.isOutvoted = isOutvoted;
 
         this.impairment = impairment;
         acknowledgements = new Acknowledgements(onFault);
@@ -64,6 +68,9 @@ final class Checkpoint {
 
     RequestVoteReplyProto askForVote(RequestVoteRequestProto request, RaftServerProtocol voter) throws IOException {
         votesAsked.incrementAndGet();
+        if (isOutvoted.getAsBoolean()) {
+            throw new IOException("this member's records differ from the majority's");
+        }
         long startNs = request.getPreVote() ? clock.getAsLong() : startOfElection(request.getCandidateTerm());
         impairment.beforeExchange(request.getServerRequest().getReplyId().toStringUtf8());
         checkVote(request);

@@ -26,7 +26,7 @@ final class Compaction implements Runnable {
     public void run() {
         try {
             while (!stopped.await(POLL_MS, TimeUnit.MILLISECONDS)) {
-                engine.applier.noteSynced(engine.log().getFlushIndex());
+
                 if (engine.applier.wantsCompaction()) {
                     compact();
                 }

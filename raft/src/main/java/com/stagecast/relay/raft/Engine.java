@@ -15,8 +15,10 @@ import com.stagecast.relay.raft.net.Call;
 import com.stagecast.relay.raft.net.Caller;
 import com.stagecast.relay.raft.net.GroupTls;
 import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.raft.store.Agreement;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
+import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Snapshots;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,7 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -88,6 +90,9 @@ final class Engine implements AutoCloseable {
     /** The followers that have all that this leader had a moment ago. */
     volatile Set<String> keepingPace = Set.of();
 
+    /** Whether a member has asked for a comparison since the last was logged. */
+    volatile boolean comparisonWanted;
+
     private final Caller caller;
     private final Consultations consultations;
     private final Proposals proposals;
@@ -107,7 +112,7 @@ final class Engine implements AutoCloseable {
             Replica replica,
             Proposals proposals,
             Consultations consultations,
-            Supplier<CompletableFuture<byte[]>> backup)
+            Function<Boolean, CompletableFuture<byte[]>> backup)
             throws IOException {
         this.setup = setup;
         this.directory = directory;
@@ -137,6 +142,13 @@ final class Engine implements AutoCloseable {
                                 this::answerIfElectable,
                                 Call.REPORT,
                                 asker -> answerCensus(asker).thenCompose(_ -> consultations.report()),
+                                Call.FINGERPRINTS,
+                                asker -> answerCensus(asker).thenApply(_ -> replica.fingerprints.toBytes()),
+                                Call.COMPARE,
+                                asker -> answerCensus(asker).thenApply(_ -> {
+                                    comparisonWanted = true;
+                                    return new byte[0];
+                                }),
                                 Call.STOP_WAITING,
                                 this::stopWaiting,
                                 Call.SET_MEMBERS,
@@ -148,9 +160,15 @@ final class Engine implements AutoCloseable {
                                                         records().toBytes())),
                                                 Thread::startVirtualThread),
                                 Call.BACKUP,
-                                _ -> backup.get()))));
+                                request -> backup.apply(new Reader(request).bool())))));
         checkpoint = new Checkpoint(
-                gate, setup.clock(), applier::historyStart, setup.impairment(), directory.snapshots(), fault::complete);
+                gate,
+                setup.clock(),
+                applier::historyStart,
+                this::isOutvoted,
+                setup.impairment(),
+                directory.snapshots(),
+                fault::complete);
 
         transport = new Transport(parameters, checkpoint, setup.impairment(), fault::complete);
         parameters.put(GatedGrpc.class.getName(), transport, Transport.class);
@@ -187,7 +205,24 @@ final class Engine implements AutoCloseable {
     }
 
     boolean leads() {
-        return isElected() && applier.readyTerm() == info().getCurrentTerm() && !fault.isDone() && hearsMajority();
+        return isElected()
+                && applier.readyTerm() == info().getCurrentTerm()
+                && !fault.isDone()
+                && hearsMajority()
+                && !isInDoubt();
+    }
+
+    boolean isInDoubt() {
+        return directory.agreement() != Agreement.AGREES;
+    }
+
+    private boolean isOutvoted() {
+        return directory.agreement() == Agreement.OUTVOTED;
+    }
+
+    /** If it is lost, the next one serves. */
+    void logComparison() {
+        var _ = append(ClientId.randomId(), 0, Entry.COMPARISON.with(new byte[0]));
     }
 
     /** Ratis elects a member that is alone, whatever its gate says. */
@@ -298,6 +333,9 @@ final class Engine implements AutoCloseable {
         if (gate.isAloneAmongMore()) {
             return "waits for " + gate.waitingFor();
         }
+        if (isInDoubt()) {
+            return Comparisons.trouble(directory.agreement());
+        }
         String stall = stalls.trouble();
         return stall.isEmpty() ? proposals.trouble() : stall;
     }
@@ -350,6 +388,9 @@ final class Engine implements AutoCloseable {
         if (last.equals(Standing.NOTHING)) {
             return Disk.EMPTY;
         }
+        if (isOutvoted()) {
+            return Disk.DIFFERENT;
+        }
         boolean used = applier.snapshotIsUsed();
         for (long index = last.getIndex(); !used && log().getTermIndex(index) != null; index--) {
             used = log().get(index).hasStateMachineLogEntry();
@@ -373,7 +414,7 @@ final class Engine implements AutoCloseable {
     private CompletableFuture<byte[]> answerIfElectable(byte[] asker) {
         return consultations
                 .reachesMajority(this)
-                .thenCompose(reaches -> reaches && gate.isCaughtUp()
+                .thenCompose(reaches -> reaches && gate.isCaughtUp() && !isInDoubt()
                         ? answerCensus(asker)
                         : CompletableFuture.failedFuture(new IOException(setup.name() + " could not win a vote")));
     }

@@ -30,6 +30,10 @@ public final class GroupAdmin implements AutoCloseable {
     /** Ends the refusal of a member that has lost its lead since it was chosen. */
     static final String DOES_NOT_LEAD = " does not lead";
 
+    /** Ends the refusal of a leader that may have started only just now. */
+    static final String UNCONFIRMED =
+            " hears no broker, so it cannot tell whether its records are old. Start a broker, or add --unconfirmed to save them as they are";
+
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(5);
     private static final Duration ASK_AGAIN = Duration.ofMillis(200);
     private static final Duration START_LIMIT = Duration.ofSeconds(20);
@@ -40,8 +44,8 @@ public final class GroupAdmin implements AutoCloseable {
     private final Caller caller;
     private final byte[] clusterKey;
 
-    private static final class NoLeaderException extends IOException {
-        NoLeaderException(String message) {
+    private static final class NotYetException extends IOException {
+        NotYetException(String message) {
             super(message);
         }
     }
@@ -157,7 +161,7 @@ public final class GroupAdmin implements AutoCloseable {
      * loses nothing unless a disk was rolled back, and the others may come back at any time.
      */
     public List<String> stopWaiting() throws IOException, InterruptedException {
-        List<Standing> answers = status();
+        List<Standing> answers = everyStanding();
         if (answers.isEmpty()) {
             throw new IOException("no member of " + group.name() + " answers");
         }
@@ -172,7 +176,8 @@ public final class GroupAdmin implements AutoCloseable {
             throw new IOException("the members that answer with their data whole are no majority of " + group.name()
                     + ". Start more of them, or see `stagecast records recover`, which may lose writes");
         }
-        List<Member> answering = members.stream()
+        // A newcomer cannot catch up until it is made a member.
+        List<Member> answering = census.members().stream()
                 .filter(member -> !census.silent().contains(member.name()))
                 .toList();
         await(COMMAND_LIMIT, () -> isLed(ask(answering, Call.STOP_WAITING)), group.name() + " still has no leader");
@@ -185,13 +190,21 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** All that the group had acknowledged when this was called. It waits for an election that is under way. */
     public Archive backup() throws IOException {
+        return backup(false);
+    }
+
+    /** @param unconfirmed whether to take records for which no other node vouches */
+    public Archive backup(boolean unconfirmed) throws IOException {
         Archive.Origin origin = new Archive.Origin(0, clusterKey, System.currentTimeMillis());
         long startNs = System.nanoTime();
         while (true) {
             try {
-                Archive taken = Archive.read(callLeader(everyStanding(), Call.BACKUP, new byte[0]));
+                Archive taken = Archive.read(callLeader(
+                        everyStanding(),
+                        Call.BACKUP,
+                        new Writer().bool(unconfirmed).toBytes()));
                 return new Archive(taken.group(), origin, taken.configuration(), taken.state(), taken.entries());
-            } catch (NoLeaderException e) {
+            } catch (NotYetException e) {
                 if (System.nanoTime() - startNs > START_LIMIT.toNanos()
                         || Thread.currentThread().isInterrupted()) {
                     throw e;
@@ -217,7 +230,7 @@ public final class GroupAdmin implements AutoCloseable {
     }
 
     /** The leader may be a member that the cluster file has dropped, so the longest log says whom else to ask. */
-    private List<Standing> everyStanding() {
+    public List<Standing> everyStanding() {
         List<Standing> listed = status();
         List<Member> dropped = listed.stream().max(Comparator.comparing(Standing::last)).stream()
                 .flatMap(longest -> longest.members().stream())
@@ -238,7 +251,7 @@ public final class GroupAdmin implements AutoCloseable {
         return answers.stream()
                 .filter(Standing::leads)
                 .max(Comparator.comparingLong(Standing::term))
-                .orElseThrow(() -> new NoLeaderException(group.name() + " has no leader"));
+                .orElseThrow(() -> new NotYetException(group.name() + " has no leader"));
     }
 
     private byte[] callLeader(List<Standing> answers, Call call, byte[] request) throws IOException {
@@ -252,7 +265,9 @@ public final class GroupAdmin implements AutoCloseable {
             return caller.call(target, call, request, COMMAND_LIMIT).join();
         } catch (CompletionException e) {
             String said = leader.name() + " says: " + Status.fromThrowable(e).getDescription();
-            throw said.endsWith(DOES_NOT_LEAD) ? new NoLeaderException(said) : new IOException(said, e);
+            throw said.endsWith(DOES_NOT_LEAD) || said.endsWith(UNCONFIRMED)
+                    ? new NotYetException(said)
+                    : new IOException(said, e);
         }
     }
 

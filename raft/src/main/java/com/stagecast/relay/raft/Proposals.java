@@ -3,6 +3,7 @@ package com.stagecast.relay.raft;
 import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.raft.store.Agreement;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class Proposals implements ReplicatedLog {
     private long bytesInFlight;
     private long nextCall;
     private volatile String trouble = "";
+    private volatile Supplier<Agreement> agreement = () -> Agreement.AGREES;
     private volatile long foundingMs = NO_HISTORY;
 
     /** @param submitter one thread, which keeps commands in order and may block on Ratis's locks */
@@ -97,6 +99,16 @@ final class Proposals implements ReplicatedLog {
     public boolean isLeader() {
         Engine engine = running.get();
         return engine != null && engine.leads();
+    }
+
+    @Override
+    public boolean isInDoubt() {
+        return agreement.get() != Agreement.AGREES;
+    }
+
+    /** Call it before the folder's state is loaded. It holds while the log is closed too. */
+    void followAgreement(Supplier<Agreement> ofFolder) {
+        agreement = ofFolder;
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
+import com.stagecast.relay.core.log.ReplicatedState.Testimony;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
@@ -36,8 +37,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -174,7 +175,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             directory.claimFor(keysInForce);
-            Repair.Contents disk = repair(setup, directory);
+            proposals.followAgreement(directory::agreement);
+            Found disk = repair(setup, directory);
             Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
             boolean standsBy = disk.members().equals(List.of(setup.name()))
                     && setup.seeds().size() > 1;
@@ -188,7 +190,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     state,
                     proposals,
                     consultations,
-                    () -> backup(state))) {
+                    unconfirmed -> backup(state, unconfirmed))) {
                 engine.start();
                 running = engine;
                 if (closing.getCount() > 0) {
@@ -214,7 +216,10 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    private static Repair.Contents repair(Setup setup, DataDirectory directory) throws IOException {
+    /** It keeps no snapshot in memory. */
+    private record Found(TermIndex last, List<String> members) {}
+
+    private static Found repair(Setup setup, DataDirectory directory) throws IOException {
         Repair.Contents contents = Repair.run(directory);
         for (String finding : contents.findings()) {
             LOG.warn("{} of {} found damage: {}", setup.name(), setup.group().name(), finding);
@@ -228,7 +233,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     setup.path() + " is damaged and has no other member to catch up from: use "
                             + "`stagecast records restore`, or `stagecast records recover --accept-loss` to go on with what is left");
         }
-        return contents;
+        return new Found(contents.last(), contents.members());
     }
 
     /** Ratis would bury the cause. */
@@ -241,17 +246,19 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    private CompletableFuture<byte[]> backup(Replica state) {
+    private CompletableFuture<byte[]> backup(Replica state, boolean unconfirmed) {
         CompletableFuture<Void> barrier = new CompletableFuture<>();
         String group = setup.group().name();
         env.post(() -> {
-            BooleanSupplier hasLost = state.testForLoss();
+            Supplier<Testimony> testimony = state.testForLoss();
             proposals.submit(Entry.BARRIER, new byte[0], outcome -> {
                 if (!(outcome instanceof Outcome.Applied)) {
                     barrier.completeExceptionally(new IOException(setup.name() + GroupAdmin.DOES_NOT_LEAD));
                 } else if (state.isBlank()) {
                     barrier.completeExceptionally(new IOException(group + " has no records to back up"));
-                } else if (hasLost.getAsBoolean()) {
+                } else if (testimony.get() == Testimony.NONE && !unconfirmed) {
+                    barrier.completeExceptionally(new IOException(group + GroupAdmin.UNCONFIRMED));
+                } else if (testimony.get() == Testimony.LACKING) {
                     barrier.completeExceptionally(new IOException(group
                             + " lacks records that other nodes have had, so it gives no backup: use"
                             + " `stagecast records restore` or `recover`"));

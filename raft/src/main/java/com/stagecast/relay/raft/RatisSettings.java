@@ -66,6 +66,8 @@ final class RatisSettings {
         Log.setSegmentSizeMax(settings, SizeInBytes.valueOf(segmentBytes));
         Log.setPreallocatedSize(settings, SizeInBytes.valueOf(segmentBytes / 4));
         Log.setSegmentCacheNumMax(settings, 2);
+        // So that it waits for the result of Applier.flush after it has synced the log, and not before.
+        Log.StateMachineData.setSync(settings, false);
         Log.setPurgeGap(settings, 1);
         // Composed appends form one chain of futures. One that a snapshot overtakes fails, and so does every later one.
         Log.setAppendEntriesComposeEnabled(settings, false);

@@ -13,8 +13,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,8 @@ final class Replica {
 
     private static final long SALVAGE_LIMIT_S = 60;
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    final Fingerprints fingerprints;
 
     private final Env env;
     private final ReplicatedState state;
@@ -55,6 +57,7 @@ final class Replica {
         this.env = env;
         this.state = state;
         this.failure = failure;
+        fingerprints = new Fingerprints(failure::complete);
     }
 
     void apply(TermIndex at, byte[] entry, Consumer<Outcome> done) {
@@ -62,6 +65,9 @@ final class Replica {
             if (at.getIndex() > applied.getIndex()) {
                 initialState();
                 byte[] result = Entry.apply(entry, state);
+                if (Entry.kindOf(entry) == Entry.COMPARISON) {
+                    fingerprints.take(at.getIndex(), state.summary());
+                }
                 applied = at;
                 done.accept(new Outcome.Applied(result));
             }
@@ -72,6 +78,7 @@ final class Replica {
         post(() -> {
             if (at.getIndex() > applied.getIndex()) {
                 load(archive, state);
+                fingerprints.forgetUpTo(at.getIndex());
                 applied = at;
             }
         });
@@ -123,7 +130,7 @@ final class Replica {
     }
 
     /** On the machine's thread, as is the test. */
-    BooleanSupplier testForLoss() {
+    Supplier<ReplicatedState.Testimony> testForLoss() {
         return state.testForLoss();
     }
 

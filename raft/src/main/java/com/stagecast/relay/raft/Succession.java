@@ -18,8 +18,10 @@ final class Succession implements Runnable {
     private static final long POLL_GAP_MS = 20;
     private static final long FIRST_POLLS = 25;
     private static final Duration PATIENCE = Duration.ofMillis(200);
-    private static final Comparator<Standing> CLAIM =
-            Comparator.comparing(Standing::last).thenComparing(Standing::name);
+    private static final Comparator<Standing> CLAIM = Comparator.<Standing, Boolean>comparing(
+                    member -> member.disk() != Standing.Disk.DIFFERENT)
+            .thenComparing(Standing::last)
+            .thenComparing(Standing::name);
 
     private final Setup setup;
     private final Engine engine;

@@ -112,8 +112,11 @@ final class Turnover {
     /** Returns whether the member must now close its log, and then {@link #finish}. */
     boolean onCensus(Census census) throws IOException, InterruptedException {
         if (isToFound(census)) {
-            Archive nothing = Archive.empty(setup.group().name());
-            makeDraft(new Reseed.Order(System.currentTimeMillis(), nothing, List.of()), census, foundingMs.getAsLong());
+            makeDraft(
+                    new Reseed.Order(System.currentTimeMillis(), true, List.of()),
+                    this::nothing,
+                    census,
+                    foundingMs.getAsLong());
             return false;
         }
         Standing self = census.self();
@@ -140,7 +143,7 @@ final class Turnover {
                     && given != null
                     && all(census, "to be restarted", other -> !other.caughtUp())
                     && all(census, "to carry out an earlier order", other -> !goesFirst(other, given))) {
-                makeDraft(given, census, System.currentTimeMillis());
+                makeDraft(given, files::backup, census, System.currentTimeMillis());
             }
         }
         return leavingFor != 0;
@@ -226,31 +229,42 @@ final class Turnover {
         return setup.seeds().stream().anyMatch(member -> member.name().equals(name));
     }
 
-    private void makeDraft(Reseed.Order given, Census census, long nowMs) throws IOException, InterruptedException {
-        Standing longest = census.longest();
-        Archive backup = given.backup();
-        if (backup == null && longest.last().equals(Standing.NOTHING)) {
+    /** The records that are replaced and those that replace them are never in memory together. */
+    private void makeDraft(Reseed.Order given, CheckedSupplier<Archive, IOException> backup, Census census, long nowMs)
+            throws IOException, InterruptedException {
+        Standing holder = census.longestSound();
+        if (!given.restores() && holder.last().equals(Standing.NOTHING)) {
             withdraw("no member has any records");
             return;
         }
-        Archive left = recordsOf(longest, census);
-        if (left == null) {
-            news = "its restore or recovery waits for the records of " + longest.name();
+
+        List<byte[]> salvaged = salvage(given, holder, census);
+        Archive base = salvaged == null ? null : given.restores() ? backup.get() : recordsOf(holder, census);
+        if (salvaged == null || base == null) {
+            news = "its restore or recovery waits for the records of " + holder.name();
             return;
         }
-        long used = Math.max(census.term(), longest.last().getIndex() / INDEXES_PER_MS);
+        long used = Math.max(census.term(), census.longest().last().getIndex() / INDEXES_PER_MS);
         long term = Math.max(nowMs, used + MIN_LEAP_MS);
-        Archive base = backup == null ? left : backup;
         List<byte[]> entries = new ArrayList<>(base.entries());
         entries.add(Entry.RECOVERED.with(new Writer().u64(term).toBytes()));
-        Archive replaced = backup == null ? Archive.empty(base.group()) : left;
-        replica.salvage(replaced, given.fenced()).forEach(command -> entries.add(Entry.COMMAND.with(command)));
+        salvaged.forEach(command -> entries.add(Entry.COMMAND.with(command)));
         // It lists no members, so the cluster file decides who they are.
         TermIndex start = TermIndex.valueOf(term, startIn(term));
         Archive records = new Archive(
                 base.group(), Archive.Origin.ofHistory(start.getIndex()), new byte[0], base.state(), entries);
         draft = files.makeDraft(given.givenMs(), start, records);
         order = null;
+    }
+
+    private @Nullable List<byte[]> salvage(Reseed.Order given, Standing holder, Census census)
+            throws IOException, InterruptedException {
+        Archive replaced = given.restores() ? recordsOf(holder, census) : nothing();
+        return replaced == null ? null : replica.salvage(replaced, given.fenced());
+    }
+
+    private Archive nothing() {
+        return Archive.empty(setup.group().name());
     }
 
     private @Nullable Archive recordsOf(Standing holder, Census census) throws IOException {

@@ -66,14 +66,18 @@ final class Upkeep {
         }
         Compaction compaction = new Compaction(setup, engine, replica);
         Thread compacting = start("compaction", compaction);
+        Comparisons comparisons = new Comparisons(setup, engine, replica, directory);
+        Thread comparing = start("comparisons", comparisons);
         Thread succession = start("succession", new Succession(setup, engine, engine.census));
         try {
             tend(wanted);
         } finally {
             compaction.stop();
+            comparisons.stop();
             succession.interrupt();
             succession.join();
             compacting.join();
+            comparing.join();
         }
     }
 
@@ -188,7 +192,7 @@ final class Upkeep {
 
     private void publish() {
         Counters counters = setup.counters();
-        counters.get("log_caught_up").set(engine.gate.isCaughtUp() ? 1 : 0);
+        counters.get("log_caught_up").set(engine.gate.isCaughtUp() && !engine.isInDoubt() ? 1 : 0);
         counters.get("log_leads").set(engine.leads() ? 1 : 0);
         counters.get("log_term").set(engine.info().getCurrentTerm());
         counters.get("log_applied_index").set(replica.appliedIndex());

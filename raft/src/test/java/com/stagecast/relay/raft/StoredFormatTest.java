@@ -74,8 +74,8 @@ class StoredFormatTest {
         assertThatThrownBy(() -> Reseed.restore(root.resolve("new"), registry, backup))
                 .hasMessageContaining("not registry");
 
-        Files.writeString(disk.resolve("format"), Internals.label(4, TestMember.GROUP.name()));
-        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 4");
+        Files.writeString(disk.resolve("format"), Internals.label(5, TestMember.GROUP.name()));
+        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 5");
     }
 
     @Test
@@ -133,7 +133,7 @@ class StoredFormatTest {
     void labelsADirectoryOfFormat1AnewSoThatAnOlderBuildRefusesIt() throws IOException {
         repair();
 
-        assertThat(disk.resolve("format")).hasContent(Internals.label(3, TestMember.GROUP.name()));
+        assertThat(disk.resolve("format")).hasContent(Internals.label(4, TestMember.GROUP.name()));
     }
 
     @Test
@@ -187,6 +187,23 @@ class StoredFormatTest {
         assertThat(repair().findings()).hasSize(1);
         assertThat(Disks.files(disk, "damaged")).hasSize(1);
         assertThat(repair().findings()).isEmpty();
+    }
+
+    /** The image is what a power cut leaves just after the acknowledgement. */
+    @Test
+    void rotInTheLastAcknowledgedEntryIsDamage() throws IOException {
+        try (TestGroup group = new TestGroup(root.resolve("cut"), 1).startAll()) {
+            List.of("first", "last " + "x".repeat(2000)).forEach(group::write);
+            disk = root.resolve("image");
+            Disks.copy(group.disk("m0"), disk);
+        }
+        Path file = Disks.files(disk, "log_inprogress.*").getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 1024, bytes.length, (byte) 0);
+        Files.write(file, bytes);
+
+        assertThat(repair().findings()).hasSize(1);
+        assertThat(Disks.files(disk, "damaged")).hasSize(1);
     }
 
     /** Both if the power fails between the cut and the sync of the entry that follows it, and after that sync. */

@@ -110,6 +110,15 @@ final class TestMember implements Impairment, AutoCloseable {
         return env.ask(log::isLeader);
     }
 
+    /** As a bug would, with no entry in the log. */
+    void corrupt(String line) {
+        var _ = env.ask(() -> ledger.lines.add(line));
+    }
+
+    boolean isInDoubt() {
+        return env.ask(log::isInDoubt);
+    }
+
     List<String> lines() {
         return env.ask(() -> List.copyOf(ledger.lines));
     }

@@ -18,9 +18,12 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,13 +44,21 @@ public final class RecordsCommand {
     @Command(description = "Show where each member stands. Exits with 1 unless all are at work under one leader.")
     int status(@Mixin Target target) throws IOException {
         try (GroupAdmin admin = target.connect()) {
-            List<Standing> answers = admin.status();
+            List<Standing> answers = admin.everyStanding();
+            List<String> listed = target.nodes().stream().map(Node::name).toList();
+            List<String> group = answers.stream()
+                    .max(Comparator.comparing(Standing::last))
+                    .map(longest -> longest.members().stream().map(Member::name).toList())
+                    .orElse(listed);
+            List<String> all = Stream.concat(listed.stream(), group.stream().sorted())
+                    .distinct()
+                    .toList();
             out().printf(ROW, "MEMBER", "STATE", "DISK", "TERM", "LAST ENTRY", "GROUP");
-            for (Node node : target.nodes()) {
+            for (String name : all) {
                 answers.stream()
-                        .filter(answer -> answer.name().equals(node.name()))
+                        .filter(answer -> answer.name().equals(name))
                         .findAny()
-                        .ifPresentOrElse(this::print, () -> out().printf("%-20s no answer%n", node.name()));
+                        .ifPresentOrElse(this::print, () -> out().printf("%-20s no answer%n", name));
             }
             answers.stream()
                     .filter(answer -> !answer.news().isEmpty())
@@ -56,18 +67,26 @@ public final class RecordsCommand {
                     .filter(answer -> !answer.trouble().isEmpty())
                     .forEach(answer -> err().println(answer.name() + " " + answer.trouble()));
             GroupAdmin.splitAmong(answers).ifPresent(err()::println);
-            adviseOnSilentMembers(target, answers);
+            adviseOnSilentMembers(all, answers);
+            boolean isAsListed = Set.copyOf(group).equals(Set.copyOf(listed));
+            if (!isAsListed) {
+                err().println(
+                                "The cluster file and the group list different members. Run `stagecast records set-members`, or mend the file");
+            }
             boolean allCaughtUp = answers.stream()
                             .filter(answer -> answer.led() && answer.trouble().isEmpty())
                             .count()
-                    == target.nodes().size();
-            return allCaughtUp && answers.stream().filter(Standing::leads).count() == 1 ? 0 : 1;
+                    == all.size();
+            return isAsListed
+                            && allCaughtUp
+                            && answers.stream().filter(Standing::leads).count() == 1
+                    ? 0
+                    : 1;
         }
     }
 
-    private void adviseOnSilentMembers(Target target, List<Standing> answers) throws IOException {
-        List<String> silent = target.nodes().stream()
-                .map(Node::name)
+    private void adviseOnSilentMembers(List<String> members, List<Standing> answers) {
+        List<String> silent = members.stream()
                 .filter(name ->
                         answers.stream().noneMatch(answer -> answer.name().equals(name)))
                 .toList();
@@ -125,6 +144,10 @@ public final class RecordsCommand {
     @Command(description = "Save all that a running group has acknowledged. It never replaces a file.")
     void backup(
             @Mixin Target target,
+            @Option(
+                            names = "--unconfirmed",
+                            description = "Save the records of a registry that hears no broker. They may be old.")
+                    boolean unconfirmed,
             @Parameters(
                             paramLabel = "PATH",
                             description = "A folder, which gets a dated file; or a new file, or a pipe.")
@@ -140,10 +163,12 @@ public final class RecordsCommand {
         requireNew(file);
         byte[] backup;
         try (GroupAdmin admin = target.connect()) {
-            backup = admin.backup().toBytes();
+            backup = admin.backup(unconfirmed).toBytes();
         }
         requireNew(file);
-        String done = target.group().name() + " in " + file + " (" + backup.length + " bytes).";
+        String done = target.group().name() + " in " + file + " ("
+                + (file.equals(path) && !OutputFiles.isStream(file) ? "a new file and no folder, " : "") + backup.length
+                + " bytes).";
         if (OutputFiles.isStream(file)) {
             Files.write(file, backup, StandardOpenOption.APPEND);
             err().println("Saved " + done);

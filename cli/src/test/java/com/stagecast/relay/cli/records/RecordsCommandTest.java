@@ -169,6 +169,49 @@ class RecordsCommandTest {
         }
     }
 
+    /** It could not tell if its disk had been put back from an image. */
+    @Test
+    void aRegistryThatHearsNoBrokerGivesABackupOnlyAsUnconfirmed(@TempDir Path backups) throws Exception {
+        try (RunningNode _ = RunningNode.start(dir, "a", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE)) {
+            insist("cluster", "found");
+        }
+        try (RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE)) {
+            assertThat(run("records", "backup", backups.toString()).output()).contains("hears no broker");
+            assertThat(backups).isEmptyDirectory();
+
+            assertThat(run("records", "backup", "--unconfirmed", backups.toString())
+                            .status())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void statusFailsWhileTheGroupHasAMemberThatTheFileHasDropped() throws Exception {
+        for (String name : List.of("core-2", "core-3", "core-4")) {
+            layout.add(name, InetAddress.getLoopbackAddress(), "", Lane.A, false, List.of(Role.REGISTRY));
+        }
+        dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+        try (RunningNode _ = RunningNode.start(dir, "a", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "core-2", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "core-3", Hooks.NONE)) {
+            try (RunningNode _ = RunningNode.start(dir, "core-4", Hooks.NONE)) {
+                insist("cluster", "found");
+                insist("records", "status");
+            }
+            dir = ClusterDir.create(
+                    folder,
+                    ClusterFile.of(layout.nodes().subList(0, layout.nodes().size() - 1)));
+            insist("room", "list");
+
+            Ended status = run("records", "status");
+
+            assertThat(status.output()).containsPattern("core-4 +no answer").contains("set-members");
+            assertThat(status.status()).isOne();
+        }
+    }
+
     /** The nodes may still be starting. */
     private void insist(String... arguments) throws Exception {
         while (run(arguments).status() != 0) {

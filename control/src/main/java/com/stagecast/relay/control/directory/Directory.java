@@ -37,10 +37,6 @@ public final class Directory implements ReplicatedState {
     private final Assignments inherited = new Assignments();
 
     private final Set<Long> roomsWithRejoins = new TreeSet<>();
-    private final TaggedSnapshot tables = new TaggedSnapshot()
-            .with(ASSIGNED_TABLE, assigned.table())
-            .with(INHERITED_TABLE, inherited.table())
-            .with(ROOMS_WITH_REJOINS_TABLE, Table.of(roomsWithRejoins, Writer::varint, Reader::varint));
     private long era;
 
     /** No acknowledged join of the seat has a higher generation than this. It is 0 if the seat has no assignment. */
@@ -107,7 +103,12 @@ public final class Directory implements ReplicatedState {
 
     @Override
     public Snapshot snapshot() {
-        return Snapshot.inTurn(List.of(Snapshot.of(out -> out.u8(FORMAT)), tables.take()));
+        return Snapshot.inTurn(List.of(Snapshot.of(out -> out.u8(FORMAT)), tables().take()));
+    }
+
+    @Override
+    public Snapshot summary() {
+        return tables().without(INHERITED_TABLE).summarise();
     }
 
     @Override
@@ -115,15 +116,22 @@ public final class Directory implements ReplicatedState {
         try {
             if (isOldFormat(stream.read())) {
                 List<Seat.At> seats = OldRecords.readSnapshot(new Reader(stream.readAllBytes()));
-                tables.restoreFrom(_ -> {});
+                tables().restoreFrom(_ -> {});
                 inherited.replaceAll(seats);
             } else {
-                tables.restore(stream);
+                tables().restore(stream);
             }
         } catch (MalformedException e) {
             throw new IOException("cannot read the directory's snapshot: " + e.getMessage(), e);
         }
         era = 0;
+    }
+
+    private TaggedSnapshot tables() {
+        return new TaggedSnapshot()
+                .with(ASSIGNED_TABLE, assigned.table())
+                .with(INHERITED_TABLE, inherited.table())
+                .with(ROOMS_WITH_REJOINS_TABLE, Table.of(roomsWithRejoins, Writer::varint, Reader::varint));
     }
 
     private static boolean isOldFormat(int format) {

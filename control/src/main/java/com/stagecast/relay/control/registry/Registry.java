@@ -67,6 +67,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * One member of the registry, which records rooms, grants, broker slots and cells. Every member serves requests and
@@ -251,6 +252,9 @@ public final class Registry implements Machine, Operations {
         Consumer<Answer<Object>> answer = any -> done.accept((Answer<A>) any);
         long takenNs = env.nowNs();
         try {
+            if (log.isInDoubt()) {
+                throw new RefusedException(Problem.UNAVAILABLE, ToLeader.IN_DOUBT);
+            }
             switch (RequestChecks.checked(requestId, request)) {
                 case Write.FoundCluster _
                 when state.isBlank() && lineage.isBehind() && (log.isLeader() || log.lacksFounder()) ->
@@ -267,12 +271,17 @@ public final class Registry implements Machine, Operations {
 
     @Override
     public void onDatagram(Address from, Reader datagram) {
-        mesh.onDatagram(from, datagram);
+        if (!log.isInDoubt()) {
+            mesh.onDatagram(from, datagram);
+        }
     }
 
     @Override
     public long onTick() {
         long now = env.nowNs();
+        if (log.isInDoubt()) {
+            return tickInDoubt(now);
+        }
         lineage.onTick(now, log.isLeader() || log.lacksFounder());
         String trouble = lineage.trouble();
         log.report(trouble.isEmpty() ? state.restoreBarrier().trouble() : trouble);
@@ -303,6 +312,19 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, calls.onTick(now));
         next = Math.min(next, toLeader.onTick(now, calls.size()));
         return leading && lineage.isBehind() ? next : Math.min(next, proposer.onTick(now));
+    }
+
+    /** A member whose state is in doubt falls silent, so that no node takes its catalog. It only lets open calls run out. */
+    private long tickInDoubt(long now) {
+        noticeLeader();
+        return LongStream.of(
+                        now + BrokerWatch.PROBE_INTERVAL_NS,
+                        calls.onTick(now),
+                        reads.onTick(now),
+                        survey.onTick(now),
+                        diagnoses.onTick(now))
+                .min()
+                .orElseThrow();
     }
 
     private long tend(long now) {

@@ -26,6 +26,9 @@ import java.util.function.LongConsumer;
 
 /** A call's way from the member that took it into the leader's log, and back if the leader has no time for it. */
 final class ToLeader implements Calls.Leader {
+    static final String IN_DOUBT =
+            "this member's records are not known to agree with the others'. Ask another member, and see `stagecast records status`";
+
     /** A datagram costs the leader more than a refusal does, so a busy member's calls travel together. */
     private static final long GATHER_NS_PER_OPEN_CALL = Timing.MS / 10;
 
@@ -126,6 +129,9 @@ final class ToLeader implements Calls.Leader {
 
     @Override
     public boolean mayAcknowledge(Command command) {
+        if (log.isInDoubt()) {
+            return false;
+        }
         // These two are the way on when most cells are gone for good.
         boolean needsNoCells = command instanceof Command.Call call
                 && (call.write() instanceof Write.RemoveCell || call.write() instanceof Write.FenceBroker);
@@ -136,6 +142,12 @@ final class ToLeader implements Calls.Leader {
 
     @Override
     public String whyNot(Command command) {
+        if (log.isInDoubt()) {
+            return IN_DOUBT;
+        }
+        if (founds(command) && lineage.isFollowedByABroker() && !lineage.isFollowedByHalfTheCells()) {
+            return lineage.whyNotFollowed();
+        }
         if (state.isBlank() && !founds(command)) {
             return "this member of the registry " + lineage.trouble();
         }
@@ -160,7 +172,7 @@ final class ToLeader implements Calls.Leader {
 
     /** The call itself is offered again, and is answered like any other once the catalog exists. */
     private void found() {
-        if (lineage.isBehind() || !lineage.isFollowed()) {
+        if (lineage.isBehind() || !lineage.isFollowedByABroker() || !lineage.isFollowedByHalfTheCells()) {
             return;
         }
         if (log.lacksFounder()) {

@@ -162,6 +162,37 @@ class EnrolmentTest {
     }
 
     @Test
+    void aClusterOfOneCellIsNotFoundedWhileThatCellIsSilent() {
+        List<Node> file = file(1);
+        Node directory = new Node(
+                "east", List.of(Role.DIRECTORY), "east", Lane.A, false, "", "east", Address.ipv4(20, 7000), 0, 0);
+        file.add(directory);
+        start(file, List.of());
+        startBroker(file);
+        world.runFor(5 * SECOND);
+
+        assertThat(call("core-1", new Write.FoundCluster()).toString()).contains("UNAVAILABLE", "east");
+        assertThat(registries.get("core-1").catalog().version()).isZero();
+
+        NodeContext cell = context(directory, file);
+        ((SimProcess) cell.env()).run(new Mesh(cell, Role.DIRECTORY));
+        assertThat(call("core-1", new Write.FoundCluster())).isInstanceOf(Answer.Ok.class);
+    }
+
+    @Test
+    void aMemberWhoseStateIsInDoubtServesNeitherCallersNorNodes() {
+        start(file(1, 2, 3), file(1, 2, 3));
+        Mesh broker = startBroker(file(1, 2, 3));
+        world.runFor(5 * SECOND);
+
+        group.get("core-2").inDoubt = true;
+        world.runFor(5 * SECOND);
+
+        assertThat(call("core-2", new Write.PutCell("next", 100)).toString()).contains("UNAVAILABLE", "records status");
+        assertThat(dialled(broker)).containsExactlyInAnyOrder("core-1", "core-3");
+    }
+
+    @Test
     void aMemberThatHasYetToReplayItsLogLeavesARepeatedFoundingOpen() {
         start(file(1), file(1));
         startBroker(file(1));
@@ -376,6 +407,7 @@ class EnrolmentTest {
         final Env env;
         final ReplicatedState state;
         String trouble = "";
+        boolean inDoubt;
 
         Member(String name, Env env, ReplicatedState state) {
             this.name = name;
@@ -392,6 +424,11 @@ class EnrolmentTest {
         @Override
         public boolean isLeader() {
             return name.equals(leader);
+        }
+
+        @Override
+        public boolean isInDoubt() {
+            return inDoubt;
         }
 
         @Override

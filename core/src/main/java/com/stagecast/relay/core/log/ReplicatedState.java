@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What a {@link ReplicatedLog} keeps the same on every member. It depends on nothing but the commands. */
 public interface ReplicatedState {
@@ -35,17 +35,27 @@ public interface ReplicatedState {
 
     Snapshot snapshot();
 
+    /** What members compare. Its bytes are the same on all that have applied the same commands, from whichever snapshot. */
+    default Snapshot summary() {
+        return snapshot();
+    }
+
     /** Whether it lacks even what a new group begins with. A backup of it could only displace a good one. */
     default boolean isBlank() {
         return false;
     }
 
-    /**
-     * Notes how far other nodes have got by now. Once all that is committed by now has been applied, the result says whether
-     * this state has lost records that they had.
-     */
-    default BooleanSupplier testForLoss() {
-        return () -> false;
+    /** What other nodes show of whether a state has all its records. */
+    enum Testimony {
+        WHOLE,
+        LACKING,
+        /** No node that could tell is heard. */
+        NONE
+    }
+
+    /** Notes how far other nodes have got by now. Ask the result once all that is committed by now has been applied. */
+    default Supplier<Testimony> testForLoss() {
+        return () -> Testimony.WHOLE;
     }
 
     /** Replaces the whole state by a snapshot's. */

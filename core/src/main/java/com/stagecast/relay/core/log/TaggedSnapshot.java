@@ -4,16 +4,19 @@ import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.zip.CRC32C;
 
 /** Stores a state as {@link Table}s. Each row is its table's tag (varint) and then its bytes, behind their count. */
 public final class TaggedSnapshot {
@@ -51,6 +54,34 @@ public final class TaggedSnapshot {
         return Snapshot.inTurn(tables.entrySet().stream()
                 .map(each -> take(each.getKey(), each.getValue()))
                 .toList());
+    }
+
+    /** Leaves some tables out. */
+    public TaggedSnapshot without(int... tags) {
+        Arrays.stream(tags).forEach(tables::remove);
+        return this;
+    }
+
+    /** As {@link #take}, but writes only one hash for each table, which does not depend on the order of its rows. */
+    public Snapshot summarise() {
+        return Snapshot.inTurn(
+                tables.values().stream().map(TaggedSnapshot::summarise).toList());
+    }
+
+    private static <T> Snapshot summarise(Table<T> table) {
+        Iterable<T> rows = table.copy().get();
+        return Snapshot.of(out -> {
+            Writer body = new Writer();
+            CRC32C crc = new CRC32C();
+            long sum = 0;
+            for (T row : rows) {
+                table.write().accept(body.clear(), row);
+                crc.reset();
+                crc.update(body.array(), 0, body.length());
+                sum += HashCommon.murmurHash3(crc.getValue() + 1);
+            }
+            out.u64(sum);
+        });
     }
 
     private static <T> Snapshot take(int tag, Table<T> table) {

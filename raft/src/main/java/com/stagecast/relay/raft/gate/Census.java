@@ -123,6 +123,15 @@ public record Census(Standing self, List<Standing> others, List<Member> listed) 
         return all().max(Comparator.comparing(Standing::last)).orElseThrow();
     }
 
+    /** The same, but a member whose state is known to be wrong is the last resort. */
+    public Standing longestSound() {
+        return longest().disk() != Disk.DIFFERENT
+                ? longest()
+                : all().filter(member -> member.disk() == Disk.USED)
+                        .max(Comparator.comparing(Standing::last))
+                        .orElseGet(this::longest);
+    }
+
     private Stream<Standing> inGroup() {
         return all().filter(standing -> isMember(standing.name()));
     }

@@ -39,7 +39,9 @@ public record Standing(
         UNUSED,
         USED,
         /** It was empty when the member started, which has not caught up since. */
-        REFILLING
+        REFILLING,
+        /** A majority has been seen to have another state after the same entries. */
+        DIFFERENT
     }
 
     /** Whether the other's records are of a history that this member's has replaced, or is about to. */

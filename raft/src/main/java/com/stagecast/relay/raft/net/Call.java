@@ -32,7 +32,11 @@ public enum Call {
     SET_MEMBERS,
     /** From the caller's name to an archive of all that the member has, whether or not it knows it to be committed. */
     RECORDS,
-    /** From nothing to an archive of all that was acknowledged before the call. The leader alone answers. */
+    /** From the caller's name to the member's last fingerprints. */
+    FINGERPRINTS,
+    /** From the caller's name to nothing. A leader soon logs another comparison. */
+    COMPARE,
+    /** From one byte, 1 if no other node need vouch for it, to an archive of all that was acknowledged before the call. The leader alone answers. */
     BACKUP;
 
     /** It ends in the version that nodes speak, so that members of two versions never pass each other's census. */

@@ -11,14 +11,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** One member's files, which it holds locked while this is open. docs/storage-design.md describes them. */
 public final class DataDirectory implements AutoCloseable {
     /** The version of the layout, of Ratis's files, of ours and of the states in them. Every earlier one is read too. */
-    public static final int FORMAT = 3;
+    public static final int FORMAT = 4;
+
+    private static final int FIRST_COMPARED_FORMAT = 4;
 
     public static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -29,6 +35,7 @@ public final class DataDirectory implements AutoCloseable {
     private final FileChannel lock;
     private final SyncNote syncNote;
     private String[] syncedNames = {};
+    private volatile Agreement agreement = Agreement.AGREES;
 
     private DataDirectory(Path root, Group group, FileChannel lock) {
         this.root = root;
@@ -48,6 +55,10 @@ public final class DataDirectory implements AutoCloseable {
             directory.checkLabel();
             Durable.createDirectories(directory.log());
             directory.syncNote.load();
+            directory.agreement = Stream.of(Agreement.values())
+                    .filter(each -> Files.exists(directory.markOf(each)))
+                    .max(Comparator.naturalOrder())
+                    .orElse(Agreement.AGREES);
             return directory;
         } catch (IOException e) {
             lock.close();
@@ -73,6 +84,9 @@ public final class DataDirectory implements AutoCloseable {
             requireKnownFormat(Integer.parseInt(found.group(1)));
             if (!found.group(2).equals(group.name())) {
                 throw new UnusableDataException(root + " holds " + found.group(2) + ", not " + group.name());
+            }
+            if (Integer.parseInt(found.group(1)) < FIRST_COMPARED_FORMAT && Files.exists(groupFolder())) {
+                Durable.write(markOf(Agreement.UNCOMPARED), new byte[0]);
             }
         }
         // Before anything is written that an older build would misread.
@@ -141,6 +155,21 @@ public final class DataDirectory implements AutoCloseable {
         Durable.delete(refillMark());
     }
 
+    public Agreement agreement() {
+        return agreement;
+    }
+
+    /** It outlives a restart, and goes wherever the records go. */
+    public void note(Agreement found) throws IOException {
+        agreement = found;
+        if (found != Agreement.AGREES) {
+            Durable.write(markOf(found), new byte[0]);
+        }
+        for (Agreement other : EnumSet.complementOf(EnumSet.of(found))) {
+            Durable.delete(markOf(other));
+        }
+    }
+
     public boolean hasSetAnythingAside() {
         return Files.exists(aside());
     }
@@ -151,11 +180,10 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * For the thread that writes the log, before it syncs the entries up to this one. It makes new and renamed log files
+     * For the thread that writes the log, before it syncs. It makes new and renamed log files
      * durable, which Ratis leaves to chance.
      */
-    public void beforeSync(long index) throws IOException {
-        syncNote.beforeSync(index);
+    public void beforeSync() throws IOException {
         String[] names = log().toFile().list();
         if (names == null || !Arrays.equals(names, syncedNames)) {
             Durable.sync(log());
@@ -163,7 +191,7 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Takes the last entry that is synced. Any thread may call it, and waits while the disk hangs. */
+    /** Takes the last entry that is synced. None may be acknowledged until this returns. */
     public void afterSync(long index) throws IOException {
         syncNote.afterSync(index);
     }
@@ -202,6 +230,10 @@ public final class DataDirectory implements AutoCloseable {
 
     Path resolve(String name) {
         return root.resolve(name);
+    }
+
+    private Path markOf(Agreement kind) {
+        return groupFolder().resolve(kind.name().toLowerCase(Locale.ROOT));
     }
 
     private Path damageMark() {

@@ -15,17 +15,23 @@ public enum Entry {
     /** As {@link #RECOVERED}, under the second release's rules. It is no longer written. */
     RECOVERED_BY_SECOND_RELEASE,
     /** An operator restored or recovered the group, at the Unix time in the body. */
-    RECOVERED;
+    RECOVERED,
+    /** Changes nothing. Members compare their states as they are here. */
+    COMPARISON;
 
     public byte[] with(byte[] body) {
         return new Writer().choice(this).raw(body).toBytes();
+    }
+
+    public static Entry kindOf(byte[] entry) {
+        return new Reader(entry).choice(values());
     }
 
     public static byte[] apply(byte[] entry, ReplicatedState state) {
         Reader in = new Reader(entry);
         return switch (in.choice(values())) {
             case COMMAND -> state.apply(in.raw(in.remaining()));
-            case BARRIER -> new byte[0];
+            case BARRIER, COMPARISON -> new byte[0];
             case RECOVERED_BY_FIRST_RELEASE -> {
                 state.onRecoveredByRelease(1, in.u64());
                 yield new byte[0];

@@ -24,26 +24,26 @@ public final class Reseed {
     private final Path draft;
 
     /**
-     * A restore, or with no backup a recovery.
+     * A restore or a recovery. A backup may be a large part of the heap, so it stays on disk until it is {@linkplain #backup needed}.
      *
      * @param fenced the nodes that the operator has declared stopped for good
      */
-    public record Order(long givenMs, @Nullable Archive backup, List<String> fenced) {
+    public record Order(long givenMs, boolean restores, List<String> fenced) {}
+
+    /** An order as its file has it. A recovery's backup is empty. */
+    private record Stored(long givenMs, byte[] backup, List<String> fenced) {
         byte[] toBytes() {
             return new Writer()
                     .u64(givenMs)
-                    .bytes(backup == null ? new byte[0] : backup.toBytes())
+                    .bytes(backup)
                     .list(fenced, Writer::text)
                     .toBytes();
         }
 
-        static Order read(Path file) throws IOException {
+        static Stored read(Path file) throws IOException {
             try {
                 Reader in = new Reader(Files.readAllBytes(file));
-                long givenMs = in.u64();
-                byte[] backup = in.bytes();
-                List<String> fenced = in.remaining() > 0 ? in.list(Reader::text) : List.of();
-                return new Order(givenMs, backup.length == 0 ? null : Archive.read(backup), fenced);
+                return new Stored(in.u64(), in.bytes(), in.remaining() > 0 ? in.list(Reader::text) : List.of());
             } catch (MalformedException e) {
                 throw new IOException("it is cut short", e);
             }
@@ -89,10 +89,9 @@ public final class Reseed {
         }
     }
 
-    public Order give(@Nullable Archive backup, String... fenced) throws IOException {
-        Order given = new Order(System.currentTimeMillis(), backup, List.of(fenced));
-        Durable.write(order, given.toBytes());
-        return given;
+    private void give(@Nullable Archive backup, String... fenced) throws IOException {
+        byte[] bytes = backup == null ? new byte[0] : backup.toBytes();
+        Durable.write(order, new Stored(System.currentTimeMillis(), bytes, List.of(fenced)).toBytes());
     }
 
     public boolean isPending() {
@@ -101,11 +100,24 @@ public final class Reseed {
 
     public Optional<Order> order() throws IOException {
         try {
-            return Files.exists(order) ? Optional.of(Order.read(order)) : Optional.empty();
+            if (!Files.exists(order)) {
+                return Optional.empty();
+            }
+            Stored stored = Stored.read(order);
+            boolean restores = stored.backup().length > 0;
+            if (restores) {
+                var _ = Archive.read(stored.backup());
+            }
+            return Optional.of(new Order(stored.givenMs(), restores, stored.fenced()));
         } catch (IOException e) {
             throw new UnusableDataException(
                     "cannot read " + order + " (" + e.getMessage() + "): give the restore or the recovery again");
         }
+    }
+
+    /** That of an order which restores. */
+    public Archive backup() throws IOException {
+        return Archive.read(Stored.read(order).backup());
     }
 
     public Optional<Draft> draft() throws IOException {
@@ -113,7 +125,7 @@ public final class Reseed {
             return Optional.empty();
         }
         long start = snapshotsIn(draft).newestFirst().getFirst().getIndex();
-        return Optional.of(new Draft(Order.read(draft.resolve("order")).givenMs(), start));
+        return Optional.of(new Draft(Stored.read(draft.resolve("order")).givenMs(), start));
     }
 
     /** Turns the order into a draft. */
@@ -121,7 +133,7 @@ public final class Reseed {
         Path partial = directory.resolve("draft.partial");
         FileUtils.deleteFully(partial);
         snapshotsIn(partial).write(start, records);
-        Durable.write(partial.resolve("order"), new Order(givenMs, null, List.of()).toBytes());
+        Durable.write(partial.resolve("order"), new Stored(givenMs, new byte[0], List.of()).toBytes());
         Durable.move(partial, draft);
         Durable.delete(order);
         return new Draft(givenMs, start.getIndex());

@@ -9,8 +9,8 @@ import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When a member last wrote to its log, and how far the log was synced by then. Only the first note after a start is synced
- * itself, so after a power cut both figures may be some seconds behind. They are never ahead.
+ * When a member last wrote to its log, and how far the log is synced. The note is synced after the log and before any
+ * acknowledgement, so it is never ahead of the log, and never behind what the member has promised.
  */
 final class SyncNote implements AutoCloseable {
     private static final int CHECKED_BYTES = 2 * Long.BYTES;
@@ -22,7 +22,6 @@ final class SyncNote implements AutoCloseable {
     private @Nullable FileChannel channel;
     private volatile long writtenMs;
     private volatile long syncedIndex = UNKNOWN;
-    private boolean lags;
 
     SyncNote(Path file) {
         this.file = file;
@@ -51,42 +50,36 @@ final class SyncNote implements AutoCloseable {
         return syncedIndex != UNKNOWN && syncedIndex > index;
     }
 
+    /** Entries that a crash left unnoted may be acknowledged from now on. */
     synchronized void onRepaired(long lastIndex) throws IOException {
-        beforeCut(lastIndex);
+        if (syncedIndex != UNKNOWN && syncedIndex != lastIndex) {
+            store(lastIndex);
+        }
         syncedIndex = lastIndex;
     }
 
     /** The entries after this one are about to be dropped on purpose, and must then not be missed. */
     synchronized void beforeCut(long lastIndex) throws IOException {
         if (isPast(lastIndex)) {
-            syncedIndex = lastIndex;
-            if (channel == null) {
-                Durable.write(file, note(lastIndex).array());
-            } else {
-                channel.write(note(lastIndex), 0);
-                channel.force(false);
-            }
+            store(lastIndex);
         }
     }
 
-    /** Each sync ends before the next begins, so what is noted is the index of the one before. */
-    synchronized void beforeSync(long index) throws IOException {
-        writtenMs = System.currentTimeMillis();
-        if (channel == null) {
-            Durable.write(file, note(syncedIndex).array());
-            channel = FileChannel.open(file, StandardOpenOption.WRITE);
-        } else {
-            channel.write(note(syncedIndex), 0);
-        }
-        syncedIndex = index;
-        lags = true;
-    }
-
-    /** Notes the last sync itself, which no other may follow for long. */
     synchronized void afterSync(long index) throws IOException {
-        if (channel != null && lags && index == syncedIndex) {
+        writtenMs = System.currentTimeMillis();
+        store(index);
+        if (channel == null) {
+            channel = FileChannel.open(file, StandardOpenOption.WRITE);
+        }
+    }
+
+    private void store(long index) throws IOException {
+        syncedIndex = index;
+        if (channel == null) {
+            Durable.write(file, note(index).array());
+        } else {
             channel.write(note(index), 0);
-            lags = false;
+            channel.force(false);
         }
     }
 

@@ -15,8 +15,7 @@ public final class Internals {
     /** Leaves the note of a member that was cut short as it synced all the entries after this one. */
     public static void noteSyncAfter(Path disk, Group group, long index) throws IOException {
         try (DataDirectory directory = DataDirectory.open(disk, group)) {
-            directory.syncNote().onRepaired(index);
-            directory.beforeSync(Long.MAX_VALUE);
+            directory.afterSync(index);
         }
     }
 

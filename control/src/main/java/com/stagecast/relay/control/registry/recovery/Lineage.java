@@ -72,6 +72,11 @@ public final class Lineage {
         return isFollowedByABroker() && cellsHaveFollowed;
     }
 
+    /** Founding excuses no silent cell, since the only one may be all that remembers the cluster. */
+    public boolean isFollowedByHalfTheCells() {
+        return silentCells().size() <= cells().count() / 2;
+    }
+
     /** What an operator must do about this member's records, to follow its name in a sentence; or the empty text. */
     public String trouble() {
         if (awaitsRestore()) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -99,12 +100,22 @@ final class RecentWrites {
 
     /** It must be restored after the spent keys and the lost versions. */
     Table<?> table(LostVersions lost) {
+        return table((out, done) -> writeId(out, done).varint(done.checksum).raw(done.result), lost);
+    }
+
+    /** Only to be written. */
+    Table<?> idsTable() {
+        return table(RecentWrites::writeId, new LostVersions());
+    }
+
+    private static Writer writeId(Writer out, Done done) {
+        return out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
+    }
+
+    private Table<?> table(BiConsumer<Writer, Done> write, LostVersions lost) {
         return new Table<Done>(
                 () -> new ArrayList<>(answers.oldestFirst),
-                (out, done) -> {
-                    out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
-                    out.varint(done.checksum).raw(done.result);
-                },
+                write,
                 in -> new Done(new UUID(in.u64(), in.u64()), in.varint(), Result.read(in)),
                 stored -> {
                     answers = new Answers();

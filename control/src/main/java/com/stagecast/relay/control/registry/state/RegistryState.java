@@ -15,8 +15,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,9 +198,10 @@ public final class RegistryState implements ReplicatedState {
     }
 
     @Override
-    public BooleanSupplier testForLoss() {
+    public Supplier<Testimony> testForLoss() {
+        boolean hearsBroker = mesh.links(Role.BROKER).stream().anyMatch(link -> link.vouchesFor(Long.MAX_VALUE));
         long elsewhere = Math.max(mesh.highestVersion(Role.BROKER), mesh.highestVersion(Role.REGISTRY));
-        return () -> catalog.version() < elsewhere;
+        return () -> catalog.version() < elsewhere ? Testimony.LACKING : hearsBroker ? Testimony.WHOLE : Testimony.NONE;
     }
 
     @Override
@@ -217,6 +218,12 @@ public final class RegistryState implements ReplicatedState {
     @Override
     public Snapshot snapshot() {
         return SnapshotFormat.take(this);
+    }
+
+    /** A blank catalog holds this node's own cluster file. */
+    @Override
+    public Snapshot summary() {
+        return isBlank() ? _ -> {} : SnapshotFormat.summarise(this);
     }
 
     @Override

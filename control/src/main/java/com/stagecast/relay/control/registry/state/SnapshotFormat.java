@@ -105,6 +105,24 @@ final class SnapshotFormat {
                 List.of(Snapshot.of(out -> out.u8(FORMAT)), tablesOf(state).take()));
     }
 
+    /**
+     * It leaves out what may depend on the release that applied an entry, and changes no command's effect: the words of a refusal,
+     * the keys that only the leader consults, and the tables that older snapshots lack.
+     */
+    static Snapshot summarise(RegistryState state) {
+        return tablesOf(state)
+                .without(
+                        RECENT_WRITES,
+                        SPENT_KEYS,
+                        NOTICE_LEAVERS,
+                        NOTICE_WAITS,
+                        STRAY_REMOVALS,
+                        FOUNDED_CELLS,
+                        REMOVED_CELLS)
+                .with(RECENT_WRITES, state.recentWrites.idsTable())
+                .summarise();
+    }
+
     static void restore(RegistryState state, InputStream stream) throws IOException {
         try {
             int format = stream.read();

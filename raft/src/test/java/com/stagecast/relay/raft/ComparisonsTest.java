@@ -1,0 +1,67 @@
+package com.stagecast.relay.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.raft.gate.Standing;
+import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.testing.RealTime;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@RealTime
+class ComparisonsTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aMemberThatDiffersFromTheMajorityNeitherServesNorLeadsUntilItIsRefilled() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            String odd = group.write("first").name;
+            group.get(odd).corrupt("stray");
+            group.writeUntilCompacted();
+            TestGroup.await(
+                    "it to notice", () -> group.get(odd).member.trouble().contains("differ from the majority"));
+
+            assertThat(group.write("second").name).isNotEqualTo(odd);
+            assertThat(group.status())
+                    .filteredOn(member -> member.disk() == Standing.Disk.DIFFERENT)
+                    .extracting(Standing::name)
+                    .containsExactly(odd);
+
+            group.stopAll();
+            TestMember again = group.start(odd);
+            TestGroup.await("its snapshot to be loaded", () -> !again.lines().isEmpty());
+            assertThat(again.isInDoubt()).isTrue();
+            assertThat(group.startAll().write("third").name).isNotEqualTo(odd);
+
+            group.stop(odd);
+            FileUtils.deleteFully(group.disk(odd));
+            assertThat(group.startAll().settledLines())
+                    .contains("first", "second", "third")
+                    .doesNotContain("stray");
+            assertThat(group.names()).noneMatch(name -> group.get(name).isInDoubt());
+        }
+    }
+
+    @Test
+    void noneServesIfAllDifferUntilARecoveryMakesThemAlike() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.write("first");
+            group.settledLines();
+            group.names().forEach(name -> group.get(name).corrupt(name));
+
+            TestGroup.await(
+                    "all to notice",
+                    () -> group.names().stream()
+                            .allMatch(name -> group.get(name).isInDoubt()));
+            assertThat(group.findLeader()).isEmpty();
+
+            group.stopAll();
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, false);
+            assertThat(group.startAll().settledLines()).contains("first");
+        }
+    }
+}
