@@ -955,3 +955,4 @@ components:
                   key_serial: { type: integer, description: How many changes of the cluster's keys it has taken. }
                   canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
+              out_of_group: { type: boolean, description: "It runs a member of the registry or of a directory that has no leader, or has not caught up." }

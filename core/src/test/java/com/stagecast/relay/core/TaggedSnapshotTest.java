@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -50,5 +51,19 @@ class TaggedSnapshotTest {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         tables.take().writeTo(out);
         return new ByteArrayInputStream(out.toByteArray());
+    }
+
+    /** A restore has no heap for a further copy of a snapshot's bytes. */
+    @Test
+    void readsOneRowAtATime() throws IOException {
+        rooms.addAll(Collections.nCopies(10_000, "r".repeat(100)));
+        ByteArrayInputStream stored = (ByteArrayInputStream) store(earlier);
+        List<Integer> unread = new ArrayList<>();
+
+        new TaggedSnapshot()
+                .with(1, Table.of(unread, (_, _) -> {}, _ -> stored.available()))
+                .restore(stored);
+
+        assertThat(unread.getFirst()).isGreaterThan(900_000);
     }
 }

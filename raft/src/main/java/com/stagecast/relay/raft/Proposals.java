@@ -102,6 +102,15 @@ final class Proposals implements ReplicatedLog {
     }
 
     @Override
+    public boolean isInGroup() {
+        Engine engine = running.get();
+        return engine != null
+                && engine.isLed()
+                && !engine.isInDoubt()
+                && engine.stalls.trouble().isEmpty();
+    }
+
+    @Override
     public boolean isInDoubt() {
         return agreement.get() != Agreement.AGREES;
     }

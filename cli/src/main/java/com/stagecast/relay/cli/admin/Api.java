@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.api.wire.ErrorBody;
 import com.stagecast.relay.api.wire.Json;
@@ -9,6 +10,7 @@ import com.stagecast.relay.cli.cluster.DirOption;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Request;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.server.ClusterDir;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -70,14 +73,23 @@ final class Api {
                 }
                 throw failed.problem() == Problem.INVALID
                         ? new IllegalArgumentException(failed.message())
-                        : new Failure(explain(failed.message()));
+                        : new Failure(explain(failed.message()) + adviceAfter(request, failed.problem()));
             }
         };
     }
 
     void print(Object answer) {
+        print(answer, _ -> {});
+    }
+
+    /** @param forPeople changes the answer before it is laid out as tables */
+    void print(Object answer, Consumer<JsonNode> forPeople) {
+        JsonNode tree = Json.MAPPER.valueToTree(answer);
+        if (!json) {
+            forPeople.accept(tree);
+        }
         PrintWriter out = spec.commandLine().getOut();
-        out.print(json ? Json.MAPPER.valueToTree(answer) + "\n" : Tables.of(Json.MAPPER.valueToTree(answer)));
+        out.print(json ? tree + "\n" : Tables.of(tree));
         if (out.checkError()) { // It flushes first.
             throw new Failure(StandardOutput.BROKEN);
         }
@@ -102,6 +114,16 @@ final class Api {
             client = new ApiClient(members, token(), trusted);
         }
         return client;
+    }
+
+    /** An earlier try may have got through, whatever the last one says. */
+    static String adviceAfter(Request<?> request, Problem problem) {
+        if (problem != Problem.UNAVAILABLE || !(request instanceof Write)) {
+            return "";
+        }
+        return request instanceof Write.FoundCluster
+                ? ". Run the command again once the nodes are up, which is always safe"
+                : ". It may have been done all the same";
     }
 
     private static URI url(String text) {

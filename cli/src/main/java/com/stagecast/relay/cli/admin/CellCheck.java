@@ -143,6 +143,11 @@ final class CellCheck {
                 faults.add("no audio reaches " + node.name());
             }
         }
+        cluster.nodes().stream()
+                .filter(node -> node.outOfGroup()
+                        && (node.roles().contains(Role.REGISTRY) || node.cell().equals(cell.name())))
+                .forEach(node -> faults.add(
+                        node.name() + " runs, but takes no part in its group. `stagecast records status` says why"));
         cluster.slots().stream()
                 .filter(slot -> cluster.nodes().stream()
                         .noneMatch(node -> node.name().equals(slot.broker()) && node.health() == Health.UP))

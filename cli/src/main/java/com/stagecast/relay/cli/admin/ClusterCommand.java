@@ -1,5 +1,8 @@
 package com.stagecast.relay.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
@@ -63,7 +66,7 @@ public final class ClusterCommand {
     @Command(description = "Show the cells, the broker slots and the nodes.")
     void status(@Mixin Api api) throws IOException {
         ClusterInfo cluster = api.call(new Read.GetCluster());
-        api.print(cluster);
+        api.print(cluster, ClusterCommand::blankWhatDoesNotApply);
         for (ClusterInfo.CellInfo cell : cluster.cells()) {
             if (cell.health() == ClusterInfo.Health.DOWN) {
                 api.note("warning: the directory of " + cell.name()
@@ -213,5 +216,19 @@ public final class ClusterCommand {
                 && cluster.cells().stream()
                         .noneMatch(
                                 cell -> cell.name().equals(server.cell()) && cell.health() == ClusterInfo.Health.DOWN);
+    }
+
+    /** The API gives every node a lane and vitals, whatever its roles. */
+    static void blankWhatDoesNotApply(JsonNode cluster) {
+        for (JsonNode node : cluster.path("nodes")) {
+            List<String> roles =
+                    node.path("roles").valueStream().map(JsonNode::asText).toList();
+            if (!roles.contains("broker") && !roles.contains("bridge")) {
+                ((ObjectNode) node).put("lane", "");
+            }
+            if (!roles.contains("voice")) {
+                node.path("vitals").properties().forEach(field -> field.setValue(TextNode.valueOf("")));
+            }
+        }
     }
 }

@@ -148,7 +148,8 @@ class CellCheckTest {
                 100,
                 0,
                 vitals,
-                drainByMs);
+                drainByMs,
+                false);
     }
 
     private static Vitals vitals(int onAir, long reports, long poorReports) {

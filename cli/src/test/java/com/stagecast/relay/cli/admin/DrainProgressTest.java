@@ -39,6 +39,20 @@ class DrainProgressTest {
 
     private static ClusterInfo.NodeInfo server(String name, Health health) {
         return new ClusterInfo.NodeInfo(
-                name, health, "", List.of(Role.VOICE), "west", Lane.A, false, "", "", "", 10, 0, Vitals.UNKNOWN, 0);
+                name,
+                health,
+                "",
+                List.of(Role.VOICE),
+                "west",
+                Lane.A,
+                false,
+                "",
+                "",
+                "",
+                10,
+                0,
+                Vitals.UNKNOWN,
+                0,
+                false);
     }
 }

@@ -40,4 +40,15 @@ class TablesTest {
     private static String shown(Object answer) {
         return Tables.of(Json.MAPPER.valueToTree(answer));
     }
+
+    @Test
+    void showsNoLaneOrVitalsForANodeThatHasNone() throws Exception {
+        var cluster = Json.MAPPER.readTree("""
+        {"nodes": [{"roles": ["broker"], "lane": "b", "vitals": {"fed": false}},
+                   {"roles": ["voice"], "lane": "a", "vitals": {"fed": true}}]}""");
+
+        ClusterCommand.blankWhatDoesNotApply(cluster);
+
+        assertThat(Tables.of(cluster)).containsPattern("broker +b +-").containsPattern("voice +- +true");
+    }
 }

@@ -212,6 +212,37 @@ class RecordsCommandTest {
         }
     }
 
+    @Test
+    void theCheckBeforeAnUpgradeNamesAMemberThatTakesNoPartInItsGroup() throws Exception {
+        try (RunningNode _ = RunningNode.start(dir, "a", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "b", Hooks.NONE);
+                RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE)) {
+            insist("cluster", "found");
+            layout.add("late", InetAddress.getLoopbackAddress(), "west", Lane.A, false, List.of(Role.DIRECTORY));
+            dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
+            try (RunningNode _ = RunningNode.start(dir, "late", Hooks.NONE)) {
+                insist("cluster", "add-node", "late");
+                while (!run("cluster", "status").output().matches("(?s).*late +up .*")) {
+                    Thread.sleep(20);
+                }
+
+                Ended check = run(
+                        "cluster",
+                        "check",
+                        "--cell",
+                        "west",
+                        "--before",
+                        folder.resolve("baseline").toString(),
+                        "--within-s",
+                        "1",
+                        "--for-s",
+                        "1");
+
+                assertThat(check.output()).contains("late runs, but takes no part in its group");
+            }
+        }
+    }
+
     /** The nodes may still be starting. */
     private void insist(String... arguments) throws Exception {
         while (run(arguments).status() != 0) {

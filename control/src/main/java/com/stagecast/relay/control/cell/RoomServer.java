@@ -75,6 +75,7 @@ public final class RoomServer implements Machine, CellRecords {
         mesh.on(Topic.DIRECTORY, this::onMessage);
         mesh.on(Topic.COUNTS, this::onCounts);
         mesh.histories().claim(log::historyStart);
+        mesh.tellWhetherInGroup(log::isInGroup);
         mesh.on(Topic.FOUNDING, (from, in) -> {
             if (from.role() == Role.REGISTRY) {
                 log.letFound(in.varint());

@@ -63,5 +63,6 @@ public record ClusterInfo(
             int seats,
             long listeners,
             Vitals vitals,
-            long drainByMs) {}
+            long drainByMs,
+            boolean outOfGroup) {}
 }

@@ -125,6 +125,7 @@ public final class Registry implements Machine, Operations {
         mesh = new Mesh(context, Role.REGISTRY);
         state = new RegistryState(context, mesh, new Observer());
         log = opener.open(state);
+        mesh.tellWhetherInGroup(log::isInGroup);
         lineage = new Lineage(context, mesh);
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         rolls = new Rolls(env, mesh.clock(), mesh.catalog(), state.speakers());
@@ -171,7 +172,7 @@ public final class Registry implements Machine, Operations {
         lapses = new Lapses(mesh.catalog(), rolls);
         joiners = new Joiners(state, this, lapses);
         foundings = new Foundings(mesh, state);
-        diagnoses = new Diagnoses(env, mesh, state.restoreBarrier());
+        diagnoses = new Diagnoses(env, mesh, state);
         Recorders recorders = new Recorders(env, mesh.clock(), state, proposer);
         producer = new Producer(mesh.clock(), state, recorders, proposer);
         reads = new Reads(

@@ -405,6 +405,40 @@ class CellSurveyTest {
         world.runUntil(() -> registry.catalog().version() > version, SECOND);
     }
 
+    @Test
+    void oneRoomsReadsOfQualityLeaveSomeForOtherRoomsAndTheOperator() {
+        commit(new Write.CreateRoom("noisy"));
+        List<Answer<?>> noisy = new ArrayList<>();
+        List<Answer<?>> others = new ArrayList<>();
+        for (int step = 0; step < 1000; step++) {
+            member.env().post(() -> registry.callFor("noisy", "", new Read.GetQuality("noisy"), noisy::add));
+            if (step % 100 == 99) {
+                member.env().post(() -> registry.call("", new Read.GetQuality("final"), others::add));
+                member.env().post(() -> registry.callFor("final", "", new Read.GetQuality("final"), others::add));
+            }
+            world.runFor(SECOND / 200);
+        }
+        world.runFor(3 * SECOND);
+
+        assertThat(others).hasSize(20).allMatch(Answer.Ok.class::isInstance);
+        assertThat(noisy).filteredOn(Answer.Ok.class::isInstance).hasSizeBetween(30, 70);
+    }
+
+    @Test
+    void aCellThatSaysItIsBehindForGoodCostsReadersOnlyItsOwnPart() {
+        east.seat("ann", 1, "server");
+        List<Answer<Read.ListenerPage>> pages = new ArrayList<>();
+        for (int step = 0; step < 100; step++) {
+            west.mesh.links(Role.REGISTRY).getFirst().send(new Writer().choice(Topic.CELL));
+            world.runFor(SECOND / 20);
+            member.env().post(() -> registry.call("", new Read.ListListeners("final", "", 10), pages::add));
+        }
+
+        assertThat(pages)
+                .hasSizeGreaterThan(90)
+                .allSatisfy(page -> assertThat(page).asString().contains("ann", "silentCells=[west]"));
+    }
+
     private <A> A ok(Request<A> request) {
         return ((Answer.Ok<A>) call("", request)).value();
     }

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -22,6 +23,8 @@ import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A registry of one member takes writes for longer than it promises to remember their keys. */
 @Slow
@@ -69,6 +72,29 @@ class KeyBudgetTest {
         assertThat(member.counters().get("request_ids_young").value()).isLessThan(2_200_000);
         assertThat(call("key-0", WRITE)).asString().contains("ANSWER_FORGOTTEN");
         assertThat(call("operator", new Write.PutCell("east", 100))).isInstanceOf(Answer.Ok.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void oneRoomsFloodGetsNoOtherRoomsWriteRefused(Tier tier) {
+        start(420L << 20);
+        call("", new Write.EndRoom("small"));
+        call("", new Write.CreateRoom("small", tier));
+        call("", new Write.CreateRoom("quiet"));
+        write(8000, 70);
+
+        for (int second = 0; second < 20; second++) {
+            write(8000, 1);
+
+            member.post(() -> {
+                for (int n = 0; n < 400; n++) {
+                    registry.call("key-" + sent++, WRITE, this::count);
+                }
+            });
+            world.runFor(20 * MS);
+            assertThat(call("", new Write.RevokeFloor("quiet"))).isInstanceOf(Answer.Ok.class);
+        }
+        assertThat(overloaded).isPositive();
     }
 
     private void start(long heapBytes) {

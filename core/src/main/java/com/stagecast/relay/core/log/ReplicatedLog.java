@@ -33,6 +33,11 @@ public interface ReplicatedLog {
     /** Whether this member believes that it leads, and has applied all that earlier leaders committed. A hint. */
     boolean isLeader();
 
+    /** Whether this member has caught up, and is at work under a leader. */
+    default boolean isInGroup() {
+        return true;
+    }
+
     /** Whether this member's state is known to differ from another's, or has yet to be compared. It must then answer nobody. */
     default boolean isInDoubt() {
         return false;

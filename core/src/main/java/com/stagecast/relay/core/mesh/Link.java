@@ -57,6 +57,10 @@ public final class Link {
     private PeerClock clock = new PeerClock();
     private WallCredit wall = new WallCredit(clock);
     private final ClockHistory history = new ClockHistory();
+
+    /** By its last ping. */
+    boolean isOutOfGroup;
+
     private DenyListReport denials = new DenyListReport();
     private FeedState feed;
     private long creditNs;

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,7 @@ public final class Mesh implements Machine {
     private boolean saidBehind;
     private long pingAtNs;
     private long leavesByMs;
+    private BooleanSupplier inGroup = () -> true;
 
     /** Reads one topic's messages. It checks {@link Link#role()} itself, and may throw {@link MalformedException}. */
     public interface Handler {
@@ -153,6 +155,19 @@ public final class Mesh implements Machine {
     /** Has a voice server keep links to the others of its cell as well. */
     public void dialVoiceServers() {
         nodesChanged |= dialedRoles.add(Role.VOICE);
+    }
+
+    /** For a member of a replica group. Its pings say whether it takes part. */
+    public void tellWhetherInGroup(BooleanSupplier isInGroup) {
+        inGroup = isInGroup;
+    }
+
+    /** Whether this node, or one that is heard, runs a member of this role that takes no part in its group. */
+    public boolean isOutOfGroup(String node, Role member) {
+        Link link = link(node, member);
+        return member == role && node.equals(context.self().name())
+                ? !inGroup.getAsBoolean()
+                : link != null && link.isUp() && link.isOutOfGroup;
     }
 
     /** Drains this voice server until its process ends. Its pings tell the others of its cell. */
@@ -469,7 +484,8 @@ public final class Mesh implements Machine {
                 .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0)
                 .varint(context.syncedVersion().getAsLong())
                 .varint(histories.own() + 1)
-                .choice(feed.touch());
+                .choice(feed.touch())
+                .bool(!inGroup.getAsBoolean());
         if (role == Role.VOICE && link.role() == Role.VOICE) {
             out.varint(leavesByMs);
         }
@@ -488,6 +504,7 @@ public final class Mesh implements Machine {
         link.remembers(in.varint());
         histories.onClaim(link, in.varint() - 1);
         link.claimsTouch(in.choice(Currency.Touch.values()));
+        link.isOutOfGroup = in.bool();
         if (role == Role.VOICE && link.role() == Role.VOICE) {
             catalog().setLeaving(link.node(), in.varint());
         }

@@ -464,6 +464,28 @@ class DrainRefusalTest {
         show.runFor(8 * SECOND);
     }
 
+    @Test
+    void countsNoSeatsInCellsThatARoomMayNotUse() {
+        Show wide = new Show(Scale.of(3, 2, 10), 1);
+        wide.cluster.ok(new Write.AssignCells(ROOM, List.of(ONE, TWO)));
+        wide.seat(12, ONE);
+        wide.seat(12, TWO);
+
+        assertThat(wide.cluster.call(drainOf(ONE))).asString().contains("CONFLICT", "8 free seats for 12");
+
+        wide.cluster.ok(new Write.AssignCells(ROOM, List.of(ONE, TWO, "cell-3")));
+        wide.cluster.ok(drainOf(ONE));
+    }
+
+    @Test
+    void keepsACellWhoseListenersHaveBeenAssignedToADeadOne() {
+        List<Fan> fans = show.seat(5, ONE);
+        show.cluster.ok(new Write.PutCell("bare", 100));
+        show.cluster.ok(new Write.AssignCells(ROOM, List.of("bare")));
+
+        assertRefused(drainOf(ONE), "0 free seats for 5", fans);
+    }
+
     private void silence(String cell) {
         show.nodes(Role.DIRECTORY, cell).forEach(show.cluster.fleet()::kill);
         show.runFor(2 * SECOND);

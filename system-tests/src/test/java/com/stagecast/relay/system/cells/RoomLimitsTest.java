@@ -5,6 +5,7 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.RoomTotals;
@@ -24,6 +25,7 @@ import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -366,6 +368,32 @@ class RoomLimitsTest {
         assertThat(cluster.ok(new Read.ListRooms("room", 1000)).rooms())
                 .hasSize(200)
                 .allMatch(room -> Integer.parseInt(room.name().substring(5)) % 3 == 0);
+    }
+
+    @Test
+    void aRoomLivesForItsTimeoutAfterEveryGrantAndLittleLonger() {
+        int rooms = 1300;
+        for (int i = 0; i < rooms; i++) {
+            cluster.call("", new Write.CreateRoom("room-" + i).withLimits(4, 0), _ -> {});
+        }
+        show.runFor(SECOND);
+        for (int i = 0; i < rooms; i++) {
+            cluster.call("", new Write.GrantFloor("room-" + i, "ann"), _ -> {});
+            show.runFor(i < 100 ? 30 * MS : MS);
+        }
+        show.runFor(10 * SECOND);
+
+        List<Long> livesMs = new ArrayList<>();
+        for (int i = 0; i < rooms; i++) {
+            List<Event> events =
+                    cluster.ok(new Read.ListEvents("room-" + i, 0, 10)).events();
+            if (events.size() == 3) {
+                livesMs.add(events.get(2).atMs() - events.get(1).atMs());
+            }
+        }
+        assertThat(livesMs).hasSizeBetween(101, rooms - 1);
+        assertThat(Collections.min(livesMs)).isGreaterThanOrEqualTo(4000);
+        assertThat(Collections.max(livesMs.subList(0, 100))).isLessThan(5600);
     }
 
     private SimProcess connectAnn(String room) {

@@ -6,6 +6,7 @@ import static com.stagecast.relay.system.recording.Taping.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
@@ -13,6 +14,7 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
@@ -22,10 +24,13 @@ import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -388,6 +393,28 @@ class RecordingFaultsTest {
         taping.end(ann);
 
         assertThat(taping.assertWhole().recorders()).hasSize(3);
+    }
+
+    @Test
+    void aMemberThatIsCutFromACellRemovesNoRecorderThere() {
+        Taping taping = new Taping(8, 2);
+        taping.open();
+        Node recorder = taping.recorders.getFirst();
+        SimNode member = taping.cluster.nodes(Role.REGISTRY).getLast();
+        Set<String> cell = taping.cluster.layout().nodes().stream()
+                .filter(node -> node.cell().equals(recorder.cell()))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        taping.cluster.fleet().impose(member.node(), new Conditions(0, 0, 0, false, false, false, cell, 0, 0));
+        taping.run(8 * SECOND);
+        List<Object> answers = new ArrayList<>();
+
+        member.process()
+                .post(() ->
+                        member.machine(Operations.class).call("", new Write.RemoveNode(recorder.name()), answers::add));
+        taping.run(5 * SECOND);
+
+        assertThat(answers).singleElement().asString().contains("UNAVAILABLE", "may be recording");
     }
 
     @Test

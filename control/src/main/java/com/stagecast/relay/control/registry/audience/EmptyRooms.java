@@ -109,9 +109,9 @@ public final class EmptyRooms {
         long atNs = Math.max(ownDueNs, seenSinceNs + timeoutNs(room));
         boolean ends = atNs <= provenNs && speakers.isSureOfNoneIn(room);
         if (ends) {
-            proposer.propose(new Command.EndEmpty(room.id(), clock.nowMs(), turnout.totalsOf(room, true)));
+            proposer.propose(new Command.EndEmpty(room.id(), clock.nowMs(), turnout.totalsOf(room, true), lastEvent));
         }
-        schedule(room.id(), Math.max(atNs, env.nowNs() + PROOF_LASTS_NS)); // also in case the command is lost
+        schedule(room.id(), atNs > provenNs ? atNs : env.nowNs() + PROOF_LASTS_NS); // also in case the command is lost
         return ends;
     }
 

@@ -289,6 +289,10 @@ public final class Calls {
         Floor floor = room.floor();
         switch (writeOf(call)) {
             case Write.EndRoom _ -> awaitBrokers(call, room, Long.MAX_VALUE);
+            // A cue has nothing to do with somebody who only listens.
+            case Write.RemoveParticipant removal
+            when state.fences().holderUnderCue(room) != null && room.stage().voice(removal.participant()) == null ->
+                awaitBrokers(call, room, 0);
             case Write.RemoveParticipant _ -> awaitBrokers(call, room, floor.grant());
             case Write.CreateRoom _
             when endedNames.isInDoubt(room.name()) -> {

@@ -73,7 +73,7 @@ public final class Decisions implements Proposer.Decider {
                 Room room = catalog.room(name);
                 yield room == null
                         ? call
-                        : new Command.Sealed(
+                        : new Command.Expel(
                                 call,
                                 new RemovedParticipant(room.id(), participant, call.atMs())
                                         .sealUnder(context.coreKey()));

@@ -34,10 +34,14 @@ public final class KeyBudget {
 
     private static final long BURST_NS = 60 * Timing.SECOND;
 
+    /** A main room has this much of the burst however little is left: over 100 writes a second at each member. */
+    private static final long MAIN_ROOMS_PART_NS = BURST_NS / 32;
+
     private final Env env;
     private final RegistryState state;
     private final SpentKeys keys;
     private final LongSupplier spareHeapBytes;
+    private final SharedRate shares;
     private long spentUntilNs;
     private long seenTick = -1;
     private long tickAtNs;
@@ -47,20 +51,28 @@ public final class KeyBudget {
         this.state = state;
         this.keys = state.spentKeys();
         this.spareHeapBytes = spareHeapBytes;
+        shares = new SharedRate(env, BURST_NS);
     }
 
     /** Throws {@link RefusedException} if there is no memory for a new id. */
     public void admit(UUID id, Write<?> write) {
-        boolean fits = Admissions.hasPriority(state.catalog(), write)
-                ? keys.young() < unreserved() + RESERVED_KEYS
-                : keys.young() < unreserved() && !pace().isSpent(spentUntilNs, env.nowNs());
-        if (!fits && !state.wasUsed(id)) {
+        if (!state.wasUsed(id) && !fits(write)) {
             env.counters().dropped("too_many_request_ids").increment();
             throw new RefusedException(
                     Problem.OVERLOADED,
                     "the registry can remember the keys of " + Timing.SECOND / pace().costNs()
                             + " writes a second, and more have come. Nothing was done: send it again later");
         }
+    }
+
+    private boolean fits(Write<?> write) {
+        boolean hasPriority = Admissions.hasPriority(state.catalog(), write);
+        if (keys.young() >= unreserved() + (hasPriority ? RESERVED_KEYS : 0)) {
+            return false;
+        }
+        long leftNs = BURST_NS - Math.max(0, spentUntilNs - env.nowNs());
+        return !(write instanceof Write.OfRoom ofRoom)
+                || shares.take(ofRoom.room(), Math.max(leftNs, hasPriority ? MAIN_ROOMS_PART_NS : 0) / pace().costNs());
     }
 
     /** A write has been applied, whichever member took it. Replaying a long log runs up no debt. */

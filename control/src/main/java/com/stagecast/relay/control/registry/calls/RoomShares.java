@@ -9,12 +9,15 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.drain.Judge;
 import com.stagecast.relay.control.registry.drain.Turnstile;
 import com.stagecast.relay.control.registry.reports.Diagnoses;
+import com.stagecast.relay.control.registry.reports.QualityReads;
 import com.stagecast.relay.control.registry.state.RoomRules;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -28,6 +31,10 @@ import java.util.function.Consumer;
 public final class RoomShares {
     private static final int RESERVED_ONE_IN = 16;
 
+    /** Together they get half of a member's reads of quality. */
+    private static final Allowance.Rate QUALITY =
+            new Allowance.Rate(2 * Timing.SECOND / QualityReads.READS_PER_S, Timing.SECOND);
+
     private final Env env;
     private final Catalog catalog;
     private final long limitBytes;
@@ -37,6 +44,8 @@ public final class RoomShares {
 
     private final Pool reads = new Pool(CellSurvey.MAX_OPEN);
     private final Pool diagnoses = new Pool(Diagnoses.MAX_OPEN);
+    private final SharedRate qualityReads;
+    private long qualitySpentUntilNs;
 
     private static final class Pool {
         private final Object2IntMap<String> byRoom = new Object2IntOpenHashMap<>();
@@ -65,6 +74,7 @@ public final class RoomShares {
         this.env = env;
         this.catalog = catalog;
         this.limitBytes = limitBytes;
+        qualityReads = new SharedRate(env, QUALITY.burstNs());
     }
 
     /** Makes the call, or answers for it if the room has its share open. */
@@ -75,7 +85,10 @@ public final class RoomShares {
             case Read.Diagnose _ -> diagnoses;
             case Read<?> _ -> reads;
         };
-        if (pool.take(room)) {
+        if (request instanceof Read.GetQuality && !takeReadOfQuality(room)) {
+            env.post(() -> done.accept(new Answer.Failed<>(
+                    Problem.OVERLOADED, "this room has had its share of the reads of quality; ask less often")));
+        } else if (pool.take(room)) {
             call.accept(answer -> {
                 pool.giveBack(room);
                 done.accept(answer);
@@ -84,6 +97,13 @@ public final class RoomShares {
             env.post(() ->
                     done.accept(new Answer.Failed<>(Problem.OVERLOADED, "this room has its share of calls open")));
         }
+    }
+
+    private boolean takeReadOfQuality(String room) {
+        long leftNs = QUALITY.burstNs() - Math.max(0, qualitySpentUntilNs - env.nowNs());
+        boolean fits = qualityReads.take(room, leftNs / QUALITY.costNs());
+        qualitySpentUntilNs = fits ? QUALITY.spend(qualitySpentUntilNs, env.nowNs()) : qualitySpentUntilNs;
+        return fits;
     }
 
     public Judge.Inquiry inquiryInto(Write.RemoveParticipant removal) {

@@ -4,16 +4,20 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.watch.Headcount;
 import com.stagecast.relay.control.registry.watch.ServerReports;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses to take voice servers out of service while the show cannot do without them. This is judged before the log,
@@ -32,8 +36,14 @@ public final class DrainRules {
         this.isLive = isLive;
     }
 
+    /** Any assigned room may have listeners on the servers that go, even one that has since been given other cells. */
+    static boolean needsHeadcount(Catalog catalog, Write<?> write) {
+        return !targets(catalog, write).isEmpty()
+                && catalog.rooms().assigned().findAny().isPresent();
+    }
+
     /** The rooms that are assigned to certain cells, among them the one that a write takes servers from. */
-    static List<Room> roomsAtRisk(Catalog catalog, Write<?> write) {
+    private static List<Room> roomsAtRisk(Catalog catalog, Write<?> write) {
         List<Node> targets = targets(catalog, write);
         return targets.isEmpty()
                 ? List.of()
@@ -76,7 +86,7 @@ public final class DrainRules {
     }
 
     /** Throws {@link RefusedException}. */
-    void check(Write<?> write) {
+    void check(Write<?> write, @Nullable Headcount count) {
         List<Node> targets = targets(catalog, write);
         if (write instanceof Write.RemoveNode && targets.stream().allMatch(reports::isGone)) {
             return; // This is how a host that is gone is struck off, however the rest are doing.
@@ -100,6 +110,9 @@ public final class DrainRules {
         }
         checkRooms(leaving.getFirst().cell(), remaining);
         checkSeats(leaving, remaining);
+        if (count != null) {
+            checkSeatsOfAssignedRooms(leaving, remaining, count);
+        }
     }
 
     static String whyOnAir(Node server) {
@@ -130,6 +143,42 @@ public final class DrainRules {
                     "the voice servers that would remain have " + seats + " seats for " + listeners + " listeners"
                             + (unseen > 0 ? ", if those are full whose directory does not answer" : "")
                             + ". Undrain, repair or add some first" + FORCE);
+        }
+    }
+
+    /** Each set of cells must have the seats for all who lose theirs and may go nowhere else. */
+    private void checkSeatsOfAssignedRooms(List<Node> leaving, List<Node> remaining, Headcount count) {
+        if (leaving.stream().allMatch(node -> reports.mostListeners(node) == 0)) {
+            return;
+        }
+        Map<String, Long> unseatedByCell = catalog.nodes(Role.VOICE).stream()
+                .filter(node -> !remaining.contains(node))
+                .collect(Collectors.groupingBy(Node::cell, Collectors.summingLong(reports::mostListeners)));
+        List<Room> assigned =
+                count.rooms().filter(room -> !room.cells().isEmpty()).toList();
+        Set<Set<String>> checked = new HashSet<>();
+        for (Room room : assigned) {
+            if (count.listenersIn(room, leaving.getFirst().cell()) == 0 || !checked.add(Set.copyOf(room.cells()))) {
+                continue;
+            }
+            List<Room> confined = assigned.stream()
+                    .filter(other -> room.cells().containsAll(other.cells()))
+                    .toList();
+            long movers = unseatedByCell.entrySet().stream()
+                    .mapToLong(cell -> Math.min(
+                            cell.getValue(),
+                            confined.stream()
+                                    .mapToLong(each -> count.listenersIn(each, cell.getKey()))
+                                    .sum()))
+                    .sum();
+            long free = remaining.stream()
+                    .filter(node -> room.allows(node.cell()))
+                    .mapToLong(node -> Math.max(0, node.seats() - reports.mostListeners(node)))
+                    .sum();
+            if (movers > free) {
+                throw conflict("the cells of room \"" + room.name() + "\" would have " + free + " free seats for "
+                        + movers + " listeners who must move. Assign it another cell, or add servers, first" + FORCE);
+            }
         }
     }
 

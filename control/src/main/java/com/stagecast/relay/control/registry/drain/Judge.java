@@ -131,8 +131,8 @@ public final class Judge {
             Predicate<Room> isMoving = room -> state.isAssignedSince(room, askedAt);
             if (verdict != null) {
                 done.accept(verdict);
-            } else if (DrainRules.roomsAtRisk(catalog, write).isEmpty()) {
-                survey.ask(_ -> new Question.Servers(), onServers(isMoving, done));
+            } else if (!DrainRules.needsHeadcount(catalog, write)) {
+                survey.ask(_ -> new Question.Servers(), onServers(isMoving, null, done));
             } else {
                 Headcount.take(
                         env,
@@ -140,17 +140,18 @@ public final class Judge {
                         survey,
                         count -> survey.askFurther(
                                 _ -> new Question.Servers(),
-                                onServers(isMoving.or(room -> mayHaveListeners(room, count)), done)));
+                                onServers(isMoving.or(room -> mayHaveListeners(room, count)), count, done)));
             }
         }
 
-        private Consumer<CellSurvey.Replies<List<Server>>> onServers(Predicate<Room> isLive, Consumer<Verdict> done) {
+        private Consumer<CellSurvey.Replies<List<Server>>> onServers(
+                Predicate<Room> isLive, @Nullable Headcount count, Consumer<Verdict> done) {
             return replies -> askForGroup(() -> {
                 verdict = () -> {
                     ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
                     franchise.check(write);
                     removals.check(write, reports, groups);
-                    new DrainRules(catalog, reports, isLive).check(write);
+                    new DrainRules(catalog, reports, isLive).check(write, count);
                     return catalog.version();
                 };
                 done.accept(verdict);

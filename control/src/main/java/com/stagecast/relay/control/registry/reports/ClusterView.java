@@ -137,7 +137,8 @@ public final class ClusterView {
                 node.seats(),
                 server.map(Server::listeners).orElse(0L),
                 server.map(Server::vitals).orElse(Vitals.UNKNOWN),
-                node.drainByMs());
+                node.drainByMs(),
+                Stream.of(Role.REGISTRY, Role.DIRECTORY).anyMatch(role -> mesh.isOutOfGroup(node.name(), role)));
     }
 
     /** For a cell whose directory does not answer. */

@@ -6,6 +6,8 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Read.Finding;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.registry.drain.DrainRules;
+import com.stagecast.relay.control.registry.state.Fences;
+import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.RestoreBarrier;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
 import com.stagecast.relay.control.registry.watch.Cells;
@@ -48,6 +50,7 @@ public final class Diagnoses {
     private final Mesh mesh;
     private final Catalog catalog;
     private final RestoreBarrier restoreBarrier;
+    private final Fences fences;
     private final List<Case> open = new ArrayList<>();
 
     /** The cells as the console shows them, given what they say of their servers. */
@@ -76,8 +79,9 @@ public final class Diagnoses {
         }
     }
 
-    public Diagnoses(Env env, Mesh mesh, RestoreBarrier restoreBarrier) {
-        this.restoreBarrier = restoreBarrier;
+    public Diagnoses(Env env, Mesh mesh, RegistryState state) {
+        this.restoreBarrier = state.restoreBarrier();
+        this.fences = state.fences();
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
@@ -129,7 +133,7 @@ public final class Diagnoses {
         if (each.assignment == null || each.servers == null || each.link == null || !brokersDone) {
             return false;
         }
-        List<Finding> findings = new ArrayList<>(List.of(floor(each.room.floor())));
+        List<Finding> findings = new ArrayList<>(List.of(floor(each.room)));
         if (findings.getFirst().ok()) {
             findings.add(lane(each, Lane.A));
             findings.add(lane(each, Lane.B));
@@ -143,12 +147,22 @@ public final class Diagnoses {
         return true;
     }
 
-    private Finding floor(Floor floor) {
+    private Finding floor(Room room) {
+        Floor floor = room.floor();
         if (restoreBarrier.isUp()) {
             return new Finding("floor", false, "The registry " + restoreBarrier.trouble() + ".");
         }
         if (floor.speaker().isEmpty()) {
             return new Finding("floor", false, "Nobody has the floor.");
+        }
+        Floor holder = fences.holderUnderCue(room);
+        if (holder != null) {
+            boolean isHeld = !holder.speaker().isEmpty();
+            return new Finding(
+                    "floor",
+                    isHeld,
+                    (isHeld ? holder.speaker() : "Nobody") + " has the floor, and " + floor.speaker()
+                            + " is cued to take it.");
         }
         return floor.pending()
                 ? new Finding(

@@ -52,7 +52,8 @@ final class Overviews {
         this.attendance = rolls.speakers;
     }
 
-    Read.SpeakerPage speakers(Room room, String after, int limit) {
+    Read.SpeakerPage speakers(Room recorded, String after, int limit) {
+        Room room = state.fences().asHeard(recorded);
         List<Read.Speaker> page = speakers.page(room.id(), after, limit).stream()
                 .map(each -> new Read.Speaker(
                         each.getKey().participant(),
@@ -79,7 +80,8 @@ final class Overviews {
                     .toList();
 
             List<Room> dead = heard.stream()
-                    .filter(room -> DEAD_AIR.contains(attendance.air(room)))
+                    .filter(room ->
+                            DEAD_AIR.contains(attendance.air(state.fences().asHeard(room))))
                     .limit(asked.limit())
                     .toList();
             List<Room> unusual = Stream.<Predicate<Room>>of(
@@ -150,18 +152,21 @@ final class Overviews {
     }
 
     private List<Read.RoomNow> describe(List<Room> rooms, Headcount count) {
-        return rooms.stream()
-                .map(room -> new Read.RoomNow(
-                        state.infoOf(room),
-                        attendance.air(room),
-                        attendance.isUnprotected(room),
-                        attendance.kbitPerS(room),
-                        count.listeners(room),
-                        speakers.page(room.id(), "", SPEAKERS_SHOWN).stream()
-                                .map(each -> each.getKey().participant())
-                                // The record of a loss takes a moment longer than the news.
-                                .filter(name -> !room.floor().isHeldBy(name) || attendance.air(room) != Read.Air.LOST)
-                                .toList()))
-                .toList();
+        return rooms.stream().map(room -> describe(room, count)).toList();
+    }
+
+    private Read.RoomNow describe(Room recorded, Headcount count) {
+        Room room = state.fences().asHeard(recorded);
+        return new Read.RoomNow(
+                state.infoOf(recorded),
+                attendance.air(room),
+                attendance.isUnprotected(room),
+                attendance.kbitPerS(room),
+                count.listeners(room),
+                speakers.page(room.id(), "", SPEAKERS_SHOWN).stream()
+                        .map(each -> each.getKey().participant())
+                        // The record of a loss takes a moment longer than the news.
+                        .filter(name -> !room.floor().isHeldBy(name) || attendance.air(room) != Read.Air.LOST)
+                        .toList());
     }
 }

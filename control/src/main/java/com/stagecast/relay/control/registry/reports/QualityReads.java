@@ -25,9 +25,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Answers what a room's listeners have got, by their own reports. */
-final class QualityReads {
+public final class QualityReads {
     /** Each one reaches every voice server. */
-    private static final int READS_PER_S = 20;
+    public static final int READS_PER_S = 20;
 
     private final Allowance reads = new Allowance(Timing.SECOND / READS_PER_S, Timing.SECOND);
 

@@ -115,8 +115,8 @@ public sealed interface Command {
     /** A call that ends a room, with the totals that the leader has for the room of this id. */
     record Totalled(Call call, long room, RoomTotals totals) implements Command {}
 
-    /** Ends a room that has been empty for too long, unless a speaker has come. */
-    record EndEmpty(long room, long atMs, RoomTotals totals) implements Command {}
+    /** Ends a room that has been empty for too long, unless a speaker has come, or it has had an event after the last that the leader saw. */
+    record EndEmpty(long room, long atMs, RoomTotals totals, long lastEvent) implements Command {}
 
     /** Has one more recorder take a recording. */
     record AddRecorder(long recording, String recorder) implements Command {}
@@ -179,6 +179,9 @@ public sealed interface Command {
     record Obsolete(Consumer<RegistryState> effect) implements Command {}
 
     /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
+    record Expel(Call call, long seal) implements Command {}
+
+    /** The same in older logs, where it took no heed of a hand-off that was under way. */
     record Sealed(Call call, long seal) implements Command {}
 
     /** In older logs, a call that removes a node which the registry's own group no longer lists, however few members that leaves. */
@@ -264,8 +267,10 @@ public sealed interface Command {
                 write(out.u8(154), call);
                 totals.write(out.varint(room));
             }
-            case EndEmpty(long room, long atMs, RoomTotals totals) ->
-                totals.write(out.u8(155).varint(room).varint(atMs));
+            case EndEmpty(long room, long atMs, RoomTotals totals, long lastEvent) -> {
+                totals.write(out.u8(182).varint(room).varint(atMs));
+                out.varint(lastEvent);
+            }
             case AddRecorder(long recording, String recorder) ->
                 out.u8(150).varint(recording).text(recorder);
             case HandIn(String recorder, Recording recording) ->
@@ -294,6 +299,10 @@ public sealed interface Command {
             case PassRestore(long version) -> out.u8(92).varint(version);
             case AgeKeys(long tick) -> out.u8(93).varint(tick);
             case Obsolete _ -> throw new IllegalArgumentException("an obsolete command is only read");
+            case Expel(Call call, long seal) -> {
+                write(out.u8(181), call);
+                out.u64(seal);
+            }
             case Sealed(Call call, long seal) -> {
                 write(out.u8(44), call);
                 out.u64(seal);
@@ -332,6 +341,7 @@ public sealed interface Command {
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 42 -> new Dismiss(readInnerCall(in));
+            case 181 -> new Expel(readInnerCall(in), in.u64());
             case 44 -> new Sealed(readInnerCall(in), in.u64());
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 161 -> new TakeOver(ConnectedSpeakers.Speaker.read(in), in.u64(), in.varint());
@@ -347,7 +357,8 @@ public sealed interface Command {
             case 92 -> new PassRestore(in.varint());
             case 120 -> new Nominate(in.count(), in.varint(), in.text());
             case 154 -> new Totalled(readInnerCall(in), in.varint(), RoomTotals.read(in));
-            case 155 -> new EndEmpty(in.varint(), in.varint(), RoomTotals.read(in));
+            case 155, 182 ->
+                new EndEmpty(in.varint(), in.varint(), RoomTotals.read(in), tag == 182 ? in.varint() : Long.MAX_VALUE);
             case 150 -> new AddRecorder(in.varint(), in.text());
             case 151 -> new HandIn(in.text(), Recording.read(in));
             case 152 -> new NameAssembler(in.varint(), in.varint(), in.text());

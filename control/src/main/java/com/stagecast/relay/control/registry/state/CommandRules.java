@@ -36,6 +36,7 @@ final class CommandRules {
                 observer.onResult(
                         call.nonce(), state.recentWrites.once(call, () -> new Result.Refused(problem, message)));
             case Command.Announce(Command.Call call) -> answer(call, command);
+            case Command.Expel expel -> answer(expel.call(), command);
             case Command.Sealed sealed -> answer(sealed.call(), command);
             case Command.ChangeNodes nodes -> state.denials.track(nodes.call(), () -> answer(nodes.call(), command));
             case Command.Deny deny -> state.denials.publish(deny.denial());
@@ -80,9 +81,9 @@ final class CommandRules {
             case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
             case Command.Promote(long room, int most) -> state.rooms.promote(room, most);
             case Command.Totalled totalled -> answer(totalled.call(), command);
-            case Command.EndEmpty(long id, long atMs, RoomTotals totals) -> {
+            case Command.EndEmpty(long id, long atMs, RoomTotals totals, long lastEvent) -> {
                 Room room = state.catalog.room(id);
-                if (room != null && !state.speakers.hasAnyIn(room)) {
+                if (room != null && !state.speakers.hasAnyIn(room) && !state.events.mayHaveAnyAfter(lastEvent, room)) {
                     end(new Write.EndRoom(room.name()), atMs, totals);
                 }
             }
@@ -165,6 +166,9 @@ final class CommandRules {
                             w.room(), w.speaker(), w.expectedGrant(), form instanceof Command.Announce, atMs));
                 case Write.SetStage w -> roomIs(setStage(w, form, atMs));
                 case Write.RevokeFloor w -> roomIs(state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
+                case Write.RemoveParticipant w
+                when form instanceof Command.Expel expel ->
+                    roomIs(state.rooms.expel(w.room(), w.participant(), atMs, expel.seal()));
                 case Write.RemoveParticipant w ->
                     roomIs(state.rooms.removeParticipant(
                             w.room(),

@@ -54,6 +54,11 @@ public final class EventLog {
         return new Read.EventPage(found, next, id < forgottenId || crossesGap);
     }
 
+    boolean mayHaveAnyAfter(long id, Room room) {
+        return id < forgottenId
+                || byId.tailMap(id, false).values().stream().anyMatch(event -> event.roomId() == room.id());
+    }
+
     /** The names of the rooms whose ends it still has. */
     public Stream<String> endedRooms() {
         return byId.values().stream()

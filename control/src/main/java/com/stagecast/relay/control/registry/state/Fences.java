@@ -23,7 +23,7 @@ public final class Fences {
     private final Map<Long, Fence> byVersion = new LinkedHashMap<>();
     private final Map<String, List<Fence>> byRoom = new HashMap<>();
 
-    /** Older snapshots lack these two, so what a command does never depends on them. */
+    /** Snapshots from before cues lack these two, so what a command does depends on them only under a cue. */
     private final Map<Long, Leaver> leavers = new LinkedHashMap<>();
 
     private final Map<Long, Long> waitsNs = new LinkedHashMap<>();
@@ -66,6 +66,18 @@ public final class Fences {
     public @Nullable Floor leaverOf(Fence notice) {
         Leaver leaver = leavers.get(notice.version());
         return leaver == null || at(leaver.behind()) != null ? null : leaver.floor();
+    }
+
+    /** The floor that is heard until a room's cue is due, or null if it has no cue or that holder has been removed. */
+    public @Nullable Floor holderUnderCue(Room room) {
+        Fence notice = room.notice().isCued() ? at(room.notice().fence()) : null;
+        return notice == null ? null : leaverOf(notice);
+    }
+
+    /** The room with the floor that its listeners hear. */
+    public Room asHeard(Room room) {
+        Floor holder = holderUnderCue(room);
+        return holder == null ? room : room.with(holder);
     }
 
     /** How long after it was committed a notice's schedule is over, or 0 if it has none. */

@@ -244,7 +244,34 @@ public final class RoomRules {
         return grant(room, speaker, pending, atMs);
     }
 
+    /** A cue has no point without either of its two speakers, so the floor goes to the other one at once. */
+    Room expel(String name, String participant, long atMs, long seal) {
+        Floor holder = fences.holderUnderCue(require(name));
+        Room room = bar(name, participant, atMs, seal);
+        boolean isNext = room.floor().speaker().equals(participant);
+        if (holder != null && isNext && !room.notice().isScheduled()) {
+            Room rest = counted(room, StageRules.without(room.stage(), participant));
+            boolean isNobody = holder.speaker().isEmpty()
+                    || (holder.speaker().equals(Names.STAGE) && rest.stage().isEmpty());
+            return isNobody ? grant(rest, "", true, atMs) : moveFloor(rest, holder.speaker(), true, atMs);
+        }
+        if (holder != null
+                && !isNext
+                && (holder.speaker().equals(participant) || room.stage().voice(participant) != null)) {
+            return setFloor(name, room.floor().speaker(), Write.ANY_GRANT, true, atMs);
+        }
+        Stage stage = room.stageWithFloor();
+        return stage.voices().size() == 1 && stage.voice(participant) != null
+                ? grant(counted(room, Stage.NONE), "", true, atMs)
+                : takeFloorFrom(participant, room, atMs);
+    }
+
+    /** As older logs did it. */
     Room removeParticipant(String name, String participant, long atMs, long seal) {
+        return takeFloorFrom(participant, bar(name, participant, atMs, seal), atMs);
+    }
+
+    private Room bar(String name, String participant, long atMs, long seal) {
         Room room = require(name);
         RemovedParticipant earlier = catalog.removedParticipant(room.id(), participant);
         if (earlier == null && catalog.removedParticipantCount() >= MAX_REMOVED_PARTICIPANTS) {
@@ -257,6 +284,10 @@ public final class RoomRules {
                         ? earlier
                         : new RemovedParticipant(room.id(), participant, atMs, seal));
         announce(Event.Type.PARTICIPANT_REMOVED, room, participant, atMs);
+        return room;
+    }
+
+    private Room takeFloorFrom(String participant, Room room, long atMs) {
         if (room.stageWithFloor().voice(participant) != null) {
             Room rest = counted(room, StageRules.without(room.stage(), participant));
             return rest.stage().isEmpty()

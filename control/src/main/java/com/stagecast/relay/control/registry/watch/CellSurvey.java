@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -58,6 +59,7 @@ public final class CellSurvey implements Cells {
     private final Map<Long, Survey<?>> open = new LinkedHashMap<>();
 
     private final Map<String, InFlight> askedByCell = new HashMap<>();
+    private final Map<String, Long> behindAtNs = new HashMap<>();
 
     /** How many of the open ones count towards {@link #MAX_OPEN}. */
     private int counted;
@@ -170,21 +172,25 @@ public final class CellSurvey implements Cells {
 
     /** For a caller who must have its answer by this time, however many rounds of questions that takes. */
     public Cells until(long latestNs) {
-        return until(latestNs, null);
+        return until(latestNs, null, "");
     }
 
-    /** The same for a read that pays for its replies and its further questions in bytes. Once it is refused, nothing calls back. */
-    public Cells until(long latestNs, ReadBudget.@Nullable Share share) {
+    /**
+     * The same for a read that pays for its replies and its further questions in bytes. Once it is refused, nothing calls back.
+     *
+     * @param spared a cell that is not asked, and so is silent; or the empty name
+     */
+    public Cells until(long latestNs, ReadBudget.@Nullable Share share, String spared) {
         return new Cells() {
             @Override
             public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
                 checkRoom();
-                start(toEveryCell(questionForCell), latestNs, true, share, done);
+                start(toEveryCell(questionForCell), latestNs, true, share, spared, done);
             }
 
             @Override
             public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-                start(questionsByCell, latestNs, share == null, share, done);
+                start(questionsByCell, latestNs, share == null, share, spared, done);
             }
         };
     }
@@ -196,8 +202,22 @@ public final class CellSurvey implements Cells {
 
     /** Whether every cell that answers keeps up with the reads of pages so far. */
     public boolean isKeptUpWith() {
-        return mesh.catalog().cells().stream()
-                .allMatch(cell -> asked(cell.name()).hasRoom());
+        boolean keptUp = true;
+        for (Cell cell : mesh.catalog().cells()) {
+            if (!asked(cell.name()).hasRoom()) {
+                behindAtNs.put(cell.name(), env.nowNs());
+                keptUp = false;
+            }
+        }
+        return keptUp;
+    }
+
+    /** The one cell that has lately held reads up while the others kept pace. That is its fault, and no overload. */
+    public Optional<String> loneLaggard() {
+        behindAtNs.values().removeIf(atNs -> env.nowNs() - atNs > TIMEOUT_NS);
+        return behindAtNs.size() == 1 && mesh.catalog().cells().size() > 1
+                ? behindAtNs.keySet().stream().findAny()
+                : Optional.empty();
     }
 
     private InFlight asked(String cell) {
@@ -217,7 +237,7 @@ public final class CellSurvey implements Cells {
 
     @Override
     public <R> void askFurther(Map<String, Question<R>> questionsByCell, Consumer<Replies<R>> done) {
-        start(questionsByCell, Long.MAX_VALUE, true, null, done);
+        start(questionsByCell, Long.MAX_VALUE, true, null, "", done);
     }
 
     private <R> Map<String, Question<R>> toEveryCell(Function<String, Question<R>> questionForCell) {
@@ -233,6 +253,7 @@ public final class CellSurvey implements Cells {
             long latestNs,
             boolean isCounted,
             ReadBudget.@Nullable Share share,
+            String spared,
             Consumer<Replies<R>> done) {
         Survey<R> survey = new Survey<>(latestNs, isCounted, share, done);
         survey.hold(QUESTION_BYTES);
@@ -240,8 +261,11 @@ public final class CellSurvey implements Cells {
             return;
         }
         survey.unanswered.putAll(questionsByCell);
+        if (survey.unanswered.remove(spared) != null) {
+            survey.silent.add(spared);
+        }
         if (share != null) {
-            questionsByCell.keySet().forEach(cell -> asked(cell).onBegun(survey.nonce));
+            survey.unanswered.keySet().forEach(cell -> asked(cell).onBegun(survey.nonce));
         }
         open.put(survey.nonce, survey);
         counted += isCounted ? 1 : 0;

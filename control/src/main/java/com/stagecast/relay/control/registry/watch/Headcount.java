@@ -32,6 +32,7 @@ public final class Headcount {
 
     private final Catalog catalog;
     private final Map<Long, Long> byRoom = new HashMap<>();
+    private final Map<Part, Long> byPart;
     private final List<String> silentCells;
 
     /** One room in one cell. */
@@ -90,6 +91,7 @@ public final class Headcount {
 
     private Headcount(Round round) {
         catalog = round.catalog;
+        byPart = round.listeners;
         silentCells = List.copyOf(round.silent);
         round.listeners.forEach((part, listeners) -> byRoom.merge(part.room(), listeners, Long::sum));
     }
@@ -128,6 +130,10 @@ public final class Headcount {
 
     public long listeners(Room room) {
         return byRoom.getOrDefault(room.id(), 0L);
+    }
+
+    public long listenersIn(Room room, String cell) {
+        return byPart.getOrDefault(new Part(cell, room.id()), 0L);
     }
 
     /** Those whose listeners the count may lack. */
