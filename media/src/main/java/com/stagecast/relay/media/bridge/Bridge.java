@@ -33,6 +33,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,7 +159,10 @@ public final class Bridge implements Machine, FrameSink {
     private void takeCensus() {
         Census census = new Census(mesh.links(Role.BROKER));
         census.node(self.name());
-        mesh.links(Role.VOICE).stream().filter(Link::isUp).forEach(link -> census.node(link.node()));
+        Stream.of(Role.VOICE, Role.RECORDER)
+                .flatMap(role -> mesh.links(role).stream())
+                .filter(Link::isUp)
+                .forEach(link -> census.node(link.node()));
         census.finish();
     }
 

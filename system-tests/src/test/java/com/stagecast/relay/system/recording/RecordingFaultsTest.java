@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -396,16 +395,14 @@ class RecordingFaultsTest {
     }
 
     @Test
-    void aMemberThatIsCutFromACellRemovesNoRecorderThere() {
+    void aMemberThatIsCutFromARecorderDoesNotRemoveIt() {
         Taping taping = new Taping(8, 2);
         taping.open();
         Node recorder = taping.recorders.getFirst();
         SimNode member = taping.cluster.nodes(Role.REGISTRY).getLast();
-        Set<String> cell = taping.cluster.layout().nodes().stream()
-                .filter(node -> node.cell().equals(recorder.cell()))
-                .map(Node::name)
-                .collect(Collectors.toSet());
-        taping.cluster.fleet().impose(member.node(), new Conditions(0, 0, 0, false, false, false, cell, 0, 0));
+        taping.cluster
+                .fleet()
+                .impose(member.node(), new Conditions(0, 0, 0, false, false, false, Set.of(recorder.name()), 0, 0));
         taping.run(8 * SECOND);
         List<Object> answers = new ArrayList<>();
 

@@ -76,16 +76,9 @@ public final class RemovalRules {
             throw conflict("node \"" + recorder.name()
                     + "\" is recording. Drain it, and remove it when its recordings have finished");
         }
-        if (owes && mayRunBeyondACut(recorder.cell())) {
-            throw unknown(
-                    recorder.name() + " may be recording, and this member does not hear its cell",
-                    "repair the cell's directory");
+        if (owes && rolls.mayBeFed(recorder.name())) {
+            throw unknown(recorder.name() + " may be recording, though this member does not hear it", "stop it");
         }
-    }
-
-    private boolean mayRunBeyondACut(String cell) {
-        return catalog.nodes(Role.DIRECTORY, cell).stream().noneMatch(this::runsDirectory)
-                && catalog.nodes(Role.BRIDGE, cell).stream().anyMatch(bridge -> rolls.mayBeFed(bridge.name()));
     }
 
     /** The log judges one member at a time, so of several it would refuse the last when the first were gone. */

@@ -74,9 +74,9 @@ public final class Reads {
     /** Calls one of the two back, now or when the cells have replied. */
     public void answer(
             Read<?> read, long takenNs, String leader, Consumer<Object> done, Consumer<RefusedException> refuse) {
-        Consumer<String> begin = sparedCell -> {
+        Runnable begin = () -> {
             try {
-                begin(read, takenNs, leader, sparedCell, done, refuse);
+                begin(read, takenNs, leader, done, refuse);
             } catch (RefusedException e) {
                 refuse.accept(e);
             }
@@ -84,29 +84,25 @@ public final class Reads {
         switch (read) {
             case Read.ListListeners r -> awaitTurn(r.room(), begin, refuse);
             case Read.ListPresence r -> awaitTurn(r.room(), begin, refuse);
-            default -> begin.accept("");
+            default -> begin.run();
         }
     }
 
     /** A page is the one answer that costs a cell's directory much, and hand-offs need that directory too. */
-    private void awaitTurn(String room, Consumer<String> begin, Consumer<RefusedException> refuse) {
+    private void awaitTurn(String room, Runnable begin, Consumer<RefusedException> refuse) {
         String why =
                 "the cells are asked for more pages than they can write; repeat the call, with fewer readers at once";
-        pages.add(
-                env.random().nextLong(),
-                room,
-                () -> begin.accept(""),
-                () -> survey.loneLaggard()
-                        .ifPresentOrElse(begin, () -> refuse.accept(new RefusedException(Problem.OVERLOADED, why))));
+        pages.add(env.random().nextLong(), room, begin, () -> {
+            if (survey.leaveLoneLaggardBehind()) {
+                begin.run();
+            } else {
+                refuse.accept(new RefusedException(Problem.OVERLOADED, why));
+            }
+        });
     }
 
     private void begin(
-            Read<?> read,
-            long takenNs,
-            String leader,
-            String sparedCell,
-            Consumer<Object> done,
-            Consumer<RefusedException> refuse) {
+            Read<?> read, long takenNs, String leader, Consumer<Object> done, Consumer<RefusedException> refuse) {
         long latestNs = takenNs + CELLS_ANSWER_WITHIN_NS;
         Cells cells = survey.until(latestNs);
         ListenerReads listeners = new ListenerReads(cells);
@@ -134,11 +130,11 @@ public final class Reads {
                         servers -> cluster.describe(leader, servers, Map.of()).cells(),
                         done::accept);
             case Read.ListListeners r ->
-                new ListenerReads(survey.until(latestNs, share, sparedCell))
+                new ListenerReads(survey.until(latestNs, share))
                         .listeners(room(r.room()), r.after(), r.limit(), donePage::accept);
             case Read.ListPresence r ->
                 new PresenceRead(
-                                survey.until(latestNs, share, sparedCell),
+                                survey.until(latestNs, share),
                                 room(r.room()).id(),
                                 state.events().lastGap(),
                                 r.cursor(),

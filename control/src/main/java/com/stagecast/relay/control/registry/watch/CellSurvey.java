@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -60,6 +59,7 @@ public final class CellSurvey implements Cells {
 
     private final Map<String, InFlight> askedByCell = new HashMap<>();
     private final Map<String, Long> behindAtNs = new HashMap<>();
+    private String laggard = "";
 
     /** How many of the open ones count towards {@link #MAX_OPEN}. */
     private int counted;
@@ -172,15 +172,15 @@ public final class CellSurvey implements Cells {
 
     /** For a caller who must have its answer by this time, however many rounds of questions that takes. */
     public Cells until(long latestNs) {
-        return until(latestNs, null, "");
+        return until(latestNs, null);
     }
 
     /**
      * The same for a read that pays for its replies and its further questions in bytes. Once it is refused, nothing calls back.
-     *
-     * @param spared a cell that is not asked, and so is silent; or the empty name
+     * A laggard that has no room for it is not asked, and so is silent.
      */
-    public Cells until(long latestNs, ReadBudget.@Nullable Share share, String spared) {
+    public Cells until(long latestNs, ReadBudget.@Nullable Share share) {
+        String spared = share == null || laggard.isEmpty() || asked(laggard).hasRoom() ? "" : laggard;
         return new Cells() {
             @Override
             public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
@@ -200,24 +200,26 @@ public final class CellSurvey implements Cells {
         until(Long.MAX_VALUE).ask(questionForCell, done);
     }
 
-    /** Whether every cell that answers keeps up with the reads of pages so far. */
+    /** Whether every cell that answers, but for a laggard, keeps up with the reads of pages so far. */
     public boolean isKeptUpWith() {
+        behindAtNs.values().removeIf(atNs -> env.nowNs() - atNs > TIMEOUT_NS);
+        laggard = behindAtNs.containsKey(laggard) ? laggard : "";
         boolean keptUp = true;
         for (Cell cell : mesh.catalog().cells()) {
             if (!asked(cell.name()).hasRoom()) {
                 behindAtNs.put(cell.name(), env.nowNs());
-                keptUp = false;
+                keptUp &= cell.name().equals(laggard);
             }
         }
         return keptUp;
     }
 
-    /** The one cell that has lately held reads up while the others kept pace. That is its fault, and no overload. */
-    public Optional<String> loneLaggard() {
-        behindAtNs.values().removeIf(atNs -> env.nowNs() - atNs > TIMEOUT_NS);
-        return behindAtNs.size() == 1 && mesh.catalog().cells().size() > 1
-                ? behindAtNs.keySet().stream().findAny()
-                : Optional.empty();
+    /** For a read that has waited too long. If one cell alone has lately held reads up, they stop waiting for it, and this says so. */
+    public boolean leaveLoneLaggardBehind() {
+        laggard = behindAtNs.size() == 1 && mesh.catalog().cells().size() > 1
+                ? behindAtNs.keySet().iterator().next()
+                : "";
+        return !laggard.isEmpty();
     }
 
     private InFlight asked(String cell) {
