@@ -42,7 +42,7 @@ static void destroy(stagecast_client *client) {
     for (int i = 0; i < 3; i++) {
         if (descriptors[i] >= 0) close(descriptors[i]);
     }
-    SSL_CTX_free(client->tls);
+    sc_free_tls(client->tls);
     free(client->decoder);
     free(client->encoder);
     free(client);
@@ -73,7 +73,7 @@ stagecast_client *stagecast_open(const stagecast_options *options) {
         sc_fail("the options must give a role and a relay_url");
         return NULL;
     }
-    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, NULL); /* a process may exit while its clients run */
+    sc_watch_for_exit();
     SSL_CTX *tls = NULL;
     if (options->authority_file && !(tls = sc_new_tls(options->authority_file))) {
         sc_fail("cannot read PEM certificates from %s", options->authority_file);

@@ -53,12 +53,21 @@ typedef union {
 /* core.c. One lock serves the whole process, since the core has one heap. Functions that take a client need it held. */
 void sc_lock(void);
 void sc_unlock(void);
+bool sc_has_lock(void);
+void sc_leave_all(void);
 void sc_enlist(stagecast_client *client);
 void sc_delist(stagecast_client *client);
 stagecast_client *sc_find(int32_t id);
 int64_t sc_call(stagecast_client *client, sc_request request);
 bool sc_fail(const char *format, ...) __attribute__((format(printf, 1, 2)));
 void *sc_allocate(size_t bytes);
+int64_t sc_wall_ns(void);
+
+/* exit.c. Use OpenSSL only with the lock held and the process not exiting, or while it is borrowed. */
+void sc_watch_for_exit(void);
+bool sc_is_exiting(void);
+bool sc_borrow_openssl(void);
+void sc_return_openssl(void);
 
 /* loop.c */
 int sc_start_thread(pthread_t *thread, void *(*work)(void *), void *argument);
@@ -81,6 +90,7 @@ bool sc_look_up(stagecast_client *client, int64_t number, const char *name, size
 
 /* streams.c */
 SSL_CTX *sc_new_tls(const char *authority_file);
+void sc_free_tls(SSL_CTX *tls);
 void sc_connect(stagecast_client *client, int64_t id, const int64_t *to);
 void sc_secure(stagecast_client *client, int64_t id, const char *name, size_t length);
 bool sc_put(stagecast_client *client, int64_t id, const void *bytes, size_t length);

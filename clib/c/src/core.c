@@ -14,11 +14,24 @@ static stagecast_client *clients;
 static int32_t last_id;
 static stagecast_client *caller;
 static const sc_request *at_hand;
+static _Thread_local volatile bool has_lock;
 static _Thread_local char error[512];
 
-void sc_lock(void) { pthread_mutex_lock(&lock); }
+void sc_lock(void) {
+    has_lock = true;
+    pthread_mutex_lock(&lock);
+}
 
-void sc_unlock(void) { pthread_mutex_unlock(&lock); }
+void sc_unlock(void) {
+    pthread_mutex_unlock(&lock);
+    has_lock = false;
+}
+
+bool sc_has_lock(void) { return has_lock; }
+
+void sc_leave_all(void) {
+    for (stagecast_client *each = clients; each; each = each->next) sc_call(each, (sc_request){.call = SC_CALL_LEAVE});
+}
 
 void sc_enlist(stagecast_client *client) {
     if (last_id == 0) sc_core_start(0, NULL);
@@ -40,8 +53,8 @@ stagecast_client *sc_find(int32_t id) {
 }
 
 int64_t sc_call(stagecast_client *client, sc_request request) {
-    if (client->closed) { /* its last event may still be running */
-        sc_fail("the client is closed");
+    if (client->closed || sc_is_exiting()) { /* a closed client's last event may still be running */
+        sc_fail(client->closed ? "the client is closed" : "the process is exiting");
         return SC_REFUSED;
     }
     caller = client;
@@ -77,6 +90,8 @@ static int64_t read_ns(clockid_t clock) {
 
 int64_t stagecast_now_ns(void) { return read_ns(CLOCK_MONOTONIC); }
 
+int64_t sc_wall_ns(void) { return read_ns(CLOCK_REALTIME); }
+
 static int64_t random_bits(void) {
     int64_t bits;
     if (RAND_bytes((unsigned char *) &bits, sizeof bits) != 1) abort(); /* or its keys could be guessed */
@@ -88,7 +103,7 @@ int64_t sc_serve(int32_t service, const void *its_numbers, int32_t count, void *
     (void) count;
     switch (service) {
     case SC_SERVICE_NOW_NS: return stagecast_now_ns();
-    case SC_SERVICE_WALL_MS: return read_ns(CLOCK_REALTIME) / SC_MS;
+    case SC_SERVICE_WALL_MS: return sc_wall_ns() / SC_MS;
     case SC_SERVICE_RANDOM: return random_bits();
     case SC_SERVICE_TRANSMIT: return sc_transmit(caller, numbers, bytes, length);
     case SC_SERVICE_PUT: return sc_put(caller, numbers[0], bytes, length);

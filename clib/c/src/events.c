@@ -8,6 +8,7 @@
 
 struct sc_queued {
     sc_queued *next;
+    int64_t queued_ns, queued_wall_ns;
     stagecast_event event;
     char bytes[];
 };
@@ -16,6 +17,8 @@ void sc_queue_event(stagecast_client *client, const int64_t *numbers, const void
     if (!client->on_event) return;
     sc_queued *queued = sc_allocate(sizeof *queued + length + 1);
     memcpy(queued->bytes, bytes, length);
+    queued->queued_wall_ns = sc_wall_ns();
+    queued->queued_ns = stagecast_now_ns();
     stagecast_event *event = &queued->event;
     event->kind = (stagecast_event_kind) numbers[0];
     event->text = queued->bytes;
@@ -48,8 +51,11 @@ void sc_queue_event(stagecast_client *client, const int64_t *numbers, const void
     client->last_event = queued;
 }
 
-static bool has_expired(const stagecast_event *event) {
-    return event->kind == STAGECAST_EVENT_FRAME && stagecast_now_ns() >= event->frame.expires_ns;
+/* Only the wall clock goes on while the device sleeps. The margin is that of the listener's own last check. */
+static bool has_expired(const sc_queued *queued) {
+    if (queued->event.kind != STAGECAST_EVENT_FRAME) return false;
+    int64_t last_ns = queued->event.frame.expires_ns - SC_HAND_OVER_NS;
+    return stagecast_now_ns() >= last_ns || queued->queued_ns + (sc_wall_ns() - queued->queued_wall_ns) >= last_ns;
 }
 
 void sc_deliver_events(stagecast_client *client) {
@@ -58,7 +64,7 @@ void sc_deliver_events(stagecast_client *client) {
         sc_queued *queued = client->first_event;
         client->first_event = queued->next;
         sc_unlock();
-        if (!has_expired(&queued->event)) client->on_event(client->context, &queued->event);
+        if (!has_expired(queued)) client->on_event(client->context, &queued->event);
         free(queued);
         sc_lock();
     }

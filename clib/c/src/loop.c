@@ -30,6 +30,11 @@ static int ms_until(int64_t due_ns) {
     return wait_ns <= 0 ? 0 : (int) ((wait_ns + SC_MS - 1) / SC_MS);
 }
 
+static void take_wakes(stagecast_client *client) {
+    char wakes[64];
+    while (read(client->wake[0], wakes, sizeof wakes) == sizeof wakes) continue;
+}
+
 static void await_input(stagecast_client *client, int64_t due_ns) {
     struct pollfd watched[MOST_WATCHED];
     if (client->udp < 0) sc_open_udp(client);
@@ -40,20 +45,31 @@ static void await_input(stagecast_client *client, int64_t due_ns) {
     sc_unlock();
     SSL_CTX *tls = needs_tls ? sc_new_tls(NULL) : NULL; /* reading the system's authorities is too slow for the lock */
     poll(watched, count, ms_until(due_ns));
-    char wakes[64];
-    while (watched[0].revents && read(watched[0].fd, wakes, sizeof wakes) == sizeof wakes) continue;
+    if (watched[0].revents) take_wakes(client);
     sc_lock();
     if (tls) client->tls = tls;
+    if (sc_is_exiting()) return;
     if (watched[1].revents) sc_read_udp(client);
     sc_read_streams(client);
 }
 
-void sc_run(stagecast_client *client) {
+/* A thread that ends gives its state back to OpenSSL, so none may end unasked while the process exits. */
+static void await_close(stagecast_client *client) {
     while (!client->closed) {
+        sc_unlock();
+        poll(&(struct pollfd){.fd = client->wake[0], .events = POLLIN}, 1, -1);
+        take_wakes(client);
+        sc_lock();
+    }
+}
+
+void sc_run(stagecast_client *client) {
+    while (!client->closed && !sc_is_exiting()) {
         int64_t due_ns = sc_call(client, (sc_request){.call = SC_CALL_TICK});
         bool lost_a_stream = sc_flush_streams(client);
         sc_deliver_events(client);
         await_input(client, lost_a_stream || client->first_event ? 0 : due_ns);
     }
-    sc_flush_streams(client);
+    if (!sc_is_exiting()) sc_flush_streams(client);
+    await_close(client);
 }

@@ -29,7 +29,7 @@ struct sc_stream {
     char waiting[WAITING_BYTES];
 };
 
-SSL_CTX *sc_new_tls(const char *authority_file) {
+static SSL_CTX *new_tls(const char *authority_file) {
     SSL_CTX *tls = SSL_CTX_new(TLS_client_method());
     if (!tls) return NULL;
     SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, NULL);
@@ -39,6 +39,19 @@ SSL_CTX *sc_new_tls(const char *authority_file) {
     SSL_CTX_free(tls);
     ERR_clear_error();
     return NULL;
+}
+
+SSL_CTX *sc_new_tls(const char *authority_file) {
+    if (!sc_borrow_openssl()) return NULL;
+    SSL_CTX *tls = new_tls(authority_file);
+    sc_return_openssl();
+    return tls;
+}
+
+void sc_free_tls(SSL_CTX *tls) {
+    if (!sc_borrow_openssl()) return;
+    SSL_CTX_free(tls);
+    sc_return_openssl();
 }
 
 /* The core names only streams that it has neither hung up nor been told the end of. */

@@ -6,6 +6,7 @@
 #include <ifaddrs.h>
 #include <locale.h>
 #include <net/if.h>
+#include <openssl/rand.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
@@ -13,6 +14,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #define CHECK(condition) ((condition) ? (void) 0 : fail(__LINE__, #condition))
@@ -143,6 +145,94 @@ static void a_frame_that_expires_behind_a_slow_event_is_dropped(void) {
     CHECK(events == 2);
 }
 
+static _Atomic int slept_s;
+
+/* In the system's place. To a process, a device's sleep is a jump of the wall clock alone. */
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int result = (int) syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += slept_s;
+    return result;
+}
+
+static void check_that_a_frame_is_dropped(int64_t life_ns, int sleep_s) {
+    shared = open_as(STAGECAST_LISTENER, take_a_second);
+    sc_lock();
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_FRAME, 1, 1, [7] = stagecast_now_ns() + life_ns}, "", 0);
+    slept_s = sleep_s;
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_FRAME, 1, 2, [7] = INT64_MAX}, "", 0);
+    sc_wake(shared);
+    sc_unlock();
+    sem_wait(&told);
+    stagecast_close(shared);
+    CHECK(events == 2);
+}
+
+static void a_frame_that_waited_through_a_sleep_is_dropped(void) { check_that_a_frame_is_dropped(400 * SC_MS, 5); }
+
+static void a_frame_within_the_clocks_margin_is_dropped(void) { check_that_a_frame_is_dropped(19 * SC_MS, 0); }
+
+static void a_speakers_packets_carry_copies(void) {
+    shared = open_as(STAGECAST_SPEAKER, NULL);
+    CHECK(stagecast_join(shared, token, NULL));
+    int copies = 0;
+    sc_lock();
+    for (int block = 0, at = 0; block < 100; block++) {
+        int16_t both[STAGECAST_WRITE_VALUES];
+        int period = 200 + block % 10 * 12, loudness = block % 10 * 8;
+        for (int i = 0; i < STAGECAST_WRITE_VALUES; i++) both[i] = (at++ % period - period / 2) * loudness;
+        CHECK(sc_encode(shared, both, sizeof both, 1100) > 1);
+        const uint8_t *packet = (const uint8_t *) both;
+        copies += packet[0] < 0x80 && (packet[1] & 0x40); /* RFC 6716, 3.1 and 4.2.3 */
+    }
+    sc_unlock();
+    stagecast_close(shared);
+    CHECK(copies > 50);
+}
+
+/* These players have no threads or sockets, of which a process may run out first. */
+static void a_full_heap_refuses_newcomers_until_some_have_left(void) {
+    static stagecast_client crowd[20000];
+    int16_t sound[STAGECAST_READ_VALUES];
+    sc_request opening = {.call = SC_CALL_OPEN, .bytes = url, .length = strlen(url)};
+    sc_request joining = {.call = SC_CALL_JOIN, .numbers = {strlen(token)}, .bytes = token, .length = strlen(token)};
+    shared = open_as(STAGECAST_PLAYER, NULL);
+    CHECK(stagecast_join(shared, token, NULL));
+    int count = 0;
+    sc_lock();
+    do sc_enlist(&crowd[count++]);
+    while (sc_call(&crowd[count - 1], opening) != SC_REFUSED && sc_call(&crowd[count - 1], joining) != SC_REFUSED);
+    sc_unlock();
+    CHECK(count > 500);
+    REFUSED(stagecast_open(&(stagecast_options){.relay_url = url}), "memory is full");
+    CHECK(stagecast_read(shared, sound));
+    sc_lock();
+    while (count--) {
+        sc_call(&crowd[count], (sc_request){.call = SC_CALL_CLOSE});
+        sc_delist(&crowd[count]);
+    }
+    sc_unlock();
+    CHECK(stagecast_join(shared, token, NULL));
+    stagecast_close(shared);
+}
+
+/* It runs after OpenSSL's exit handler, and for long enough that a client would ask its door again. */
+static void linger_and_close(void) {
+    sleep(2);
+    REFUSED(stagecast_join(shared, token, NULL), "exiting");
+    stagecast_close(shared);
+    puts("ok");
+    fflush(stdout);
+    _exit(0); /* with no search for leaks, since OpenSSL has dropped what it kept for the client's thread */
+}
+
+static void a_process_that_used_openssl_first_may_exit_with_a_client_open(void) {
+    atexit(linger_and_close);
+    CHECK(RAND_bytes((uint8_t[1]){0}, 1) == 1);
+    shared = open_as(STAGECAST_PLAYER, NULL);
+    CHECK(stagecast_join(shared, token, NULL));
+    exit(0);
+}
+
 static void ignore(void *context, const stagecast_event *event) {}
 
 static void *churn(void *unused) {
@@ -211,6 +301,11 @@ int main(int count, char **words) {
     CHECK(RUN_IF_NAMED(bad_arguments_are_refused_by_name) || RUN_IF_NAMED(long_texts_fit_a_small_stack) ||
           RUN_IF_NAMED(an_event_may_close_its_client) || RUN_IF_NAMED(closing_waits_for_a_running_event) ||
           RUN_IF_NAMED(a_frame_that_expires_behind_a_slow_event_is_dropped) ||
+          RUN_IF_NAMED(a_frame_that_waited_through_a_sleep_is_dropped) ||
+          RUN_IF_NAMED(a_frame_within_the_clocks_margin_is_dropped) ||
+          RUN_IF_NAMED(a_speakers_packets_carry_copies) ||
+          RUN_IF_NAMED(a_full_heap_refuses_newcomers_until_some_have_left) ||
+          RUN_IF_NAMED(a_process_that_used_openssl_first_may_exit_with_a_client_open) ||
           RUN_IF_NAMED(many_threads_open_use_and_close_clients) ||
           RUN_IF_NAMED(the_locale_the_signals_and_the_seed_stay_the_applications));
     while (count_in("/proc/self/task") > threads) usleep(1000);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.clib;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.clib.core.Call;
@@ -13,6 +14,7 @@ import com.stagecast.relay.sdk.locate.TokenRoom;
 import com.stagecast.relay.testing.CProgram;
 import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +142,21 @@ class TranslatedClientTest {
                 .startsWith("JOINING NONE")
                 .contains("LISTENING NONE")
                 .doesNotContain("ENDED LEFT");
+    }
+
+    @Test
+    void aRefusedJoinLeavesThePlayerInItsRoom() {
+        show = new Show(15);
+        SimDevice fan = show.player(show.token("fan"));
+        show.humTo(fan, 1500);
+        fan.events.clear();
+        byte[] claims = "{\"room\":\"other\",\"role\":\"speaker\",\"sub\":\"ann \"}".getBytes(UTF_8);
+
+        assertThat(fan.join("e30." + Base64.getUrlEncoder().encodeToString(claims) + ".x", ""))
+                .isFalse();
+
+        assertThat(show.humTo(fan, 1000)).isZero();
+        assertThat(fan.events).isEmpty();
     }
 
     @Test

@@ -36,6 +36,11 @@ public final class OwnVoice {
                 : null;
     }
 
+    /** Throws what {@link #of} would throw for this token. */
+    public static void checkToken(String token) {
+        of(token, (frame, atNs) -> {});
+    }
+
     public synchronized void onFrame(Frame frame, long nowNs) {
         if (frame.grant() != namedGrant) {
             unnamed.removeIf(each -> each.frame.hasExpired(nowNs));

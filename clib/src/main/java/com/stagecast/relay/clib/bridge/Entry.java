@@ -8,14 +8,17 @@ import org.teavm.interop.Function;
 import org.teavm.interop.Import;
 import org.teavm.interop.Unmanaged;
 import org.teavm.interop.c.Include;
+import org.teavm.runtime.GC;
 
 /** The root of the translation. Whatever it reaches must be something that TeaVM has. */
 @Include(value = "bridge.h", isSystem = false)
 public final class Entry {
     private static final Call[] CALLS = Call.values();
     private static final long[] NUMBERS = new long[3];
-    private static final Core CORE = new Core((service, numbers, bytes, length) ->
-            serve(service.ordinal(), Address.ofData(numbers), numbers.length, Address.ofData(bytes), length));
+    private static final Core CORE = new Core(
+            (service, numbers, bytes, length) ->
+                    serve(service.ordinal(), Address.ofData(numbers), numbers.length, Address.ofData(bytes), length),
+            Entry::holdsMoreThan);
 
     private Entry() {}
 
@@ -38,6 +41,17 @@ public final class Entry {
             Address.moveMemoryBlock(Address.fromLong(bytes), Address.ofData(copy), length);
         }
         return CORE.call(client, CALLS[call], NUMBERS, copy);
+    }
+
+    private static boolean holdsMoreThan(int bytes) {
+        if (usedBytes() > bytes) { // much of which may be garbage
+            GC.collectGarbageFull();
+        }
+        return usedBytes() > bytes;
+    }
+
+    private static long usedBytes() {
+        return GC.availableBytes() - GC.getFreeMemory();
     }
 
     @Unmanaged

@@ -2,6 +2,7 @@ package com.stagecast.relay.clib.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.player.OwnVoice;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -65,6 +66,10 @@ final class Client implements Env {
         return 0;
     }
 
+    boolean isInRoom() {
+        return stay != null;
+    }
+
     boolean isTunnelled(Address server) {
         return transport.isTunnelled(server, nowNs());
     }
@@ -124,10 +129,13 @@ final class Client implements Env {
     }
 
     private void join(String token, String saved) {
-        // Either throws for a bad token, before the present room is left.
+        // Each throws for a bad token, before the present room is left.
         Speaking speaking = role == Role.SPEAKER ? new Speaking(host, this, relay, token) : null;
         if (speaking == null) {
             ListenerMachine.checkToken(token);
+        }
+        if (role == Role.PLAYER) {
+            OwnVoice.checkToken(token);
         }
         if (stay != null) {
             keep(stay.leave());

@@ -2,12 +2,14 @@ package com.stagecast.relay.clib.translate;
 
 import com.stagecast.relay.clib.bridge.Entry;
 import com.stagecast.relay.clib.core.Call;
+import com.stagecast.relay.clib.core.Core;
 import com.stagecast.relay.clib.core.Event;
 import com.stagecast.relay.clib.core.Role;
 import com.stagecast.relay.clib.core.Service;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import java.io.File;
@@ -36,7 +38,7 @@ public final class Translator {
     private static final int LEAST_HEAP_BYTES = 1 << 20;
 
     /** Only address space, until it is needed. */
-    private static final int MOST_HEAP_BYTES = 128 << 20;
+    private static final int MOST_HEAP_BYTES = 2 * Core.FULL_BYTES;
 
     private static final int PARTS = 8;
 
@@ -79,6 +81,7 @@ public final class Translator {
         vm.installPlugins();
         vm.add(new DefinedArithmetic());
         vm.add(new NoMonitors());
+        vm.add(new RootedThrows());
         vm.add(new HostNames());
         vm.setEntryPoint(main.getName());
         vm.setEntryPointName(nameInC);
@@ -131,6 +134,7 @@ public final class Translator {
         String defined = "#define %s %d\n";
         String checked = "_Static_assert(%1$s == %2$d, \"stagecast.h must give %1$s the value that Java does\");\n";
         return "#pragma once\n#include \"stagecast.h\"\n"
+                + defined.formatted("SC_HAND_OVER_NS", Timing.WALL_SKEW_NS)
                 + lines(defined, "SC_CALL_", Call.values())
                 + lines(defined, "SC_SERVICE_", Service.values())
                 + lines(defined, "SC_PLATFORM_", QualityReport.Platform.values())

@@ -48,6 +48,7 @@ public final class Quirks {
         }
         System.out.println("host " + URI.create("https://relay.test.:443").getHost());
         reachOutOfBounds();
+        System.out.println("caught amid collections " + throwOften());
         System.out.println("clone under a monitor " + new Quirks().churn());
     }
 
@@ -78,6 +79,23 @@ public final class Quirks {
             }
             System.out.println(line);
         }
+    }
+
+    /** Some collections begin while the runtime is making its exception. */
+    private static int throwOften() {
+        Object[] things = {new byte[0], null, "no array"};
+        int sum = 0;
+        for (int i = 0; i < 300_000; i++) {
+            int[] kept = {i};
+            try {
+                sum += ((byte[]) things[i % things.length])[0];
+            } catch (RuntimeException e) {
+                sum = 31 * sum
+                        + kept[0]
+                        + (e instanceof NullPointerException ? 1 : e instanceof ClassCastException ? 2 : 3);
+            }
+        }
+        return sum;
     }
 
     private static int next() {

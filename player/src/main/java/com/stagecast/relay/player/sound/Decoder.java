@@ -44,19 +44,19 @@ public final class Decoder {
 
     /** 0 if the packet has no in-band FEC. The flags follow those for voice activity (RFC 6716, 4.2.3). */
     static int copiedSamples(byte[] packet) {
+        if (packet.length < 2 || OpusPacketInfo.getEncoderMode(packet, 0) == OpusMode.MODE_CELT_ONLY) {
+            return 0;
+        }
         try {
-            if (OpusPacketInfo.getEncoderMode(packet, 0) == OpusMode.MODE_CELT_ONLY) {
-                return 0;
-            }
             int samples = OpusPacketInfo.getNumSamplesPerFrame(packet, 0, Pcm.RATE);
             int silkFrames = Math.max(1, samples / SILK_FRAME);
             int mid = 0x80 >> silkFrames;
             int side = OpusPacketInfo.getNumEncodedChannels(packet, 0) == 2 ? mid >> (silkFrames + 1) : 0;
-            byte flags = OpusPacketInfo.parseOpusPacket(packet, 0, packet.length)
+            Byte[] first = OpusPacketInfo.parseOpusPacket(packet, 0, packet.length)
                     .Frames
-                    .get(0)[0];
-            return (flags & (mid | side)) == 0 ? 0 : samples;
-        } catch (OpusException | RuntimeException e) {
+                    .get(0);
+            return first.length == 0 || (first[0] & (mid | side)) == 0 ? 0 : samples;
+        } catch (OpusException | RuntimeException e) { // a speaker may send any bytes
             return 0;
         }
     }

@@ -7,8 +7,8 @@ public final class Encoder {
     private static final int BLOCK = Pcm.samplesIn(PACKET_US * 1000L);
     private static final int BIT_RATE = 32_000;
 
-    /** What Opus spends on the copy goes by this. */
-    private static final int EXPECTED_LOSS_PERCENT = 5;
+    /** What Opus spends on the copy goes by this. At 5 or less, libopus makes no copy at this bit rate. */
+    private static final int EXPECTED_LOSS_PERCENT = 6;
 
     private static final int COMPLEXITY_FOR_PHONES = 5;
 
