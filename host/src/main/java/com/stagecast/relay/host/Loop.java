@@ -16,8 +16,10 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,9 +51,11 @@ public abstract class Loop implements AutoCloseable {
     private final LoadMeter meter = new LoadMeter();
     private final Precedence precedence = new Precedence(meter::load);
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
     private final Waiter waiter;
     private final Thread thread;
     private volatile boolean closed;
+    private volatile boolean ended;
     private volatile long lastTurnNs = BootClock.nowNs();
     private long stallWindowStartNs = lastTurnNs;
     private boolean holdsWakeUps;
@@ -140,9 +144,20 @@ public abstract class Loop implements AutoCloseable {
         }
     }
 
-    /** Computes a value on the loop's thread. */
+    /** Computes a value on the loop's thread. The answer fails if the loop ends first, or has ended. */
     public final <T> CompletableFuture<T> ask(Supplier<T> question) {
-        return CompletableFuture.supplyAsync(question, this::post);
+        CompletableFuture<T> answer = CompletableFuture.supplyAsync(question, this::post);
+        unanswered.add(answer);
+        var _ = answer.whenComplete((_, _) -> unanswered.remove(answer));
+        if (ended) {
+            failUnanswered();
+        }
+        return answer;
+    }
+
+    private void failUnanswered() {
+        unanswered.forEach(
+                each -> each.completeExceptionally(new IllegalStateException(thread.getName() + " has ended")));
     }
 
     /** Whether the thread runs, and is not stuck in one turn. */
@@ -282,6 +297,8 @@ public abstract class Loop implements AutoCloseable {
             LOG.error("{} cannot go on", thread.getName(), e);
         } finally {
             closed = true;
+            ended = true;
+            failUnanswered();
             release();
         }
     }

@@ -38,6 +38,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 @RealTime
 class MachineLoopTest {
     @Test
+    void aQuestionFailsIfTheLoopEndsFirstOrHasEnded() throws Exception {
+        try (MachineLoop loop = MachineLoop.bind("doomed", LOOPBACK)) {
+            loop.start(_ -> Probe.silent());
+            CompletableFuture<Void> asked = new CompletableFuture<>();
+            loop.post(() -> {
+                asked.join();
+                throw new LinkageError("planted");
+            });
+            CompletableFuture<Integer> waiting = loop.ask(() -> 1);
+            asked.complete(null);
+
+            assertThatThrownBy(() -> waiting.get(20, TimeUnit.SECONDS)).hasMessageContaining("doomed has ended");
+            assertThatThrownBy(() -> loop.ask(() -> 2).get(20, TimeUnit.SECONDS))
+                    .hasMessageContaining("doomed has ended");
+        }
+    }
+
+    @Test
     void servesIpv4AndIpv6OnOneWildcardSocket() throws Exception {
         assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "this host has no IPv6");
         try (MachineLoop loop = MachineLoop.bind("echo", new Address(0, 0, 0))) {

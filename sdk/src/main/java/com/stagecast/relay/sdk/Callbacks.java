@@ -41,8 +41,11 @@ abstract class Callbacks {
 
     static final class OfListener extends Callbacks implements ListenerEvents {
         private final ListenerEvents application;
+        private final boolean wantsSpeakerNames;
 
+        /** Make it on the application's thread, since a machine is built under its client's lock. */
         OfListener(ListenerEvents application) {
+            wantsSpeakerNames = application.wantsSpeakerNames();
             this.application = application;
         }
 
@@ -97,7 +100,7 @@ abstract class Callbacks {
 
         @Override
         public boolean wantsSpeakerNames() {
-            return application.wantsSpeakerNames();
+            return wantsSpeakerNames;
         }
 
         @Override

@@ -44,7 +44,7 @@ public final class Listener implements AutoCloseable {
         loop = new ClientLoop<>(
                 "stagecast-listener",
                 relay,
-                host -> new Current(machine(host, relay, token, options, events)),
+                host -> new Current(machine(host, relay, token, options, new Callbacks.OfListener(events))),
                 current -> current.machine.fail());
     }
 
@@ -66,11 +66,12 @@ public final class Listener implements AutoCloseable {
      */
     public void changeRoom(String token, ListenerEvents events) {
         ListenerMachine.checkToken(token);
+        ListenerEvents guarded = new Callbacks.OfListener(events);
         loop.post(() -> {
             Current current = loop.machine();
             current.machine.leave();
             ListenerOptions options = ListenerOptions.DEFAULT.restoring(current.machine.resumption());
-            current.machine = machine(loop, relay, token, options, events);
+            current.machine = machine(loop, relay, token, options, guarded);
         });
     }
 
@@ -106,8 +107,7 @@ public final class Listener implements AutoCloseable {
 
     private static ListenerMachine machine(
             ClientLoop<Current> host, Relay relay, String token, ListenerOptions options, ListenerEvents events) {
-        ListenerMachine machine =
-                new ListenerMachine(host, relay, token, options, new Callbacks.OfListener(events), host::aside);
+        ListenerMachine machine = new ListenerMachine(host, relay, token, options, events, host::aside);
         boolean isAndroid = "Dalvik".equals(System.getProperty("java.vm.name"));
         machine.setHost(isAndroid ? Platform.ANDROID : Platform.JVM, host::isTunnelled);
         return machine;

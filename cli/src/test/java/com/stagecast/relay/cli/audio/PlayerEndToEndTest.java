@@ -12,7 +12,12 @@ import com.stagecast.relay.player.MicrophoneEvents;
 import com.stagecast.relay.player.Player;
 import com.stagecast.relay.player.PlayerEvents;
 import com.stagecast.relay.player.TokenSource;
+import com.stagecast.relay.player.sound.SoundStats;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.listen.FrameUse;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.local.FreePorts;
@@ -27,12 +32,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -148,6 +155,47 @@ class PlayerEndToEndTest {
 
         fan.awaitNote(LOW_HZ);
         assertThat(fan.state).isNotEqualTo(ListenerState.ENDED);
+    }
+
+    @Test
+    void aListenerAnswersOtherThreadsWhileItAsksAPlayerOfOnesOwn() throws Exception {
+        openRoom("own", "ann", LOW_HZ);
+        String token = token("own", "fan", Access.LISTENER).fetch();
+        Listener listener = Listener.join(dir.relayUrl(), token, frame -> {});
+        started.push(listener);
+        Map<String, Boolean> answered = new ConcurrentHashMap<>();
+        Consumer<String> askFromOutside = during -> answered.computeIfAbsent(
+                during,
+                _ -> CompletableFuture.supplyAsync(listener::stats, Thread::startVirtualThread)
+                        .thenApply(_ -> true)
+                        .completeOnTimeout(false, 5, TimeUnit.SECONDS)
+                        .join());
+
+        listener.changeRoom(token, new ListenerEvents() {
+            @Override
+            public void onFrame(Frame frame) {}
+
+            @Override
+            public FrameUse frameUse() {
+                askFromOutside.accept("frameUse");
+                return FrameUse.PLAYED;
+            }
+
+            @Override
+            public SoundStats sound() {
+                askFromOutside.accept("sound");
+                return SoundStats.NONE;
+            }
+
+            @Override
+            public boolean wantsSpeakerNames() {
+                askFromOutside.accept("wantsSpeakerNames");
+                return false;
+            }
+        });
+
+        await(() -> answered.size() == 3);
+        assertThat(answered).doesNotContainValue(false);
     }
 
     @Test

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ListenerMachine implements Machine {
     private final Env env;
-    private final ListenerEvents events;
     private final Relay relay;
     private final Gate gate;
     private final Lines lines;
@@ -61,10 +60,9 @@ public final class ListenerMachine implements Machine {
             Consumer<Runnable> aside) {
         this.env = env;
         this.relay = relay;
-        this.events = events;
         gate = new Gate(env);
         lines = new Lines(gate);
-        meter = new QualityMeter(gate, events);
+        meter = new QualityMeter(gate, events, aside);
         status = new Status(events, aside, gate.gaps);
         playback = new Playback(env, gate, lines, status, events, aside, this::onSleep);
         search = new Search(env, gate.jam, relay, token, options, this::onSetback);
@@ -226,7 +224,7 @@ public final class ListenerMachine implements Machine {
     private void onOpened(Line line, long nowNs) {
         line.onAudio(nowNs);
         status.tellOfSpeaker();
-        gate.repeats.setUse(events.frameUse());
+        playback.askForUse();
         playback.play(nowNs);
         dueNs = navigator.dueAfterAudioNs(line, dueNs, nowNs);
     }

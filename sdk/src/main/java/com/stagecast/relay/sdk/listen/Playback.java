@@ -15,6 +15,7 @@ final class Playback {
     private final Consumer<Runnable> aside;
     private final Runnable onSleep;
     private final SleepWatch sleepWatch;
+    private FrameUse use = FrameUse.KEPT;
     private boolean handedOver;
     private boolean sleptInHandOver;
 
@@ -35,6 +36,11 @@ final class Playback {
         this.aside = aside;
         this.onSleep = onSleep;
         sleepWatch = new SleepWatch(env);
+    }
+
+    void askForUse() {
+        aside.accept(() -> use = events.frameUse());
+        gate.repeats.setUse(use);
     }
 
     /** Plays the frames whose turn had come by the given time. */

@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.QualityReport.Platform;
 import com.stagecast.relay.protocol.listen.QualityReport.Transport;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ final class QualityMeter {
 
     private final Gate gate;
     private final ListenerEvents events;
+    private final Consumer<Runnable> aside;
+    private @Nullable SoundFigures answer;
     private Platform platform = Platform.JVM;
     private Predicate<Address> isTunnelled = server -> false;
     private Totals periodBefore = NOTHING;
@@ -25,7 +28,8 @@ final class QualityMeter {
     /** As they stood when a period began. */
     private record Totals(long played, long lost, long playedNs, long concealedNs) {}
 
-    QualityMeter(Gate gate, ListenerEvents events) {
+    QualityMeter(Gate gate, ListenerEvents events, Consumer<Runnable> aside) {
+        this.aside = aside;
         this.gate = gate;
         this.events = events;
     }
@@ -37,7 +41,7 @@ final class QualityMeter {
 
     void onTick(long nowNs) {
         if (nowNs >= periodEndNs) {
-            Totals now = totals(gate.stats(0, 0), events.sound());
+            Totals now = totals(gate.stats(0, 0), askForSound());
             periodBefore = periodEndNs == Long.MIN_VALUE ? now : period; // a player's totals go on from room to room
             period = now;
             periodEndNs = nowNs + PERIOD_NS;
@@ -47,7 +51,7 @@ final class QualityMeter {
 
     QualityReport report(Line server, long nowNs) {
         ListenerStats frames = gate.stats(0, 0);
-        SoundFigures sound = events.sound();
+        SoundFigures sound = askForSound();
         Totals now = totals(frames, sound);
         long played = now.played - periodBefore.played;
         long playedNs = now.playedNs - periodBefore.playedNs;
@@ -62,6 +66,11 @@ final class QualityMeter {
                 hasPlayed ? Math.max(1, ms(sound == null ? frames.ageNs() : sound.delayNs())) : 0,
                 ms(gate.gaps.firstAudioNs(nowNs)),
                 ms(server.rttNs()));
+    }
+
+    private @Nullable SoundFigures askForSound() {
+        aside.accept(() -> answer = events.sound());
+        return answer;
     }
 
     private static Totals totals(ListenerStats frames, @Nullable SoundFigures sound) {

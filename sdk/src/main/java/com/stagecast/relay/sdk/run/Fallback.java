@@ -308,7 +308,8 @@ final class Fallback {
                 reportDistrust(route.tunnel);
                 gateways.onTunnel(to, route.gateway, route.tunnel);
             }
-            route = open(to, gateways.choose(to, nowNs), gateways.inUse(), nowNs);
+            Map<Address, String> urls = gateways.inUse();
+            route = open(to, gateways.choose(to, urls, nowNs), urls, nowNs);
             routes.put(to, route);
         } else if (!route.tunnel.wasAnswered() && nowNs - route.openedNs > UdpPaths.HEAD_START_NS) {
             return turnToAGatewayThatAnswers(route, nowNs).tunnel;

@@ -41,7 +41,7 @@ final class Gateways {
         this.reachability = reachability;
     }
 
-    /** Their URLs, by their addresses. */
+    /** Their URLs, by their addresses. A look-up may change them at any moment, so read them once for each tunnel. */
     Map<Address, String> inUse() {
         Map<Address, String> all = new LinkedHashMap<>(relay.gateways());
         if (silent.containsAll(all.keySet())) {
@@ -55,8 +55,7 @@ final class Gateways {
      * is passed over. The first try is in an IP family that is known to work, since the other may be dropped without a word.
      * Failing that, it is not in the family of a server that has no route. Later tries of one gateway alternate between its families.
      */
-    Address choose(Address server, long nowNs) {
-        Map<Address, String> urls = inUse();
+    Address choose(Address server, Map<Address, String> urls, long nowNs) {
         List<Address> candidates = new ArrayList<>(urls.keySet());
         Predicate<Address> inOtherFamily = each -> each.isIpv4() != server.isIpv4();
         Predicate<Address> hasItsName = each -> Objects.equals(urls.get(each), urls.get(server));

@@ -31,19 +31,19 @@ class GatewaysTest {
 
     @Test
     void aServerIsTriedAtItsOwnNodeInTheFamilyThatWorksAndThenInTheOther() {
-        assertThat(gateways.choose(firstByIpv4, 0)).isEqualTo(firstByIpv6);
-        assertThat(gateways.choose(firstByIpv4, 0)).isEqualTo(firstByIpv4);
+        assertThat(gateways.choose(firstByIpv4, urls, 0)).isEqualTo(firstByIpv6);
+        assertThat(gateways.choose(firstByIpv4, urls, 0)).isEqualTo(firstByIpv4);
     }
 
     @Test
     void twoBrokersGetDifferentGatewaysOfTheFamilyThatWorks() {
-        assertThat(gateways.choose(firstByIpv4.withPort(7402), 0)).isEqualTo(firstByIpv6);
-        assertThat(gateways.choose(secondByIpv4.withPort(7402), 0)).isEqualTo(secondByIpv6);
+        assertThat(gateways.choose(firstByIpv4.withPort(7402), urls, 0)).isEqualTo(firstByIpv6);
+        assertThat(gateways.choose(secondByIpv4.withPort(7402), urls, 0)).isEqualTo(secondByIpv6);
     }
 
     @Test
     void aFamilyThatHasFallenSilentIsNoLongerPreferred() {
-        assertThat(gateways.choose(firstByIpv4, Timing.SECOND)).isEqualTo(firstByIpv4);
+        assertThat(gateways.choose(firstByIpv4, urls, Timing.SECOND)).isEqualTo(firstByIpv4);
     }
 
     @Test
@@ -52,14 +52,14 @@ class GatewaysTest {
         reachability.onSent(broker, false);
         reachability.onSent(firstByIpv4, false);
 
-        assertThat(gateways.choose(broker, Timing.SECOND)).isIn(firstByIpv6, secondByIpv6);
-        assertThat(gateways.choose(firstByIpv4, Timing.SECOND)).isEqualTo(firstByIpv6);
+        assertThat(gateways.choose(broker, urls, Timing.SECOND)).isIn(firstByIpv6, secondByIpv6);
+        assertThat(gateways.choose(firstByIpv4, urls, Timing.SECOND)).isEqualTo(firstByIpv6);
     }
 
     @Test
     void aServerThatStaysSilentIsTriedAtEachOfItsAddressesInTurn() {
         for (Address expected : List.of(firstByIpv4, firstByIpv6, firstByIpv4, firstByIpv6)) {
-            assertThat(gateways.choose(firstByIpv4, Timing.SECOND)).isEqualTo(expected);
+            assertThat(gateways.choose(firstByIpv4, urls, Timing.SECOND)).isEqualTo(expected);
         }
     }
 
