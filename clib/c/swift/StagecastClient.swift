@@ -18,8 +18,9 @@ public final class StagecastClient {
     private var device: Device?
     private var fetch: Task<Void, Never>?
     private var interruptions: NSObjectProtocol?
+    private var resets: NSObjectProtocol?
     private var isInterrupted = false
-    private var mayRenew = true
+    private var renewed = Date.distantPast
 
     public init(
         _ role: Role, relayURL: String, authorityFile: URL? = nil, resumption: String = "",
@@ -34,6 +35,7 @@ public final class StagecastClient {
         handle.inbox.handler = { [weak self] in self?.take($0) }
         watchNetwork()
         watchInterruptions()
+        watchResets()
         resume()
     }
 
@@ -41,6 +43,7 @@ public final class StagecastClient {
         fetch?.cancel()
         paths.cancel()
         if let interruptions { NotificationCenter.default.removeObserver(interruptions) }
+        if let resets { NotificationCenter.default.removeObserver(resets) }
     }
 
     /// Gives up the seat and the device. A phone call does this by itself.
@@ -53,7 +56,7 @@ public final class StagecastClient {
     public func resume() {
         guard device == nil else { return }
         isInterrupted = false
-        mayRenew = true
+        renewed = .distantPast
         do {
             device = try Device(handle, captures: captures)
             join()
@@ -68,7 +71,7 @@ public final class StagecastClient {
         if device != nil { join() }
     }
 
-    private func join() {
+    private func join(renews: Bool = false) {
         fetch?.cancel()
         fetch = Task { @MainActor [weak self, tokens] in
             var waitS = 0.5
@@ -76,6 +79,7 @@ public final class StagecastClient {
                 let token = try? await tokens()
                 if Task.isCancelled { return }
                 if let token {
+                    if renews { self?.renewed = Date() }
                     self?.join(with: token)
                     return
                 }
@@ -93,17 +97,13 @@ public final class StagecastClient {
     }
 
     private func take(_ event: StagecastEvent) {
-        switch event {
-        case .state(let state, let cause) where state == STAGECAST_ENDED && cause != STAGECAST_CAUSE_LEFT:
+        if case .state(let state, let cause) = event, state == STAGECAST_ENDED, cause != STAGECAST_CAUSE_LEFT {
             if fetch != nil { return } // the next room's token is on its way
-            if cause == STAGECAST_CAUSE_TOKEN_EXPIRED && mayRenew && device != nil {
-                mayRenew = false
-                return join()
+            let hadExpiredWhenGiven = abs(renewed.timeIntervalSinceNow) < 5
+            if cause == STAGECAST_CAUSE_TOKEN_EXPIRED && !hadExpiredWhenGiven && device != nil {
+                return join(renews: true)
             }
             stop()
-        case .state(let state, _) where state == STAGECAST_LISTENING: mayRenew = true
-        case .lanes(let connected) where connected > 0: mayRenew = true
-        default: break
         }
         onEvent(event)
     }
@@ -124,10 +124,29 @@ public final class StagecastClient {
     private func watchNetwork() {
         var isFirst = true // it only says how things stand
         paths.pathUpdateHandler = { [weak self] _ in
-            if let self, !isFirst { stagecast_network_changed(self.handle.client) }
+            if let self, !isFirst {
+                stagecast_network_changed(self.handle.client)
+                if self.fetch != nil { self.join() } // its request may hang on the network that is gone
+            }
             isFirst = false
         }
         paths.start(queue: .main)
+    }
+
+    /// A reset of the media services kills every audio queue.
+    private func watchResets() {
+        #if os(iOS)
+            let name = AVAudioSession.mediaServicesWereResetNotification
+            resets = NotificationCenter.default.addObserver(forName: name, object: nil, queue: .main) { [weak self] _ in
+                guard let self, self.device != nil else { return }
+                self.device = nil
+                do {
+                    self.device = try Device(self.handle, captures: self.captures)
+                } catch {
+                    self.fail(error)
+                }
+            }
+        #endif
     }
 
     private func watchInterruptions() {

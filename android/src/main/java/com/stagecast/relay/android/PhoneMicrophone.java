@@ -9,6 +9,7 @@ import com.stagecast.relay.player.Microphone;
 import com.stagecast.relay.player.MicrophoneEvents;
 import com.stagecast.relay.player.TokenSource;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 
 /** A {@link Microphone} on the phone's input for calls, which follows the phone's network. Call it on the main thread, where its events come too. */
@@ -55,9 +56,11 @@ public final class PhoneMicrophone implements AutoCloseable {
     /** Called on the microphone's thread. */
     private final class Events implements MicrophoneEvents {
         private final MicrophoneEvents application;
+        private final boolean wantsOtherVoices;
 
         Events(MicrophoneEvents application) {
             this.application = application;
+            wantsOtherVoices = application.wantsOtherVoices();
         }
 
         @Override
@@ -73,6 +76,20 @@ public final class PhoneMicrophone implements AutoCloseable {
         @Override
         public void onLanes(int connected) {
             tell(() -> application.onLanes(connected));
+        }
+
+        @Override
+        public boolean wantsOtherVoices() {
+            return wantsOtherVoices;
+        }
+
+        @Override
+        public void onOtherVoices(Frame frame) {
+            tell(() -> {
+                if (!frame.hasExpired(System.nanoTime())) { // as it may while the main thread is busy
+                    application.onOtherVoices(frame);
+                }
+            });
         }
 
         @Override

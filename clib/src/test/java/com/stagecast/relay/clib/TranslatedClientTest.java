@@ -189,6 +189,76 @@ class TranslatedClientTest {
     }
 
     @Test
+    void aPlayerHearsTheOtherVoicesOfAStageThatBeginsAfterItsTokenHasExpired() {
+        show = new Show(16);
+        String token = briefToken("bo");
+        SimDevice microphone = show.device(Role.SPEAKER, show.url(List.of()));
+        microphone.join(token, "");
+        SimDevice player = show.player(token);
+        show.cluster.world().runFor(12 * Timing.SECOND);
+
+        show.cluster.ok(new Write.SetStage(
+                Show.ROOM, List.of(new StageVoice("zoë", 0, false), new StageVoice("bo", 0, false))));
+        show.humming = List.of(microphone, show.caster);
+        show.humTo(player, 3000);
+
+        assertThat(show.humTo(player, 2000)).isLessThan(500);
+    }
+
+    @Test
+    void aReplacedSpeakerThatRenewsItsTokenLeavesTheAirToItsSuccessor() {
+        show = new Show(17);
+        SimDevice phone = show.device(Role.SPEAKER, show.url(List.of()));
+
+        SimDevice laptop =
+                renewAfterAnAbsence(() -> phone.join(show.cluster.token("bo", Show.ROOM, Claims.Access.SPEAKER), ""));
+
+        assertThat(laptop.events).containsExactly("JOINING NONE", "ENDED REPLACED");
+        assertThat(phone.events).noneMatch(event -> event.startsWith("ENDED"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"zoë, FLOOR 0", "bo, FLOOR [1-9].*"})
+    void aSpeakerThatRenewsItsTokenIsToldWhetherItStillHasTheFloor(String holder, String told) {
+        show = new Show(18);
+
+        SimDevice laptop = renewAfterAnAbsence(() -> show.cluster.ok(new Write.GrantFloor(Show.ROOM, holder)));
+
+        assertThat(laptop.events)
+                .filteredOn(event -> event.startsWith("FLOOR"))
+                .last()
+                .asString()
+                .matches(told);
+    }
+
+    /** Bo has the floor, and stands still until his token and his pass have expired. */
+    private SimDevice renewAfterAnAbsence(Runnable meanwhile) {
+        show.caster.call(Call.LEAVE);
+        show.cluster.ok(new Write.GrantFloor(Show.ROOM, "bo"));
+        SimDevice laptop = show.device(Role.SPEAKER, show.url(List.of()));
+        laptop.join(briefToken("bo"), "");
+        show.cluster.world().runFor(3 * Timing.SECOND);
+        assertThat(laptop.events).anyMatch(event -> event.startsWith("FLOOR"));
+        laptop.process.pause();
+        meanwhile.run();
+        show.cluster.world().runFor(310 * Timing.SECOND);
+        laptop.process.resume();
+        show.cluster.world().runFor(4 * Timing.SECOND);
+        assertThat(laptop.events).last().isEqualTo("ENDED TOKEN_EXPIRED");
+        laptop.events.clear();
+        laptop.join(briefToken("bo"), "");
+        show.cluster.world().runFor(4 * Timing.SECOND);
+        return laptop;
+    }
+
+    /** A speaker's, which the relay takes for ten more seconds. */
+    private String briefToken(String participant) {
+        long nowMs = show.cluster.wallMs();
+        return show.cluster.token(
+                new Claims(participant, Show.ROOM, Claims.Access.SPEAKER, nowMs - 60_000, nowMs - 50_000));
+    }
+
+    @Test
     void aPlayerShowsItsTokenToNoNodeThatItsUrlRevokes() {
         show = new Show(9);
         List<byte[]> keys = show.cluster.nodes(com.stagecast.relay.protocol.wire.Role.VOICE).stream()

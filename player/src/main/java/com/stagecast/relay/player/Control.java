@@ -25,6 +25,7 @@ final class Control {
     private final ExecutorService tasks;
     private final Consumer<Exception> onFailure;
     private volatile @Nullable Thread fetcher;
+    private @Nullable Runnable asking;
     private boolean ended;
 
     interface Connect {
@@ -73,12 +74,25 @@ final class Control {
 
     /** Asks until there is a token, in place of any earlier asking. */
     void fetchToken(TokenSource tokens, Runnable onSetback, Connect connect) {
+        ask(() -> fetch(tokens, onSetback, connect));
+    }
+
+    /** Starts any asking afresh, since its request may hang on a network that is gone. */
+    void refetch() {
+        if (asking != null) {
+            ask(asking);
+        }
+    }
+
+    private void ask(Runnable work) {
         stopFetching();
-        fetcher = new OwnThread(() -> fetch(tokens, onSetback, connect), "stagecast-token");
+        asking = work;
+        fetcher = new OwnThread(work, "stagecast-token");
         fetcher.start();
     }
 
     void stopFetching() {
+        asking = null;
         if (fetcher != null) {
             fetcher.interrupt();
             fetcher = null;
@@ -109,7 +123,10 @@ final class Control {
                     waitMs = Math.min(LONGEST_RETRY_MS, 2 * waitMs)) {
                 try {
                     String token = fetchOnce(tokens);
-                    postIfStillWanted(() -> connect(connect, token));
+                    postIfStillWanted(() -> {
+                        asking = null;
+                        connect(connect, token);
+                    });
                     return;
                 } catch (IOException | TimeoutException e) {
                     postIfStillWanted(onSetback);

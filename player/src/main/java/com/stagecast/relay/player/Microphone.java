@@ -3,6 +3,7 @@ package com.stagecast.relay.player;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -16,6 +17,7 @@ public final class Microphone implements AutoCloseable {
     private final TokenSource tokens;
     private final MicrophoneEvents events;
     private final Control control = new Control("stagecast-microphone", this::fail);
+    private final TokenAge tokenAge = new TokenAge();
     private @Nullable DeviceThread device;
     private volatile @Nullable Speaker speaker;
     private volatile boolean muted;
@@ -42,6 +44,7 @@ public final class Microphone implements AutoCloseable {
 
     /** Call it when the platform says that the device is on another network. */
     public void networkChanged() {
+        control.post(control::refetch);
         Speaker present = speaker;
         if (present != null) {
             present.networkChanged();
@@ -57,11 +60,21 @@ public final class Microphone implements AutoCloseable {
 
     private void open(AudioInput.Opener input) {
         device = new DeviceThread("stagecast-capture", running -> capture(input, running), control::postFailure);
-        connect(false);
+        fetchToken();
     }
 
-    private void connect(boolean isRenewal) {
-        control.fetchToken(tokens, () -> {}, token -> speaker = Speaker.connect(url, token, new Events(isRenewal)));
+    private void fetchToken() {
+        control.fetchToken(tokens, () -> {}, this::connect);
+    }
+
+    private void connect(String token) throws IOException {
+        tokenAge.onGiven(token);
+        Speaker expired = speaker;
+        if (expired == null) {
+            speaker = Speaker.connect(url, token, new Events());
+        } else {
+            expired.renew(token);
+        }
     }
 
     /** It encodes without the floor too, so that the first words find the encoder warm. */
@@ -102,10 +115,18 @@ public final class Microphone implements AutoCloseable {
     }
 
     private final class Events implements SpeakerEvents {
-        private boolean mayRenew;
+        @Override
+        public boolean wantsOtherVoices() {
+            return events.wantsOtherVoices();
+        }
 
-        Events(boolean isRenewal) {
-            mayRenew = !isRenewal;
+        @Override
+        public void onOtherVoices(Frame frame) {
+            control.post(() -> {
+                if (!frame.hasExpired(System.nanoTime())) { // as it may behind a slow event
+                    events.onOtherVoices(frame);
+                }
+            });
         }
 
         @Override
@@ -120,18 +141,14 @@ public final class Microphone implements AutoCloseable {
 
         @Override
         public void onLanes(int connected) {
-            mayRenew |= connected > 0;
             control.post(() -> events.onLanes(connected));
         }
 
         @Override
         public void onEnded(Reason reason) {
-            boolean renews = reason == Reason.TOKEN_EXPIRED && mayRenew;
             control.post(() -> {
-                Speaker ended = speaker;
-                if (renews && ended != null) {
-                    ended.close();
-                    connect(true);
+                if (reason == Reason.TOKEN_EXPIRED && tokenAge.onExpired()) {
+                    fetchToken();
                 } else {
                     stop();
                     events.onEnded(reason);

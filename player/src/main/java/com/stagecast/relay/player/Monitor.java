@@ -7,14 +7,17 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Brings a speaker's player the other voices of a stage. If it fails, the player still plays the room whenever its speaker is quiet. */
+/**
+ * Brings a speaker's player the other voices of a stage. It connects before there is one, while the token is valid, and its pass
+ * then keeps it in. If it fails, the player still plays the room whenever its speaker is quiet.
+ */
 final class Monitor implements SpeakerEvents {
     private final Control control = new Control("stagecast-monitor", cause -> close());
+    private final TokenAge tokenAge = new TokenAge();
     private final String url;
     private final TokenSource tokens;
     private final OwnVoice ownVoice;
     private volatile @Nullable Speaker speaker;
-    private volatile boolean mayRenew = true;
 
     Monitor(String url, String token, TokenSource tokens, OwnVoice ownVoice) {
         this.url = url;
@@ -24,6 +27,7 @@ final class Monitor implements SpeakerEvents {
     }
 
     void networkChanged() {
+        control.post(control::refetch);
         Speaker present = speaker;
         if (present != null) {
             present.networkChanged();
@@ -32,7 +36,10 @@ final class Monitor implements SpeakerEvents {
 
     void close() {
         control.post(() -> {
-            hangUp();
+            Speaker present = speaker;
+            if (present != null) {
+                present.close();
+            }
             control.end();
         });
     }
@@ -43,32 +50,23 @@ final class Monitor implements SpeakerEvents {
     }
 
     @Override
-    public void onLanes(int connected) {
-        if (connected > 0) {
-            mayRenew = true;
-        }
-    }
-
-    @Override
     public void onEnded(Reason reason) {
         control.post(() -> {
-            hangUp();
-            if (reason == Reason.TOKEN_EXPIRED && mayRenew) {
-                mayRenew = false;
+            if (reason == Reason.TOKEN_EXPIRED && tokenAge.onExpired()) {
                 control.fetchToken(tokens, () -> {}, this::connect);
+            } else {
+                close();
             }
         });
     }
 
     private void connect(String token) throws IOException {
-        speaker = Speaker.monitor(url, token, this);
-    }
-
-    private void hangUp() {
-        Speaker present = speaker;
-        speaker = null;
-        if (present != null) {
-            present.close();
+        tokenAge.onGiven(token);
+        Speaker expired = speaker;
+        if (expired == null) {
+            speaker = Speaker.monitor(url, token, this);
+        } else {
+            expired.renew(token);
         }
     }
 }

@@ -4,7 +4,6 @@ import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.listen.SpeakerState;
-import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
@@ -33,7 +32,7 @@ public final class Player implements AutoCloseable {
     private TokenSource tokens;
     private ListenerOptions options;
     private String token = "";
-    private boolean tokenIsUntried;
+    private TokenAge tokenAge = new TokenAge();
     private @Nullable DeviceThread device;
     private @Nullable Listener listener;
     private @Nullable Monitor monitor;
@@ -83,7 +82,7 @@ public final class Player implements AutoCloseable {
         control.post(() -> {
             tokens = itsTokens;
             token = "";
-            tokenIsUntried = false;
+            tokenAge = new TokenAge();
             if (device != null) {
                 join();
             }
@@ -98,9 +97,8 @@ public final class Player implements AutoCloseable {
             }
             if (listener != null) {
                 listener.networkChanged();
-            } else if (device != null) {
-                join();
             }
+            control.refetch();
         });
     }
 
@@ -130,6 +128,7 @@ public final class Player implements AutoCloseable {
     private void joinWith(String newToken) throws IOException {
         Stay next = new Stay(newToken);
         token = newToken;
+        tokenAge.onGiven(token);
         stay = next;
         stopMonitor();
         buffer.clear();
@@ -160,10 +159,9 @@ public final class Player implements AutoCloseable {
     private void onListenerEnded(Cause cause) {
         if (token.isEmpty()) {
             leave(); // the next room's token is on its way
-        } else if (cause == Cause.TOKEN_EXPIRED && !tokenIsUntried) {
+        } else if (cause == Cause.TOKEN_EXPIRED && tokenAge.onExpired()) {
             leave();
             token = "";
-            tokenIsUntried = true;
             join();
         } else {
             end(cause);
@@ -197,7 +195,7 @@ public final class Player implements AutoCloseable {
 
     private void stop() {
         control.stopFetching();
-        tokenIsUntried = false; // it may expire before the player resumes
+        tokenAge = new TokenAge(); // the token may expire before the player resumes
         if (device != null) {
             device.stop();
             device = null;
@@ -253,14 +251,7 @@ public final class Player implements AutoCloseable {
             if (ownVoice != null) {
                 ownVoice.onNamed(grant, participant);
             }
-            tell(() -> {
-                if (!participant.equals(Names.STAGE)) {
-                    stopMonitor();
-                } else if (ownVoice != null && monitor == null && !token.isEmpty()) {
-                    monitor = new Monitor(url, token, tokens, ownVoice);
-                }
-                events.onSpeakerNamed(participant);
-            });
+            tell(() -> events.onSpeakerNamed(participant));
         }
 
         @Override
@@ -282,7 +273,9 @@ public final class Player implements AutoCloseable {
         @Override
         public void onSeated(Seating seating) {
             tell(() -> {
-                tokenIsUntried = false;
+                if (ownVoice != null && monitor == null && !token.isEmpty()) {
+                    monitor = new Monitor(url, token, tokens, ownVoice);
+                }
                 save();
             });
         }

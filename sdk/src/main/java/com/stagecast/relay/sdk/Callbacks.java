@@ -149,7 +149,7 @@ abstract class Callbacks {
         @Override
         public void onEnded(Reason reason) {
             if (!ended) {
-                ended = true;
+                ended = reason != Reason.TOKEN_EXPIRED; // which a renewal undoes
                 call("onEnded", () -> application.onEnded(reason));
             }
         }

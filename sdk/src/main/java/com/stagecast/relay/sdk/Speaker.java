@@ -2,6 +2,7 @@ package com.stagecast.relay.sdk;
 
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.sdk.locate.TokenRoom;
 import com.stagecast.relay.sdk.run.ClientLoop;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
@@ -14,9 +15,11 @@ import java.net.InetAddress;
  * has granted its participant the floor. Any thread may call it.
  */
 public final class Speaker implements AutoCloseable {
+    private final String firstToken;
     private final ClientLoop<SpeakerMachine> loop;
 
-    private Speaker(ClientLoop<SpeakerMachine> loop) {
+    private Speaker(String token, ClientLoop<SpeakerMachine> loop) {
+        firstToken = token;
         this.loop = loop;
     }
 
@@ -40,11 +43,16 @@ public final class Speaker implements AutoCloseable {
             throws IOException {
         Relay relay = Relay.named(url, InetAddress::getAllByName);
         SpeakerEvents guarded = new Callbacks.OfSpeaker(events);
-        return new Speaker(new ClientLoop<>(
-                "stagecast-speaker", relay, env -> new SpeakerMachine(env, relay, token, options, guarded), machine -> {
-                    machine.close();
-                    guarded.onEnded(Reason.UNAVAILABLE);
-                }));
+        return new Speaker(
+                token,
+                new ClientLoop<>(
+                        "stagecast-speaker",
+                        relay,
+                        env -> new SpeakerMachine(env, relay, token, options, guarded),
+                        machine -> {
+                            machine.close();
+                            guarded.onEnded(Reason.UNAVAILABLE);
+                        }));
     }
 
     /** Sends a packet that was captured just now. Without the floor it is dropped. */
@@ -61,6 +69,20 @@ public final class Speaker implements AutoCloseable {
         Frame.checkFits(packet, durationUs);
         byte[] copy = packet.clone();
         loop.post(() -> loop.machine().send(copy, durationUs, capturedAtNanoTime));
+    }
+
+    /**
+     * Goes on with a new token after the end {@link Reason#TOKEN_EXPIRED}, and does nothing at any other time. Unlike a new speaker,
+     * it does not take the air from a device that has replaced it meanwhile.
+     *
+     * @throws IllegalArgumentException if the token is for another participant or room, or is too long
+     */
+    public void renew(String token) {
+        if (!TokenRoom.nameTheSame(firstToken, SpeakerMachine.checked(token))) {
+            throw new IllegalArgumentException(
+                    "the new token must name the same participant and room as the expired one");
+        }
+        loop.post(() -> loop.machine().renew(token));
     }
 
     /** Call it when the platform says that the device is on another network. Without it, the client finds that out by the silence. */

@@ -199,6 +199,65 @@ class PlayerEndToEndTest {
     }
 
     @Test
+    void aPlayerThatWaitsForASeatRenewsItsTokenAsOftenAsItExpires() throws Exception {
+        operator.run("room", "create", "full", "--max-listeners", 1);
+        Phone first = new Phone(token("full", "first", Access.LISTENER));
+        await(() -> first.state == ListenerState.LISTENING);
+        AtomicInteger fetched = new AtomicInteger();
+
+        Phone next = new Phone(() -> {
+            long endMs = System.currentTimeMillis() - (fetched.incrementAndGet() == 1 ? 600_000 : 52_000);
+            return dir.minter().mint(new Claims("next", "full", Access.LISTENER, endMs - 1000, endMs));
+        });
+
+        await(() -> fetched.get() >= 3 || next.state == ListenerState.ENDED);
+        assertThat(next.state).isEqualTo(ListenerState.JOINING);
+    }
+
+    @Test
+    void aChangeOfNetworkRestartsEveryRequestForAToken() throws Exception {
+        operator.run("room", "create", "roam");
+        Phone fan = new Phone(token("roam", "fan", Access.LISTENER));
+        await(() -> fan.state == ListenerState.LISTENING);
+        Semaphore requests = new Semaphore(0);
+        TokenSource hanging = () -> {
+            requests.release();
+            return hang();
+        };
+        fan.player.changeRoom(hanging);
+        Microphone microphone = whistle(hanging, LOW_HZ);
+        requests.acquire(2);
+
+        fan.player.networkChanged();
+        microphone.networkChanged();
+
+        assertThat(requests.tryAcquire(2, 10, TimeUnit.SECONDS))
+                .as("before the requests time out")
+                .isTrue();
+    }
+
+    @Test
+    void aMicrophoneGivesTheOtherVoicesIfTheyAreWanted() throws Exception {
+        openRoom("panel", "ann", LOW_HZ);
+        Semaphore frames = new Semaphore(0);
+        whistle(token("panel", "bo", Access.SPEAKER), HIGH_HZ, new MicrophoneEvents() {
+            @Override
+            public boolean wantsOtherVoices() {
+                return true;
+            }
+
+            @Override
+            public void onOtherVoices(Frame frame) {
+                frames.release();
+            }
+        });
+
+        operator.run("stage", "panel", "ann", "bo");
+
+        assertThat(frames.tryAcquire(25, 40, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
     void aPlayerEndsIfItsSourceGivesOnlyExpiredTokens() throws Exception {
         operator.run("room", "create", "stale");
 
@@ -374,6 +433,10 @@ class PlayerEndToEndTest {
     }
 
     private Microphone whistle(TokenSource tokens, int hz) throws IOException {
+        return whistle(tokens, hz, new MicrophoneEvents() {});
+    }
+
+    private Microphone whistle(TokenSource tokens, int hz, MicrophoneEvents events) throws IOException {
         AudioInput.Opener mouth = () -> new AudioInput() {
             private final Crystal crystal = new Crystal();
 
@@ -388,7 +451,7 @@ class PlayerEndToEndTest {
             @Override
             public void close() {}
         };
-        Microphone microphone = Microphone.start(dir.relayUrl(), tokens, mouth, new MicrophoneEvents() {});
+        Microphone microphone = Microphone.start(dir.relayUrl(), tokens, mouth, events);
         started.push(microphone);
         return microphone;
     }

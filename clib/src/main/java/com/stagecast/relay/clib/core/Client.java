@@ -129,6 +129,10 @@ final class Client implements Env {
     }
 
     private void join(String token, String saved) {
+        if (stay instanceof Speaking expired && expired.renew(token)) {
+            host.tell(ListenerState.JOINING, Cause.NONE);
+            return;
+        }
         // Each throws for a bad token, before the present room is left.
         Speaking speaking = role == Role.SPEAKER ? new Speaking(host, this, relay, token) : null;
         if (speaking == null) {

@@ -6,9 +6,9 @@ import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.SpeakerState;
-import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -27,7 +27,10 @@ import java.util.function.Supplier;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 
-/** A listener's or a player's stay. On a stage, a speaker's player also connects to the brokers, to hear the mix without its own voice. */
+/**
+ * A listener's or a player's stay. A speaker's player also connects to the brokers, to hear a stage's mix without its own voice. It does
+ * so before there is a stage, while the token is valid, and its pass then keeps it in.
+ */
 final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     private static final long SAVE_EVERY_NS = 60 * Timing.SECOND;
 
@@ -122,6 +125,9 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     @Override
     public void onSeated(Seating seating) {
         saveAtNs = 0;
+        if (ownVoice != null && monitor == null) {
+            monitor = newMonitor.get();
+        }
         host.tell(Event.SEATED, 0, seating.server());
     }
 
@@ -155,17 +161,19 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
         if (ownVoice != null) {
             ownVoice.onNamed(grant, participant);
         }
-        if (!participant.equals(Names.STAGE)) {
-            stopMonitor();
-        } else if (ownVoice != null && monitor == null) {
-            monitor = newMonitor.get();
-        }
         host.tell(Event.SPEAKER_NAMED, grant, participant);
     }
 
     @Override
     public void onOtherVoices(Frame frame) {
         Objects.requireNonNull(ownVoice).onOtherVoices(frame, env.nowNs());
+    }
+
+    @Override
+    public void onEnded(Reason reason) {
+        if (reason == Reason.TOKEN_EXPIRED) { // a resumption has let the player in
+            host.tell(Event.WARNING, 0, "TOKEN_EXPIRED: join with a new token to hear the other voices of a stage");
+        }
     }
 
     private void stopMonitor() {

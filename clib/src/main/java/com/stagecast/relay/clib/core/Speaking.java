@@ -29,6 +29,10 @@ final class Speaking implements Stay, SpeakerEvents {
         machine = new SpeakerMachine(env, relay, token, SpeakerOptions.DEFAULT, this);
     }
 
+    boolean renew(String token) {
+        return machine.renew(token);
+    }
+
     void write(byte[] sound) {
         long captureNs = encoder.captureNs(env.nowNs());
         Samples.read(sound, block, 0, block.length);

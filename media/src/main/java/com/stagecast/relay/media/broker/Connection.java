@@ -150,6 +150,11 @@ final class Connection {
         return hears && audioNs == Long.MIN_VALUE;
     }
 
+    /** A player's monitor is here with or without a stage, and is no source. */
+    boolean isMonitor() {
+        return defers && onlyHears();
+    }
+
     boolean isInTime(long nowNs) {
         return supply == Supply.IN_TIME && isAlive(nowNs);
     }

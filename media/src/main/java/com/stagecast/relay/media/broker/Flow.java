@@ -208,6 +208,7 @@ final class Flow {
                 if (frame.sequence() > admitted.highest() + 1 && !frame.startsTake() && !wasShed) {
                     thread.hub.onHole(connection, admitted.highest() + 1, frame.sequence() - 1);
                 }
+                frame.eraseTalking(); // no mixer has a flow
                 onAdmitted(frame);
                 thread.send(room, frame, Objects.requireNonNull(tenure).epoch, bridges, nowNs);
             }

@@ -99,7 +99,8 @@ final class Microphone {
         recall();
         hasSource &= !connection.defers || connections.stream().anyMatch(this::isLive);
         boolean mayBeReplaced = connection.hello.base() != 0;
-        if (numbering.checkTenure() || (connections.isEmpty() && (mayBeReplaced || !numbering.isRead()))) {
+        if (numbering.checkTenure()
+                || (connections.stream().allMatch(Connection::isMonitor) && (mayBeReplaced || !numbering.isRead()))) {
             readCheckpoint(nowNs);
         }
         hasConnected = true;
@@ -470,7 +471,7 @@ final class Microphone {
 
     /** Empty for an application with no backup, which is the usual case. */
     List<Census.Source> sources(long nowNs) {
-        if (connections.isEmpty() || isSoleApplication(connections.getFirst())) {
+        if (connections.stream().anyMatch(this::isSoleApplication)) {
             return List.of();
         }
         return connections.stream()
@@ -489,7 +490,7 @@ final class Microphone {
     boolean isSoleApplication(Connection connection) {
         for (int i = 0; i < connections.size(); i++) {
             SpeakMessage.Hello hello = connections.get(i).hello;
-            if (hello.yields() || hello.source() != connection.hello.source()) {
+            if (!connections.get(i).isMonitor() && (hello.yields() || hello.source() != connection.hello.source())) {
                 return false;
             }
         }

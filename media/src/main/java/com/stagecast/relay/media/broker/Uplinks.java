@@ -73,6 +73,9 @@ final class Uplinks {
                 throw new MalformedException("a sequence would leave its speaker no numbers");
             }
             connection.onFrame(frame, now);
+            if (!microphone.speaker.equals(Names.STAGE)) {
+                frame.eraseTalking();
+            }
             if (gate.admit(microphone.room, microphone.speaker, frame, FOR_LISTENERS)) {
                 if (!frame.startsTake() && !connection.flow.wasShed) {
                     askAgain(env, connection, microphone.nextDue(), frame.sequence() - 1);

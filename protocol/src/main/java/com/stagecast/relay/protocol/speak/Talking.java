@@ -41,25 +41,46 @@ public final class Talking {
 
     /** Null if the packet does not say, and the last list still holds. It takes any bytes. */
     public static @Nullable List<String> read(byte[] packet) {
-        if (!mayBeIn(packet, packet.length)) {
-            return null;
-        }
         try {
-            Reader in = new Reader(packet);
-            in.skip(2);
-            int padding = 0;
-            int more;
-            do {
-                more = in.u8();
-                padding += Math.min(more, MORE_PADDING - 1);
-            } while (more == MORE_PADDING);
-            if (padding > in.remaining()) {
+            int from = listAt(packet, packet.length);
+            if (from < 0) {
                 return null;
             }
-            in.skip(in.remaining() - padding);
-            return Arrays.equals(in.raw(MARK.length), MARK) ? in.list(Reader::text) : null;
+            Reader in = new Reader(packet);
+            in.skip(from);
+            return in.list(Reader::text);
         } catch (MalformedException e) {
             return null;
         }
+    }
+
+    /** Turns any list into plain padding. Files keep the lists, so a speaker who replays a stage would seem to be one. */
+    public static void erase(byte[] packet, int length) {
+        int from = listAt(packet, length);
+        if (from >= 0) {
+            Arrays.fill(packet, from - MARK.length, length, (byte) 0);
+        }
+    }
+
+    /** -1 if there is none. */
+    private static int listAt(byte[] packet, int length) {
+        if (!mayBeIn(packet, length)) {
+            return -1;
+        }
+        int at = 2;
+        int paddingAt = length;
+        for (int more = MORE_PADDING; more == MORE_PADDING && at < length; ) {
+            more = packet[at++] & 0xff;
+            paddingAt -= Math.min(more, MORE_PADDING - 1);
+        }
+        if (paddingAt < at || paddingAt + MARK.length > length) {
+            return -1;
+        }
+        for (byte each : MARK) {
+            if (packet[paddingAt++] != each) {
+                return -1;
+            }
+        }
+        return paddingAt;
     }
 }

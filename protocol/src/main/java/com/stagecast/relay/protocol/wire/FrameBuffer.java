@@ -105,6 +105,11 @@ public final class FrameBuffer implements FrameHead {
         return Talking.mayBeIn(payload, payloadBytes) ? Talking.read(Arrays.copyOf(payload, payloadBytes)) : null;
     }
 
+    /** See {@link Talking#erase}. */
+    public void eraseTalking() {
+        Talking.erase(payload, payloadBytes);
+    }
+
     public int payloadBytes() {
         return payloadBytes;
     }

@@ -38,6 +38,11 @@ public final class TokenRoom {
         return participant == null ? "" : participant;
     }
 
+    /** Whether both are for one participant in one room. */
+    public static boolean nameTheSame(String token, String other) {
+        return of(token).equals(of(other)) && participantOf(token).equals(participantOf(other));
+    }
+
     public static boolean maySpeak(String token) {
         return "speaker".equals(claim(token, "role"));
     }

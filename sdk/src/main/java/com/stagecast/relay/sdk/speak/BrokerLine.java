@@ -27,7 +27,7 @@ final class BrokerLine {
 
     private final Env env;
     private final Trust trust;
-    private final byte[] token;
+    private final Supplier<byte[]> presentToken;
     private final Supplier<SpeakMessage.Hello> hello;
     private final Runnable onNewSession;
     private @Nullable Address broker;
@@ -47,10 +47,15 @@ final class BrokerLine {
     private boolean findsLate;
     private long dialAtNs;
 
-    BrokerLine(Env env, Trust trust, byte[] token, Supplier<SpeakMessage.Hello> hello, Runnable onNewSession) {
+    BrokerLine(
+            Env env,
+            Trust trust,
+            Supplier<byte[]> presentToken,
+            Supplier<SpeakMessage.Hello> hello,
+            Runnable onNewSession) {
         this.env = env;
         this.trust = trust;
-        this.token = token;
+        this.presentToken = presentToken;
         this.hello = hello;
         this.onNewSession = onNewSession;
     }
@@ -190,6 +195,7 @@ final class BrokerLine {
 
     /** The dialer goes on, so a piece that is lost is asked for again. */
     private void sendToken(Session to) {
+        byte[] token = presentToken.get();
         for (int from = 0; from < token.length; from += SpeakMessage.TOKEN_PIECE_BYTES) {
             byte[] piece =
                     Arrays.copyOfRange(token, from, Math.min(token.length, from + SpeakMessage.TOKEN_PIECE_BYTES));

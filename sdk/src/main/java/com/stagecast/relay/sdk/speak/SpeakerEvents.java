@@ -26,6 +26,6 @@ public interface SpeakerEvents {
     /** While this participant is on the room's stage: the next Opus frame of the mix without their own voice. */
     default void onOtherVoices(Frame frame) {}
 
-    /** The speaker has stopped for good. */
+    /** The speaker has stopped: for good, unless its token has expired and is renewed. */
     default void onEnded(Reason reason) {}
 }

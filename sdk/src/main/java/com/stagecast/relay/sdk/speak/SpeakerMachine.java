@@ -66,6 +66,7 @@ public final class SpeakerMachine implements Machine {
     private final Lateness lateness = new Lateness();
     private final Writer out = new Writer();
     private @Nullable Hearing hearing;
+    private String token;
     private byte[] pass = new byte[0];
     private long room;
     private long version;
@@ -94,15 +95,16 @@ public final class SpeakerMachine implements Machine {
     private long refusedNs;
     private long lastRefusedNs;
     private boolean ended;
+    private boolean awaitsToken;
 
     /** Throws {@link IllegalArgumentException} for a token that names no room, or is too long. */
     public SpeakerMachine(Env env, Relay relay, String token, SpeakerOptions options, SpeakerEvents events) {
         this.env = env;
         this.events = events;
+        this.token = checked(token);
         cues = new Cues(events);
         long source = options.source() != 0 ? options.source() : env.random().nextLong();
-        lines = List.of(
-                line(0, relay, token, source, options.origin()), line(1, relay, token, source, options.origin()));
+        lines = List.of(line(0, relay, source, options.origin()), line(1, relay, source, options.origin()));
         search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
         sleep = new SleepWatch(env);
         serverTime = new ServerTime(env, relay.trust(), search::doors);
@@ -261,8 +263,28 @@ public final class SpeakerMachine implements Machine {
         take.end();
     }
 
+    /**
+     * Goes on after it has ended with an expired token. It stays the same source, so a device that has replaced it keeps the air.
+     * Returns false, and does nothing, unless it ended so and the token is for the same participant and room.
+     */
+    public boolean renew(String newToken) {
+        if (!awaitsToken || !TokenRoom.nameTheSame(token, checked(newToken))) {
+            return false;
+        }
+        token = newToken;
+        pass = new byte[0];
+        refusal = null;
+        toldGrant =
+                toldGrant == 0 ? 0 : -1; // the application may or may not have taken the end for a loss of the floor
+        ended = false;
+        awaitsToken = false;
+        lines.forEach(BrokerLine::redial);
+        return true;
+    }
+
     /** Says goodbye to the brokers. The floor stays with the participant until the API takes it away. */
     public void close() {
+        awaitsToken = false;
         if (!ended) {
             ended = true;
             sendToBoth(SpeakMessage.GOODBYE.start(out));
@@ -385,24 +407,35 @@ public final class SpeakerMachine implements Machine {
         return boundGrant == SpeakerOptions.NO_GRANT;
     }
 
-    private BrokerLine line(int lane, Relay relay, String token, long source, Origin origin) {
-        byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
-        if (bytes.length > SpeakMessage.MAX_TOKEN_BYTES) {
+    /** Throws {@link IllegalArgumentException} for a token that is too long. */
+    public static String checked(String token) {
+        if (token.getBytes(StandardCharsets.UTF_8).length > SpeakMessage.MAX_TOKEN_BYTES) {
             throw new IllegalArgumentException("a token may have at most " + SpeakMessage.MAX_TOKEN_BYTES + " bytes");
         }
-        boolean fits = bytes.length + origin.toBytes().length <= SpeakMessage.TOKEN_PIECE_BYTES;
+        return token;
+    }
+
+    private byte[] tokenBytes() {
+        return token.getBytes(StandardCharsets.UTF_8);
+    }
+
+    private boolean fitsHello(Origin origin) {
+        return tokenBytes().length + origin.toBytes().length <= SpeakMessage.TOKEN_PIECE_BYTES;
+    }
+
+    private BrokerLine line(int lane, Relay relay, long source, Origin origin) {
         return new BrokerLine(
                 env,
                 relay.trust(),
-                bytes,
+                this::tokenBytes,
                 () -> new SpeakMessage.Hello(
-                        fits ? token : "",
+                        fitsHello(origin) ? token : "",
                         pass,
                         source,
                         yields,
                         place.base(),
                         place.defersAtFirst(lane, lines.get(1 - lane).isUp(), env.nowNs()),
-                        fits ? 0 : bytes.length,
+                        fitsHello(origin) ? 0 : tokenBytes().length,
                         origin),
                 () -> {
                     place.onNewSession(lane, lines.get(1 - lane).isUp(), env.nowNs());
@@ -539,6 +572,7 @@ public final class SpeakerMachine implements Machine {
 
     private void end(Reason reason) {
         close();
+        awaitsToken = reason == Reason.TOKEN_EXPIRED;
         events.onEnded(reason);
     }
 }
