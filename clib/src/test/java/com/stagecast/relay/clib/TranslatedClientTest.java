@@ -259,6 +259,58 @@ class TranslatedClientTest {
     }
 
     @Test
+    void aPlayerPlaysNothingThatWaitedThroughItsSleep() {
+        show = new Show(19);
+        SimDevice fan = show.player(show.token("fan"));
+        show.humTo(fan, 2000);
+
+        fan.process.sleep(5 * Timing.SECOND);
+        show.cluster.world().runFor(5 * Timing.SECOND + Timing.MS);
+
+        for (int i = 0; i < 10; i++) {
+            assertThat(fan.read()).containsOnly(0);
+        }
+    }
+
+    @Test
+    void aSpeakerThatMutesBetweenWordsHasEachHeardAtOnce() {
+        show = new Show(20);
+        SimDevice fan = show.player(show.token("fan"));
+        show.cluster.world().runFor(2 * Timing.SECOND);
+        Random random = new Random(20);
+
+        for (int word = 0; word < 20; word++) {
+            show.humTo(fan, 240);
+            show.cluster.world().runFor(random.nextLong(200, 400) * Timing.MS);
+        }
+
+        assertThat(fan.frames).hasSize(20 * 12).allMatch(frame -> frame.atNs() - frame.captureNs() < 60 * Timing.MS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5", "true, 250", "false, 250"})
+    void aSpeakerThatHasStoodStillSendsNoOldBacklog(boolean wholeProcess, int blocks) {
+        show = new Show(21);
+        SimDevice fan = show.player(show.token("fan"));
+        show.humTo(fan, 2000);
+        if (wholeProcess) {
+            show.caster.process.pause();
+        }
+        show.cluster.world().runFor(4900 * Timing.MS);
+        show.caster.process.resume();
+        show.cluster.world().runFor(100 * Timing.MS);
+        fan.frames.clear();
+
+        for (int i = 0; i < blocks; i++) {
+            show.caster.call(Call.WRITE, new byte[1920]);
+        }
+        show.cluster.world().runFor(20 * Timing.MS);
+        show.humTo(fan, 1000);
+
+        assertThat(fan.frames).hasSizeBetween(49, blocks == 5 ? 50 : 70);
+    }
+
+    @Test
     void aPlayerShowsItsTokenToNoNodeThatItsUrlRevokes() {
         show = new Show(9);
         List<byte[]> keys = show.cluster.nodes(com.stagecast.relay.protocol.wire.Role.VOICE).stream()

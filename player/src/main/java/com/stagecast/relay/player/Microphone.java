@@ -1,6 +1,7 @@
 package com.stagecast.relay.player;
 
 import com.stagecast.relay.player.sound.Encoder;
+import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -22,6 +23,8 @@ public final class Microphone implements AutoCloseable {
     private volatile @Nullable Speaker speaker;
     private volatile boolean muted;
     private volatile boolean closed;
+
+    private record Block(short[] values, boolean wasMuted) {}
 
     private Microphone(String url, TokenSource tokens, MicrophoneEvents events) {
         this.url = url;
@@ -80,18 +83,22 @@ public final class Microphone implements AutoCloseable {
     /** It encodes without the floor too, so that the first words find the encoder warm. */
     private void capture(AudioInput.Opener opener, BooleanSupplier running) throws IOException {
         Encoder encoder = new Encoder();
-        short[] block = Encoder.newBlock();
+        LiveClock<Block> clock = new LiveClock<>();
         short[] silence = Encoder.newBlock();
         try (AudioInput input = opener.open()) {
-            while (running.getAsBoolean()) {
+            for (long startNs = 0; running.getAsBoolean(); startNs += Encoder.PACKET_NS) {
                 boolean wasMuted = muted;
-                input.read(block);
-                long captureNs = encoder.captureNs(System.nanoTime());
-                boolean sends = !wasMuted && !muted && !closed;
-                byte[] packet = encoder.encode(sends ? block : silence); // or the next packet's copy would give it away
-                Speaker present = speaker;
-                if (present != null && sends) {
-                    present.send(packet, Encoder.PACKET_US, captureNs);
+                short[] sound = Encoder.newBlock();
+                input.read(sound);
+                Block block = new Block(sound, wasMuted || muted);
+                for (LiveClock.Dated<Block> each : clock.onRead(block, startNs, System.nanoTime(), false)) {
+                    boolean sends = !each.sound().wasMuted && !muted && !closed;
+                    byte[] packet = encoder.encode(
+                            sends ? each.sound().values : silence); // or the next packet's copy would give it away
+                    Speaker present = speaker;
+                    if (present != null && sends) {
+                        present.send(packet, Encoder.PACKET_US, each.captureNs());
+                    }
                 }
             }
         }

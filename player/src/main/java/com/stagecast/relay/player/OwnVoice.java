@@ -72,6 +72,11 @@ public final class OwnVoice {
         unnamed.clear();
     }
 
+    /** The device has slept, so the frames that wait are of any age. */
+    public synchronized void onSleep() {
+        unnamed.clear();
+    }
+
     /** Both mixes are numbered alike. */
     private void play(Frame frame, long nowNs) {
         if (last == null || frame.isAfter(last.grant(), last.sequence())) {

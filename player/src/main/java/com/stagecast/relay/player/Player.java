@@ -4,6 +4,7 @@ import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Listener;
@@ -143,8 +144,16 @@ public final class Player implements AutoCloseable {
     private void play(BooleanSupplier running) throws IOException {
         short[] block = JitterBuffer.newBlock();
         long savedNs = System.nanoTime();
+        SleepWatch sleep = new SleepWatch(System::nanoTime, System::currentTimeMillis);
         try (AudioOutput loudspeaker = output.open()) {
             while (running.getAsBoolean()) {
+                Stay present = stay;
+                if (sleep.mayHaveSlept()) {
+                    if (present != null && present.ownVoice != null) {
+                        present.ownVoice.onSleep();
+                    }
+                    buffer.clear();
+                }
                 long nowNs = System.nanoTime();
                 buffer.read(block, nowNs);
                 loudspeaker.write(block);

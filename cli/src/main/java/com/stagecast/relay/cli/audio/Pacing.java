@@ -1,10 +1,9 @@
 package com.stagecast.relay.cli.audio;
 
+import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusReader;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -47,16 +46,9 @@ interface Pacing {
 
     /** As it comes, without what is too old or was said before the floor was there. */
     final class Live implements Pacing {
-        /** 400 ms of the shortest packets. */
-        private static final int MOST_HELD = 160;
-
-        private final Queue<Held> held = new ArrayDeque<>();
-        private final LiveClock clock = new LiveClock();
+        private final LiveClock<OpusReader.Packet> clock = new LiveClock<>();
         private final LongSupplier nanoTime;
         private long resumedNs;
-        private int timeline;
-
-        private record Held(OpusReader.Packet packet, long readNs) {}
 
         Live(LongSupplier nanoTime) {
             this.nanoTime = nanoTime;
@@ -65,28 +57,10 @@ interface Pacing {
 
         @Override
         public List<Dated> await(OpusReader.Packet packet) {
-            long nowNs = nanoTime.getAsLong();
-            if (held.size() == MOST_HELD) {
-                held.remove();
-            }
-            held.add(new Held(packet, nowNs));
-            if (!clock.onRead(packet.startUs() * 1000, nowNs)) {
-                return List.of();
-            }
-            // A backlog that ends in a new timeline may be from before the pause, and so of any age.
-            boolean afterBacklog = timeline != clock.timeline() && behindNs(held.element()) > LiveClock.WINDOW_NS;
-            timeline = clock.timeline();
-            List<Dated> due = held.stream()
-                    .dropWhile(each -> afterBacklog && behindNs(each) >= LiveClock.JITTER_NS)
-                    .map(each -> new Dated(each.packet(), each.readNs() - behindNs(each)))
-                    .filter(each -> each.captureNs() - resumedNs >= 0 && nowNs - each.captureNs() < Timing.MAX_AGE_NS)
+            return clock.onRead(packet, packet.startUs() * 1000, nanoTime.getAsLong(), true).stream()
+                    .filter(each -> each.captureNs() - resumedNs >= 0)
+                    .map(each -> new Dated(each.sound(), each.captureNs()))
                     .toList();
-            held.clear();
-            return due;
-        }
-
-        private long behindNs(Held each) {
-            return each.readNs() - clock.captureNs(each.packet().startUs() * 1000);
         }
 
         @Override

@@ -59,6 +59,18 @@ class PacingTest {
     }
 
     @Test
+    void shortBurstsBetweenPausesAreSentWithin40Ms() {
+        List<Long> agesMs = new ArrayList<>();
+
+        for (int i = 0; i < PACKETS; i++) {
+            nowNs = (20L * i + i / 5 * 1000L) * MS;
+            pacing.await(packet(i)).forEach(each -> agesMs.add((nowNs - each.captureNs()) / MS));
+        }
+
+        assertThat(agesMs).hasSize(PACKETS).allMatch(ms -> ms <= 40);
+    }
+
+    @Test
     void whatWaitedInThePipeThroughAPauseIsNotTakenForFresh() {
         play(i -> 20L * i + (i < 150 ? 0 : 5000), i -> i < 100 ? 20L * i : Math.max(8000, 20L * i + 5000));
 

@@ -6,6 +6,7 @@ import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -36,6 +37,7 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
 
     private final Services host;
     private final Env env;
+    private final SleepWatch sleep;
     private final @Nullable JitterBuffer buffer;
     private final @Nullable OwnVoice ownVoice;
     private final ListenerMachine machine;
@@ -49,6 +51,7 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     Listening(Services host, Client env, Relay relay, String token, String resumption, boolean plays) {
         this.host = host;
         this.env = env;
+        sleep = new SleepWatch(env);
         buffer = plays ? new JitterBuffer(new HostOpus(host)) : null;
         ownVoice = buffer == null ? null : OwnVoice.of(token, buffer::offer);
         newMonitor = () -> new SpeakerMachine(env, relay, token, SpeakerOptions.MONITOR, this);
@@ -57,6 +60,12 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     }
 
     void read() {
+        if (sleep.mayHaveSlept()) {
+            if (ownVoice != null) {
+                ownVoice.onSleep();
+            }
+            Objects.requireNonNull(buffer).clear();
+        }
         Objects.requireNonNull(buffer).read(block, env.nowNs());
         Samples.write(block, block.length, blockBytes);
         host.ask(Service.ANSWER, blockBytes);

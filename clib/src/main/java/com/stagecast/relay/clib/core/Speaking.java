@@ -1,26 +1,40 @@
 package com.stagecast.relay.clib.core;
 
 import com.stagecast.relay.player.sound.Encoder;
+import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import java.util.List;
 
 /** A speaker's stay. */
 final class Speaking implements Stay, SpeakerEvents {
+    /** An application that has written nothing for this long has written all that it had. */
+    private static final long BURST_ENDS_NS = 10 * Timing.MS;
+
+    /** A tick that is this late shows that the whole process has stood still, and not that the application has muted. */
+    private static final long STALL_NS = 100 * Timing.MS;
+
     private final Services host;
     private final Env env;
     private final SpeakerMachine machine;
     private final Encoder encoder;
     private final short[] block = Encoder.newBlock();
+    private final LiveClock<byte[]> clock = new LiveClock<>();
+    private long blocks;
+    private long burstEndsNs = Long.MAX_VALUE;
+    private long tickDueNs = Long.MAX_VALUE;
+    private boolean hasStoodStill;
 
     Speaking(Services host, Env env, Relay relay, String token) {
         this.host = host;
@@ -34,9 +48,24 @@ final class Speaking implements Stay, SpeakerEvents {
     }
 
     void write(byte[] sound) {
-        long captureNs = encoder.captureNs(env.nowNs());
-        Samples.read(sound, block, 0, block.length);
-        send(encoder.encode(block), Encoder.PACKET_US, captureNs);
+        long nowNs = watchForStall();
+        encodeAndSend(clock.onRead(sound, blocks++ * Encoder.PACKET_NS, nowNs, !hasStoodStill));
+        hasStoodStill &= clock.isBehind();
+        burstEndsNs = clock.isBehind() ? env.nowNs() + BURST_ENDS_NS : Long.MAX_VALUE;
+    }
+
+    private void encodeAndSend(List<LiveClock.Dated<byte[]>> due) {
+        for (LiveClock.Dated<byte[]> each : due) {
+            Samples.read(each.sound(), block, 0, block.length);
+            send(encoder.encode(block), Encoder.PACKET_US, each.captureNs());
+        }
+    }
+
+    /** Returns the time. */
+    private long watchForStall() {
+        long nowNs = env.nowNs();
+        hasStoodStill |= nowNs - STALL_NS > tickDueNs;
+        return nowNs;
     }
 
     void send(byte[] packet, int durationUs, long captureNs) {
@@ -51,7 +80,13 @@ final class Speaking implements Stay, SpeakerEvents {
 
     @Override
     public long onTick() {
-        return machine.onTick();
+        long nowNs = watchForStall();
+        if (nowNs >= burstEndsNs) {
+            burstEndsNs = Long.MAX_VALUE;
+            encodeAndSend(hasStoodStill ? List.of() : clock.onPause(nowNs));
+        }
+        tickDueNs = Math.max(nowNs, Math.min(machine.onTick(), burstEndsNs));
+        return tickDueNs;
     }
 
     /** Its next frame or ping shows the brokers the new address. */

@@ -18,12 +18,16 @@ public final class Concentus implements Opus {
         } catch (OpusException e) {
             throw new IllegalStateException(e);
         }
+        // Where a stream changes mode, the library writes at the start of its array, whatever offset it is given.
+        short[] sound = new short[Pcm.samplesIn(Frame.MAX_DURATION_US * 1000L) * Pcm.CHANNELS];
         return new Decoding() {
             @Override
             public int decode(byte[] packet, boolean copy, short[] into, int at, int mostSamples) {
                 try {
-                    return opus.decode(
-                            packet.length == 0 ? null : packet, 0, packet.length, into, at, mostSamples, copy);
+                    int samples = opus.decode(
+                            packet.length == 0 ? null : packet, 0, packet.length, sound, 0, mostSamples, copy);
+                    System.arraycopy(sound, 0, into, at, samples * Pcm.CHANNELS);
+                    return samples;
                 } catch (OpusException | RuntimeException | AssertionError e) { // a speaker may send any bytes
                     return NOT_OPUS;
                 }

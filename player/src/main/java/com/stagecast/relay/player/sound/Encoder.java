@@ -3,8 +3,9 @@ package com.stagecast.relay.player.sound;
 /** Turns a microphone's mono blocks into Opus packets that each carry a rough copy of the one before. One thread at a time may use it. */
 public final class Encoder {
     public static final int PACKET_US = 20_000;
+    public static final long PACKET_NS = PACKET_US * 1000L;
 
-    private static final int BLOCK = Pcm.samplesIn(PACKET_US * 1000L);
+    private static final int BLOCK = Pcm.samplesIn(PACKET_NS);
     private static final int BIT_RATE = 32_000;
 
     /** What Opus spends on the copy goes by this. At 5 or less, libopus makes no copy at this bit rate. */
@@ -13,7 +14,6 @@ public final class Encoder {
     private static final int COMPLEXITY_FOR_PHONES = 5;
 
     private final Opus.Encoding opus;
-    private final DeviceClock clock = new DeviceClock();
 
     public Encoder() {
         this(new Concentus());
@@ -29,11 +29,6 @@ public final class Encoder {
 
     public static byte[] silence() {
         return new byte[] {(byte) 0xf8, (byte) 0xff, (byte) 0xfe};
-    }
-
-    /** When the block that was read just now was complete. Call it for every block, sent or not. */
-    public long captureNs(long nowNs) {
-        return clock.startOf(BLOCK, nowNs);
     }
 
     public byte[] encode(short[] block) {

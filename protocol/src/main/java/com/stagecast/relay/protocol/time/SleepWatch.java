@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.time;
 
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.function.LongSupplier;
 
 /** Notices that the monotonic clock may have stood still, which shows as the wall clock jumping ahead of it. */
 public final class SleepWatch {
@@ -10,11 +11,17 @@ public final class SleepWatch {
 
     private static final int MOST_TRIES = 3;
 
-    private final Env env;
+    private final LongSupplier monotonicNs;
+    private final LongSupplier wallClockMs;
     private long leadMs;
 
     public SleepWatch(Env env) {
-        this.env = env;
+        this(env::nowNs, env::wallMs);
+    }
+
+    public SleepWatch(LongSupplier monotonicNs, LongSupplier wallClockMs) {
+        this.monotonicNs = monotonicNs;
+        this.wallClockMs = wallClockMs;
         this.leadMs = lead();
     }
 
@@ -36,10 +43,10 @@ public final class SleepWatch {
 
     /** A thread that loses its core between the two clocks reads too small a lead, and would take the next for a sleep. */
     private long lead() {
-        long beforeNs = env.nowNs();
+        long beforeNs = monotonicNs.getAsLong();
         for (int tries = 1; ; tries++) {
-            long wallMs = env.wallMs();
-            long afterNs = env.nowNs();
+            long wallMs = wallClockMs.getAsLong();
+            long afterNs = monotonicNs.getAsLong();
             if (afterNs - beforeNs <= Timing.MS || tries == MOST_TRIES) {
                 return wallMs - afterNs / Timing.MS;
             }

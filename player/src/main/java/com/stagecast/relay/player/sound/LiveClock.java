@@ -1,0 +1,177 @@
+package com.stagecast.relay.player.sound;
+
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Dates the sound of a live source by the least delay that any has come with, so that what waited in a device or a pipe keeps its
+ * age. Sound that is far behind is a backlog or follows a pause, and is held until that shows: a backlog catches up, and a source
+ * that has paused keeps to real time. One thread at a time may use it.
+ */
+public final class LiveClock<T> {
+    private static final long UNKNOWN = Long.MIN_VALUE;
+    private static final long JITTER_NS = 20 * Timing.MS;
+
+    /** Sound that is no further behind is not held, and at worst counts as this much older than it is. */
+    private static final long NEAR_NS = 100 * Timing.MS;
+
+    /** A source that gets this far ahead of real time was still working off a backlog. */
+    private static final long RUSH_NS = 3 * JITTER_NS;
+
+    /** A backlog may come in fits and starts, so a source that has shown one must keep to real time for this long. */
+    private static final long STEADY_NS = 200 * Timing.MS;
+
+    /** A source's crystal may be off by one part in this many with no effect. */
+    private static final int SLOW_BY = 500;
+
+    private static final int FAST_BY = 50;
+
+    private final Deque<Held<T>> held = new ArrayDeque<>();
+
+    /** The delay of sound that has not waited, on the present timeline. */
+    private long originNs = UNKNOWN;
+
+    /** The same if the source has never paused, by which no sound is dated later than it was captured. */
+    private long firstOriginNs = UNKNOWN;
+
+    /** Follows the origin down no faster than a crystal could. */
+    private long pacedOriginNs;
+
+    private @Nullable Lag lag;
+    private long lastStartNs;
+    private long lastReadNs;
+
+    public record Dated<T>(T sound, long captureNs) {}
+
+    private record Held<T>(T sound, long startNs, long delayNs) {}
+
+    /** How a source has fared since it fell behind. */
+    private static final class Lag {
+        final long firstNs;
+        final boolean followsRush;
+        long leastNs;
+
+        // The last sound that gained on real time, when it came, and how often the reader has had to wait since.
+        Held<?> gainer;
+        long gainedNs;
+        int waits;
+
+        Lag(Held<?> first, boolean followsRush, long nowNs) {
+            this.followsRush = followsRush;
+            firstNs = first.delayNs;
+            leastNs = firstNs;
+            gainer = first;
+            gainedNs = nowNs;
+        }
+
+        void add(Held<?> next, boolean wasAwaited, long nowNs) {
+            leastNs = Math.min(leastNs, next.delayNs);
+            if (next.delayNs < gainer.delayNs - JITTER_NS / 2) {
+                gainer = next;
+                gainedNs = nowNs;
+                waits = 0;
+            } else if (wasAwaited) {
+                waits++;
+            }
+        }
+
+        boolean showsBacklogOver(long lengthNs) {
+            return followsRush || firstNs - leastNs > lengthNs;
+        }
+    }
+
+    /**
+     * Takes the sound that starts here on the source's timeline, and was read just now. Returns what is to be sent, in order.
+     *
+     * @param mayHavePaused false if the source never pauses, or its reader has stood still. What it had ready is then of any age
+     */
+    public List<Dated<T>> onRead(T sound, long startNs, long nowNs, boolean mayHavePaused) {
+        Held<T> next = new Held<>(sound, startNs, nowNs - startNs);
+        long stepNs = Math.max(0, Math.min(startNs - lastStartNs, Timing.MAX_AGE_NS));
+        boolean wasAwaited = nowNs - lastReadNs >= Math.min(stepNs, JITTER_NS) / 2;
+        lastStartNs = startNs;
+        lastReadNs = nowNs;
+        boolean rushes = originNs != UNKNOWN && follow(next.delayNs, stepNs);
+        boolean isFar = !isWithin(NEAR_NS, next);
+        if (isWithin(JITTER_NS, next)) {
+            lag = null;
+        } else if (lag == null || rushes || (isFar && held.isEmpty())) {
+            lag = new Lag(next, rushes, nowNs);
+        } else {
+            lag.add(next, wasAwaited, nowNs);
+        }
+        held.removeIf(each -> startNs - each.startNs >= Timing.MAX_AGE_NS);
+        held.add(next);
+        if (lag != null && lag.waits >= 2) {
+            boolean hadBacklog = lag.showsBacklogOver(NEAR_NS);
+            if ((isFar && !hadBacklog) || nowNs - lag.gainedNs >= STEADY_NS) {
+                return startTimeline(lag, hadBacklog || !mayHavePaused, nowNs);
+            }
+        }
+        return release(new ArrayList<>(), nowNs);
+    }
+
+    /** Whether the last sound came later than its timeline says. */
+    public boolean isBehind() {
+        return lag != null;
+    }
+
+    /** For a caller that knows that the source is behind by its own choice, and has given all that it has. */
+    public List<Dated<T>> onPause(long nowNs) {
+        return lag == null || lag.showsBacklogOver(Timing.MAX_AGE_NS) ? List.of() : startTimeline(lag, false, nowNs);
+    }
+
+    /** Keeps to the source's crystal. Says whether the source has rushed ahead, which shows that its timeline was wrong. */
+    private boolean follow(long delayNs, long stepNs) {
+        originNs = Math.min(originNs + stepNs / SLOW_BY, delayNs);
+        firstOriginNs = Math.min(firstOriginNs + stepNs / SLOW_BY, delayNs);
+        pacedOriginNs = Math.max(pacedOriginNs - stepNs / FAST_BY, originNs);
+        boolean rushes = pacedOriginNs - originNs > RUSH_NS;
+        if (rushes) {
+            firstOriginNs = firstOriginNs < delayNs ? firstOriginNs : UNKNOWN;
+            originNs = firstOriginNs;
+            pacedOriginNs = originNs;
+        }
+        return rushes;
+    }
+
+    private List<Dated<T>> startTimeline(Lag past, boolean beganWithOldSound, long nowNs) {
+        List<Dated<T>> due = new ArrayList<>();
+        if (beganWithOldSound) {
+            takeUpTo(past.gainer.startNs, due, nowNs);
+        }
+        originNs = past.leastNs;
+        pacedOriginNs = originNs;
+        firstOriginNs = firstOriginNs == UNKNOWN ? originNs : firstOriginNs;
+        lag = null;
+        return release(due, nowNs);
+    }
+
+    /** Sound that is near the timeline shows that all before it belongs there too. */
+    private List<Dated<T>> release(List<Dated<T>> due, long nowNs) {
+        long lastNearNs = Long.MIN_VALUE;
+        for (Held<T> each : held) {
+            lastNearNs = isWithin(NEAR_NS, each) ? each.startNs : lastNearNs;
+        }
+        takeUpTo(lastNearNs, due, nowNs);
+        return due;
+    }
+
+    private void takeUpTo(long startNs, List<Dated<T>> due, long nowNs) {
+        while (!held.isEmpty() && held.element().startNs <= startNs) {
+            Held<T> next = held.remove();
+            long captureNs = Math.min(originNs, next.delayNs) + next.startNs;
+            if (originNs != UNKNOWN && nowNs - captureNs < Timing.MAX_AGE_NS) {
+                due.add(new Dated<>(next.sound, captureNs));
+            }
+        }
+    }
+
+    private boolean isWithin(long behindNs, Held<T> sound) {
+        return originNs != UNKNOWN && sound.delayNs - originNs <= behindNs;
+    }
+}

@@ -1,0 +1,72 @@
+package com.stagecast.relay.player.sound;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Twenty seconds of a microphone, in blocks of 20 ms. */
+class LiveClockTest {
+    private static final int BLOCKS = 1000;
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 5", "5, 30", "25, 150"})
+    void aBacklogKeepsItsAgeHoweverItComes(int blocksAtOnce, int everyMs) {
+        int sent = play(
+                i -> 20L * i,
+                i -> i < 100 ? 20L * i : Math.max(20L * i, 7000 + (long) (i - 100) / blocksAtOnce * everyMs));
+
+        assertThat(sent).isGreaterThan(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 50})
+    void whatADeviceKeptFromBeforeAStallIsDropped(int kept) {
+        int sent = play(
+                i -> i < 100 + kept ? 20L * i : 7020 + 20L * (i - 100 - kept),
+                i -> i < 100 ? 20L * i : Math.max(7000, 7020 + 20L * (i - 100 - kept)));
+
+        assertThat(sent).isEqualTo(BLOCKS - kept - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5, 15})
+    void aDeviceThatGivesBurstsLosesOnlyItsFirst(int blocksAtOnce) {
+        int sent = play(i -> 20L * i, i -> 20L * Math.min(BLOCKS - 1, (i / blocksAtOnce + 1) * blocksAtOnce - 1));
+
+        assertThat(sent).isEqualTo(BLOCKS - blocksAtOnce);
+    }
+
+    @Test
+    void aReaderThatIsOftenLateLosesNothing() {
+        Random random = new Random(1);
+        long[] readMs = new long[BLOCKS];
+        for (int i = 1; i < BLOCKS; i++) {
+            boolean isLate = i > 10 && i < BLOCKS - 20 && readMs[i - 1] < 20L * i && random.nextInt(4) == 0;
+            readMs[i] = Math.max(readMs[i - 1], 20L * i + (isLate ? random.nextInt(250) : 0));
+        }
+
+        assertThat(play(i -> 20L * i, i -> readMs[i])).isEqualTo(BLOCKS - 1);
+    }
+
+    /** Returns how many blocks are sent, none of which may be dated later than it was captured. */
+    private static int play(IntToLongFunction capturedMs, IntToLongFunction readMs) {
+        LiveClock<Integer> clock = new LiveClock<>();
+        int sent = 0;
+        for (int i = 0; i < BLOCKS; i++) {
+            for (LiveClock.Dated<Integer> each :
+                    clock.onRead(i, i * Encoder.PACKET_NS, readMs.applyAsLong(i) * MS, false)) {
+                assertThat(each.captureNs() / MS - capturedMs.applyAsLong(each.sound()))
+                        .as("block %d", each.sound())
+                        .isBetween(0L, 20L);
+                sent++;
+            }
+        }
+        return sent;
+    }
+}
