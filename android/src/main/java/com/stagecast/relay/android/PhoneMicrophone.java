@@ -20,7 +20,7 @@ public final class PhoneMicrophone implements AutoCloseable {
     private boolean closed;
 
     private PhoneMicrophone(Context app, String url, TokenSource tokens, MicrophoneEvents events) {
-        microphone = Microphone.start(url, tokens, RecordInput::new, new Events(events));
+        microphone = Microphone.start(url, tokens, () -> new RecordInput(app), new Events(events));
         network = new NetworkWatch(app, microphone::networkChanged);
     }
 

@@ -5,7 +5,7 @@ import android.net.wifi.WifiManager;
 import android.os.PowerManager;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the CPU running with the screen off, and keeps Wi-Fi from saving power, which would hold audio up. */
+/** Keeps the CPU running with the screen off, and keeps Wi-Fi from saving power, which would hold audio up. Android 14 grants the latter only while the app is in view. */
 final class Wakefulness {
     private static final String TAG = "stagecast:player";
 

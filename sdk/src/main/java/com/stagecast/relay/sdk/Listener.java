@@ -10,7 +10,6 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerStats;
 import com.stagecast.relay.sdk.run.ClientLoop;
 import java.io.IOException;
-import java.net.InetAddress;
 
 /**
  * Listens to a room. It joins at once and keeps itself hearing until it is closed or turned away for good. Events come
@@ -55,7 +54,7 @@ public final class Listener implements AutoCloseable {
 
     public static Listener join(String url, String token, ListenerOptions options, ListenerEvents events)
             throws IOException {
-        return new Listener(Relay.named(url, InetAddress::getAllByName), token, options, events);
+        return new Listener(Relay.named(url, UncachedNames.OF_PLATFORM), token, options, events);
     }
 
     /**

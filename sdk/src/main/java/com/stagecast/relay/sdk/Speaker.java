@@ -8,7 +8,6 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
-import java.net.InetAddress;
 
 /**
  * Speaks in a room. It connects at once, stays connected by itself, and is heard whenever the application's backend
@@ -41,7 +40,7 @@ public final class Speaker implements AutoCloseable {
 
     private static Speaker connect(String url, String token, SpeakerOptions options, SpeakerEvents events)
             throws IOException {
-        Relay relay = Relay.named(url, InetAddress::getAllByName);
+        Relay relay = Relay.named(url, UncachedNames.OF_PLATFORM);
         SpeakerEvents guarded = new Callbacks.OfSpeaker(events);
         return new Speaker(
                 token,

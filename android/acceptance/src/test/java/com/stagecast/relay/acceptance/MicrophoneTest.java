@@ -5,11 +5,18 @@ import static org.junit.Assert.assertThrows;
 import static org.robolectric.Shadows.shadowOf;
 
 import android.Manifest;
+import android.media.AudioManager;
+import android.media.AudioRecordingConfiguration;
+import android.media.MediaRecorder;
 import android.os.Build;
 import com.stagecast.relay.android.PhoneMicrophone;
 import com.stagecast.relay.player.MicrophoneEvents;
+import java.util.List;
 import org.junit.Test;
+import org.robolectric.annotation.Config;
+import org.robolectric.shadows.ShadowAudioManager;
 import org.robolectric.shadows.ShadowAudioRecord;
+import org.robolectric.util.ReflectionHelpers;
 
 public class MicrophoneTest extends WithSampleApp {
     @Test
@@ -36,5 +43,27 @@ public class MicrophoneTest extends WithSampleApp {
 
         phone.awaitText("speaking", "ROOM_ENDED");
         awaitQuiet("ENDED ROOM_ENDED");
+    }
+
+    @Test
+    @Config(sdk = 35)
+    public void aMicrophoneThatACallSilencesEndsAndSaysSo() throws Exception {
+        stagecast("room create silenced");
+        stagecast("floor grant silenced host");
+        shadowOf(phone.app).grantPermissions(Manifest.permission.RECORD_AUDIO);
+        Speech mouth = new Speech();
+        ShadowAudioRecord.setSourceProvider(recorder -> mouth);
+        listen();
+        phone.view("Token").setText(stagecast("token --role speaker --sub host --room silenced"));
+        phone.view("Microphone").performClick();
+        phone.awaitText("speaking", "On air");
+
+        ShadowAudioManager audio = shadowOf(phone.app.getSystemService(AudioManager.class));
+        AudioRecordingConfiguration own = audio.createActiveRecordingConfiguration(
+                0, MediaRecorder.AudioSource.VOICE_COMMUNICATION, phone.app.getPackageName());
+        ReflectionHelpers.setField(own, "mClientSilenced", true);
+        audio.setActiveRecordingConfigurations(List.of(own), true);
+
+        phone.awaitText("speaking", "UNAVAILABLE");
     }
 }

@@ -2,16 +2,16 @@ package com.stagecast.relay.sdk.run;
 
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A look-up of names, of which one at a time is under way. */
 final class Errand {
-    /** The platform caches answers, so this only bounds the threads. */
     private static final long AT_MOST_EVERY_NS = 2 * Timing.SECOND;
 
     private final Network network;
     private final List<String> names;
     private final Runnable work;
-    private volatile boolean running;
+    private AtomicBoolean running = new AtomicBoolean();
     private long allowedAtNs = Long.MIN_VALUE;
 
     Errand(Network network, List<String> names, Runnable work) {
@@ -21,16 +21,22 @@ final class Errand {
     }
 
     void run(long nowNs) {
-        if (nowNs >= allowedAtNs && !running) {
+        if (nowNs >= allowedAtNs && !running.getAndSet(true)) {
             allowedAtNs = nowNs + AT_MOST_EVERY_NS;
-            running = true;
+            AtomicBoolean thisOne = running;
             network.lookUp(names, () -> {
                 try {
                     work.run();
                 } finally {
-                    running = false;
+                    thisOne.set(false);
                 }
             });
         }
+    }
+
+    /** The next waits neither for its turn nor for one that hangs on the old network. */
+    void onNewNetwork() {
+        running = new AtomicBoolean();
+        allowedAtNs = Long.MIN_VALUE;
     }
 }

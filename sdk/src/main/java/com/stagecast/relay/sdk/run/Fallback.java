@@ -30,6 +30,7 @@ final class Fallback {
 
     private static final long TRY_UDP_EVERY_NS = Timing.SECOND;
     private static final long REOPEN_AFTER_NS = 500 * Timing.MS;
+    private static final long IN_DOUBT_NS = Timing.SECOND;
     private static final long UNANSWERED_NS = 5 * Timing.SECOND;
     private static final long SPREAD_EVERY_NS = Timing.SECOND;
     private static final int MAX_TUNNELS = 12;
@@ -71,9 +72,10 @@ final class Fallback {
         final Address gateway;
         final Tunnel tunnel;
         final long openedNs;
+        final Silence silence = new Silence();
         long heardNs;
 
-        /** The try that this one overtakes, which may be only slow. It goes on until either is open. */
+        /** The try that this one overtakes, which may be only slow. It goes on until either works. */
         @Nullable
         Route earlier;
 
@@ -85,12 +87,17 @@ final class Fallback {
             heardNs = nowNs;
         }
 
-        /** Once this or the earlier try is open, ends the other. Returns the one to use. */
-        Route settle() {
+        /** A tunnel that has worked gives no sign when it is lost, as with the device's address. */
+        boolean isInDoubt(long nowNs) {
+            return silence.hasAnswered && silence.lengthNs(nowNs) > IN_DOUBT_NS;
+        }
+
+        /** Once this or the earlier try works, ends the other. Returns the one to use. */
+        Route settle(long nowNs) {
             Route other = earlier;
             if (tunnel.isOpen()) {
                 endEarlier();
-            } else if (other != null && other.tunnel.isOpen()) {
+            } else if (other != null && other.tunnel.isOpen() && !other.isInDoubt(nowNs)) {
                 tunnel.close();
                 return other;
             }
@@ -137,7 +144,12 @@ final class Fallback {
         if (relay.gateways().isEmpty() || !reachability.isCutOff(to, nowNs)) {
             return false;
         }
-        Tunnel tunnel = tunnelTo(to, nowNs);
+        Route route = routeTo(to, nowNs);
+        route.silence.onAsked(nowNs);
+        if (route.earlier != null && route.earlier.tunnel.isOpen()) {
+            route.earlier.tunnel.send(Arrays.copyOf(bytes, length));
+        }
+        Tunnel tunnel = route.tunnel;
         if (!tunnel.send(Arrays.copyOf(bytes, length))) {
             counters.dropped("tunnel_full").increment();
         }
@@ -186,6 +198,7 @@ final class Fallback {
         Route route = arrival == null ? null : routes.get(arrival.peer());
         if (route != null) {
             route.heardNs = nowNs;
+            (route.earlier == null || route.tunnel.isOpen() ? route : route.earlier).silence.onAnswered();
             gateways.onHeard(route.to, route.gateway, nowNs);
         }
         return arrival;
@@ -196,7 +209,7 @@ final class Fallback {
      * This also parts those that one loss would end together.
      */
     void closeSilent(long nowNs) {
-        routes.entrySet().forEach(each -> each.setValue(each.getValue().settle()));
+        routes.entrySet().forEach(each -> each.setValue(each.getValue().settle(nowNs)));
         spread(nowNs);
         for (Iterator<Route> each = routes.values().iterator(); each.hasNext(); ) {
             Route route = each.next();
@@ -296,10 +309,10 @@ final class Fallback {
         routes.values().forEach(route -> route.tunnel.closeWhenSent());
     }
 
-    private Tunnel tunnelTo(Address to, long nowNs) {
+    private Route routeTo(Address to, long nowNs) {
         Route route = routes.get(to);
         if (route != null && route.earlier != null) {
-            route = route.settle();
+            route = route.settle(nowNs);
             routes.put(to, route);
         }
         if (route == null || (route.tunnel.isClosed() && nowNs - route.openedNs > REOPEN_AFTER_NS)) {
@@ -308,13 +321,21 @@ final class Fallback {
                 reportDistrust(route.tunnel);
                 gateways.onTunnel(to, route.gateway, route.tunnel);
             }
-            Map<Address, String> urls = gateways.inUse();
-            route = open(to, gateways.choose(to, urls, nowNs), urls, nowNs);
-            routes.put(to, route);
+            return openRoute(to, null, nowNs);
+        } else if (route.isInDoubt(nowNs)) {
+            return openRoute(to, route, nowNs);
         } else if (!route.tunnel.wasAnswered() && nowNs - route.openedNs > UdpPaths.HEAD_START_NS) {
-            return turnToAGatewayThatAnswers(route, nowNs).tunnel;
+            return turnToAGatewayThatAnswers(route, nowNs);
         }
-        return route.tunnel;
+        return route;
+    }
+
+    private Route openRoute(Address to, @Nullable Route earlier, long nowNs) {
+        Map<Address, String> urls = gateways.inUse();
+        Route route = open(to, gateways.choose(to, urls, nowNs), urls, nowNs);
+        route.earlier = earlier;
+        routes.put(to, route);
+        return route;
     }
 
     /** The gateway may be dead, or in a family that this network drops without a word. */
@@ -322,7 +343,7 @@ final class Fallback {
         Map<Address, String> urls = gateways.inUse();
         List<Address> answering = new ArrayList<>();
         for (Route other : routes.values()) {
-            if (other.tunnel.isOpenAtItsGateway() && urls.containsKey(other.gateway)) {
+            if (other.tunnel.isOpenAtItsGateway() && !other.isInDoubt(nowNs) && urls.containsKey(other.gateway)) {
                 answering.add(other.gateway);
             }
         }

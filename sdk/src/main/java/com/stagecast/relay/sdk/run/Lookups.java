@@ -21,6 +21,10 @@ final class Lookups {
         errand.run(nowNs);
     }
 
+    void onNewNetwork() {
+        errand.onNewNetwork();
+    }
+
     private void lookUp() {
         try {
             relay.lookUp();

@@ -41,8 +41,8 @@ public final class Nat64 {
     void discover(Relay.Resolver resolver) {
         try {
             prefix = prefixIn(resolver.addressesOf(WELL_KNOWN_NAME));
-        } catch (UnknownHostException noTranslator) {
-            prefix = null;
+        } catch (UnknownHostException noAnswer) {
+            // The name has addresses on every network, so this says nothing of a translator.
         }
     }
 

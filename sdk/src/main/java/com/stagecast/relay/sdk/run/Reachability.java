@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.wire.Timing;
  * Judges, for each destination, whether UDP gets there. A dead server is silent too, and its listeners must not all answer
  * that with a TLS handshake. So one destination's silence counts only if it has never answered, and only after a rejoin's time.
  * But a door's answer says nothing of the brokers' ports, so until one broker has answered, each gets only as long as a first door.
+ * The same holds once all brokers have fallen silent.
  */
 final class Reachability {
     /** A client that starts has asked four doors by then. */
@@ -17,55 +18,30 @@ final class Reachability {
 
     private static final long OWN_ANSWER_NS = 3 * Timing.SECOND;
 
-    /** One question counts for this much silence at most. After that the client is only pausing between its tries. */
-    private static final long EACH_QUESTION_NS = 500 * Timing.MS;
-
-    /** A destination that was left alone for this long is judged afresh. */
-    private static final long FORGET_AFTER_NS = 5 * Timing.SECOND;
-
-    private final Recent<Silence> destinations = new Recent<>();
+    private final Recent<Destination> destinations = new Recent<>();
     private final Silence ofAll = new Silence();
-    private boolean aBrokerHasAnswered;
+    private final Silence ofBrokers = new Silence();
 
-    private static final class Silence {
-        boolean hasAnswered;
-        boolean isAwaited;
+    private static final class Destination extends Silence {
         boolean hasNoRoute;
         boolean isBroker;
-        long firstAskedNs;
-        long lastAskedNs;
-
-        /** Its length when the destination was last asked. */
-        long countedNs;
-
-        void onAsked(long nowNs) {
-            boolean goesOn = isAwaited && nowNs - lastAskedNs < FORGET_AFTER_NS;
-            countedNs = goesOn ? lengthNs(nowNs) : 0;
-            firstAskedNs = goesOn ? firstAskedNs : nowNs;
-            lastAskedNs = nowNs;
-            isAwaited = true;
-        }
-
-        void onAnswered() {
-            hasAnswered = true;
-            isAwaited = false;
-        }
-
-        long lengthNs(long nowNs) {
-            return isAwaited ? countedNs + Math.min(nowNs - lastAskedNs, EACH_QUESTION_NS) : 0;
-        }
     }
 
     /** The client has a datagram for it, whichever way that goes. */
     void onAsked(Address to, long nowNs) {
-        Silence own = of(to);
+        Destination own = of(to);
         own.onAsked(nowNs);
-        // One that was silent already when another answered on this network says nothing about it.
-        boolean isNews = own.firstAskedNs >= (ofAll.isAwaited ? ofAll.firstAskedNs : nowNs);
-        if (isNews || !ofAll.hasAnswered || isCutOffFromAll(nowNs)) {
+        if (own.isNewsOf(ofAll, nowNs) || !ofAll.hasAnswered || isCutOffFromAll(nowNs)) {
             ofAll.onAsked(nowNs);
         }
         own.hasAnswered &= !isCutOffFromAll(nowNs); // It may be another network by now.
+        if (own.isBroker && own.isNewsOf(ofBrokers, nowNs)) {
+            ofBrokers.onAsked(nowNs);
+        }
+        if (own.isBroker && ofBrokers.lengthNs(nowNs) > ANY_ANSWER_NS) {
+            own.hasAnswered = false;
+            ofBrokers.hasAnswered = false;
+        }
     }
 
     void onBroker(Address broker) {
@@ -73,17 +49,19 @@ final class Reachability {
     }
 
     void onAnswered(Address from) {
-        Silence own = of(from);
+        Destination own = of(from);
         ofAll.onAnswered();
         own.onAnswered();
-        aBrokerHasAnswered |= own.isBroker;
+        if (own.isBroker) {
+            ofBrokers.onAnswered();
+        }
     }
 
     /** What another network let through says nothing of this one, which gets as long to answer as at the start. */
     void onNewNetwork() {
         ofAll.hasAnswered = false;
-        aBrokerHasAnswered = false;
-        for (Silence each : destinations.values()) {
+        ofBrokers.hasAnswered = false;
+        for (Destination each : destinations.values()) {
             each.hasAnswered = false;
             each.hasNoRoute = false;
         }
@@ -103,8 +81,8 @@ final class Reachability {
     }
 
     boolean isCutOff(Address to, long nowNs) {
-        Silence own = of(to);
-        long patienceNs = own.isBroker && !aBrokerHasAnswered ? FIRST_ANSWER_NS : OWN_ANSWER_NS;
+        Destination own = of(to);
+        long patienceNs = own.isBroker && !ofBrokers.hasAnswered ? FIRST_ANSWER_NS : OWN_ANSWER_NS;
         return isCutOffFromAll(nowNs) || own.hasNoRoute || (!own.hasAnswered && own.lengthNs(nowNs) > patienceNs);
     }
 
@@ -112,7 +90,7 @@ final class Reachability {
         return ofAll.lengthNs(nowNs) > (ofAll.hasAnswered ? ANY_ANSWER_NS : FIRST_ANSWER_NS);
     }
 
-    private Silence of(Address destination) {
-        return destinations.computeIfAbsent(destination, unknown -> new Silence());
+    private Destination of(Address destination) {
+        return destinations.computeIfAbsent(destination, unknown -> new Destination());
     }
 }

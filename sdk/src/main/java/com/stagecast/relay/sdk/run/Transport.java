@@ -72,6 +72,8 @@ public final class Transport {
         fallback.dropTunnels();
         fallback.reachability.onNewNetwork();
         udp.forgetPaths();
+        lookups.onNewNetwork();
+        nat64Search.onNewNetwork();
     }
 
     /** Closes the tunnels, once what waits in them has been sent. */

@@ -23,7 +23,7 @@ final class WebSocket {
     /** Opens an http or https URL on a connected socket. Closing that, from any thread, ends every call. */
     WebSocket(Socket socket, URI url) throws IOException {
         boolean secure = "https".equals(url.getScheme());
-        Socket stream = secure ? secure(socket, url.getHost(), socket.getPort()) : socket;
+        Socket stream = secure ? secure(socket, TlsName.of(url.getHost()), socket.getPort()) : socket;
         in = stream.getInputStream();
         out = stream.getOutputStream();
         codec = new WebSocketCodec(url, new SecureRandom());

@@ -3,9 +3,16 @@ package com.stagecast.relay.sdk.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.secure.SigningKey;
+import com.stagecast.relay.protocol.secure.Trust;
+import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.sdk.Relay;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,5 +44,30 @@ class Nat64Test {
         nat64.discover(name -> InetAddress.getAllByName("2001:db8::80"));
 
         assertThat(nat64.translate(SERVER)).isNull();
+    }
+
+    @Test
+    void keepsThePrefixThroughALookUpThatFails() {
+        nat64.discover(name -> InetAddress.getAllByName("64:ff9b::c000:aa"));
+
+        nat64.discover(name -> {
+            throw new UnknownHostException(name);
+        });
+
+        assertThat(nat64.translate(SERVER)).isNotNull();
+    }
+
+    @Test
+    void aNewNetworkIsAskedAtOnceThoughTheOldOneHasNotAnswered() {
+        PlayedNetwork network = new PlayedNetwork();
+        Relay relay = new Relay(
+                List.of(SERVER), new Trust(SigningKey.generate(new Random(1)).publicKey()));
+        Transport transport = new Transport(relay, new Counters(), new Random(1), network);
+        transport.send(SERVER, new byte[] {Datagram.SEALED}, 1, 0);
+
+        transport.forgetNetwork();
+        transport.send(SERVER, new byte[] {Datagram.SEALED}, 1, 1);
+
+        assertThat(network.lookedUp).containsExactly(Nat64.WELL_KNOWN_NAME, Nat64.WELL_KNOWN_NAME);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 /** A network without UDP, whose tunnels open when the test says so. */
 final class PlayedNetwork implements Network {
     final List<Played> tunnels = new ArrayList<>();
+    final List<String> lookedUp = new ArrayList<>();
 
     static final class Played extends Tunnel {
         int sent;
@@ -47,7 +48,9 @@ final class PlayedNetwork implements Network {
     }
 
     @Override
-    public void lookUp(List<String> names, Runnable work) {}
+    public void lookUp(List<String> names, Runnable work) {
+        lookedUp.addAll(names);
+    }
 
     @Override
     public void wake() {}

@@ -59,6 +59,30 @@ class ReachabilityTest {
     }
 
     @Test
+    void brokersThatAllFallSilentAreCutOffThoughADoorAnswers() {
+        reachability.onBroker(SILENT);
+        reachability.onAnswered(SILENT);
+
+        askBoth(1400, true);
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+        askBoth(400, true);
+
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isTrue();
+        assertThat(reachability.isCutOff(LIVE, nowNs)).isFalse();
+    }
+
+    @Test
+    void oneBrokerThatDiesIsNoReasonForATunnel() {
+        reachability.onBroker(LIVE);
+        reachability.onBroker(SILENT);
+        reachability.onAnswered(SILENT);
+
+        askBoth(10_000, true);
+
+        assertThat(reachability.isCutOff(SILENT, nowNs)).isFalse();
+    }
+
+    @Test
     void anOldNetworksLackOfARouteIsForgotten() {
         reachability.onSent(LIVE, false);
 

@@ -1,0 +1,13 @@
+# A Java client found a new network's NAT64 ten seconds late
+
+**Found by** a model-run test of the players.
+
+**How it showed.** Despite `networkChanged()`, the first frame came 8.2 s after the new network did.
+
+**Cause.** Losing the route started a look-up, whose failure the JVM kept for 10 s. It keeps an answer for 30 s, and the relay's own names in the same way.
+
+**Fix.** Each look-up spells its name with other capitals, which DNS ignores and the JVM's cache does not. Switching that cache off would change it for the whole app, and guessing `64:ff9b::/96` misses other prefixes. A new network is also asked at once, and a failure no longer erases a good prefix.
+
+**Cost.** A name that does not resolve is asked for twice.
+
+**Test.** `UncachedNamesTest`, `Nat64Test.aNewNetworkIsAskedAtOnceThoughTheOldOneHasNotAnswered` and `.keepsThePrefixThroughALookUpThatFails`.
