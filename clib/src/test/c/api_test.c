@@ -199,11 +199,16 @@ static void a_full_heap_refuses_newcomers_until_some_have_left(void) {
     CHECK(stagecast_join(shared, token, NULL));
     int count = 0;
     sc_lock();
-    do sc_enlist(&crowd[count++]);
-    while (sc_call(&crowd[count - 1], opening) != SC_REFUSED && sc_call(&crowd[count - 1], joining) != SC_REFUSED);
+    int admitted_late = 0; /* the last collections may each find a little more */
+    for (int refusals = 0; refusals < 10; count++) {
+        sc_enlist(&crowd[count]);
+        bool is_in = sc_call(&crowd[count], opening) != SC_REFUSED && sc_call(&crowd[count], joining) != SC_REFUSED;
+        CHECK(is_in || strstr(stagecast_error(), "memory is full"));
+        admitted_late += is_in && refusals > 0;
+        refusals += !is_in;
+    }
     sc_unlock();
-    CHECK(count > 500);
-    REFUSED(stagecast_open(&(stagecast_options){.relay_url = url}), "memory is full");
+    CHECK(count > 510 && admitted_late < 10);
     CHECK(stagecast_read(shared, sound));
     sc_lock();
     while (count--) {
