@@ -35,7 +35,7 @@ final class Reachability {
             ofAll.onAsked(nowNs);
         }
         own.hasAnswered &= !isCutOffFromAll(nowNs); // It may be another network by now.
-        if (own.isBroker && own.isNewsOf(ofBrokers, nowNs)) {
+        if (own.isBroker && own.hasAnswered && own.isNewsOf(ofBrokers, nowNs)) {
             ofBrokers.onAsked(nowNs);
         }
         if (own.isBroker && ofBrokers.lengthNs(nowNs) > ANY_ANSWER_NS) {
