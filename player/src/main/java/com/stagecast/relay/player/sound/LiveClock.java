@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * that has paused keeps to real time. One thread at a time may use it.
  */
 public final class LiveClock<T> {
-    private static final long UNKNOWN = Long.MIN_VALUE;
+    private static final long NONE = Long.MIN_VALUE;
     private static final long JITTER_NS = 20 * Timing.MS;
 
     /** Sound that is no further behind is not held, and at worst counts as this much older than it is. */
@@ -33,10 +33,10 @@ public final class LiveClock<T> {
     private final Deque<Held<T>> held = new ArrayDeque<>();
 
     /** The delay of sound that has not waited, on the present timeline. */
-    private long originNs = UNKNOWN;
+    private long originNs = NONE;
 
     /** The same if the source has never paused, by which no sound is dated later than it was captured. */
-    private long firstOriginNs = UNKNOWN;
+    private long firstOriginNs = NONE;
 
     /** Follows the origin down no faster than a crystal could. */
     private long pacedOriginNs;
@@ -95,7 +95,7 @@ public final class LiveClock<T> {
         boolean wasAwaited = nowNs - lastReadNs >= Math.min(stepNs, JITTER_NS) / 2;
         lastStartNs = startNs;
         lastReadNs = nowNs;
-        boolean rushes = originNs != UNKNOWN && follow(next.delayNs, stepNs);
+        boolean rushes = originNs != NONE && follow(next.delayNs, stepNs);
         boolean isFar = !isWithin(NEAR_NS, next);
         if (isWithin(JITTER_NS, next)) {
             lag = null;
@@ -109,7 +109,8 @@ public final class LiveClock<T> {
         if (lag != null && lag.waits >= 2) {
             boolean hadBacklog = lag.showsBacklogOver(NEAR_NS);
             if ((isFar && !hadBacklog) || nowNs - lag.gainedNs >= STEADY_NS) {
-                return startTimeline(lag, hadBacklog || !mayHavePaused, nowNs);
+                long lastOldNs = !mayHavePaused ? lag.gainer.startNs : hadBacklog ? lag.gainer.startNs - 1 : NONE;
+                return startTimeline(lag, lastOldNs, nowNs);
             }
         }
         return release(new ArrayList<>(), nowNs);
@@ -122,7 +123,7 @@ public final class LiveClock<T> {
 
     /** For a caller that knows that the source is behind by its own choice, and has given all that it has. */
     public List<Dated<T>> onPause(long nowNs) {
-        return lag == null || lag.showsBacklogOver(Timing.MAX_AGE_NS) ? List.of() : startTimeline(lag, false, nowNs);
+        return lag == null || lag.showsBacklogOver(Timing.MAX_AGE_NS) ? List.of() : startTimeline(lag, NONE, nowNs);
     }
 
     /** Keeps to the source's crystal. Says whether the source has rushed ahead, which shows that its timeline was wrong. */
@@ -132,28 +133,27 @@ public final class LiveClock<T> {
         pacedOriginNs = Math.max(pacedOriginNs - stepNs / FAST_BY, originNs);
         boolean rushes = pacedOriginNs - originNs > RUSH_NS;
         if (rushes) {
-            firstOriginNs = firstOriginNs < delayNs ? firstOriginNs : UNKNOWN;
+            firstOriginNs = firstOriginNs < delayNs ? firstOriginNs : NONE;
             originNs = firstOriginNs;
             pacedOriginNs = originNs;
         }
         return rushes;
     }
 
-    private List<Dated<T>> startTimeline(Lag past, boolean beganWithOldSound, long nowNs) {
+    /** The sound up to {@code lastOldNs} may be from before the break, so the old timeline dates it. */
+    private List<Dated<T>> startTimeline(Lag past, long lastOldNs, long nowNs) {
         List<Dated<T>> due = new ArrayList<>();
-        if (beganWithOldSound) {
-            takeUpTo(past.gainer.startNs, due, nowNs);
-        }
+        takeUpTo(lastOldNs, due, nowNs);
         originNs = past.leastNs;
         pacedOriginNs = originNs;
-        firstOriginNs = firstOriginNs == UNKNOWN ? originNs : firstOriginNs;
+        firstOriginNs = firstOriginNs == NONE ? originNs : firstOriginNs;
         lag = null;
         return release(due, nowNs);
     }
 
     /** Sound that is near the timeline shows that all before it belongs there too. */
     private List<Dated<T>> release(List<Dated<T>> due, long nowNs) {
-        long lastNearNs = Long.MIN_VALUE;
+        long lastNearNs = NONE;
         for (Held<T> each : held) {
             lastNearNs = isWithin(NEAR_NS, each) ? each.startNs : lastNearNs;
         }
@@ -165,13 +165,13 @@ public final class LiveClock<T> {
         while (!held.isEmpty() && held.element().startNs <= startNs) {
             Held<T> next = held.remove();
             long captureNs = Math.min(originNs, next.delayNs) + next.startNs;
-            if (originNs != UNKNOWN && nowNs - captureNs < Timing.MAX_AGE_NS) {
+            if (originNs != NONE && nowNs - captureNs < Timing.MAX_AGE_NS) {
                 due.add(new Dated<>(next.sound, captureNs));
             }
         }
     }
 
     private boolean isWithin(long behindNs, Held<T> sound) {
-        return originNs != UNKNOWN && sound.delayNs - originNs <= behindNs;
+        return originNs != NONE && sound.delayNs - originNs <= behindNs;
     }
 }

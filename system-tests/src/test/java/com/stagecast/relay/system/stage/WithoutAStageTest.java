@@ -48,9 +48,11 @@ class WithoutAStageTest {
     void aMonitorLeavesItsCasterTheOnlySource() throws OpusException {
         Booth booth = new Booth(2);
         booth.cluster.ok(new Write.GrantFloor(Booth.ROOM, "ann"));
+        booth.run(3000);
+        List<Read.Speaker> before = booth.speakers().speakers();
         booth.new Caster("ann", 0, SpeakerOptions.MONITOR, true);
         booth.run(3000);
-        assertThat(booth.speakers().speakers()).isEmpty();
+        assertThat(booth.speakers().speakers()).isEqualTo(before);
 
         booth.new Caster("ann", 400);
         booth.run(3000);
