@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the players.
 
-**How it showed.** A C player was silent whenever its own user talked, for as long as the stage lasted, and said nothing. A Java player with a fixed token had the same fault.
+**How it showed.** A C player was silent whenever its own user talked, for as long as the stage lasted, and said nothing. A Java player had the same fault with a fixed token, or after its token's key was retired.
 
 **Cause.** The monitor connected only when a stage began, with the token of the join.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Each such player has a session at both brokers, with five pings a second, also while there is no stage.
 
-**Test.** `TranslatedClientTest.aPlayerHearsTheOtherVoicesOfAStageThatBeginsAfterItsTokenHasExpired` and `WithoutAStageTest.aMonitorLeavesItsCasterTheOnlySource`.
+**Test.** `TranslatedClientTest.aPlayerHearsTheOtherVoicesOfAStageThatBeginsAfterItsTokenHasExpired` and `BrokerThreadsTest.aHolderWhosePlayerHasAMonitorNeedsTheHubNoMoreThanBefore`.

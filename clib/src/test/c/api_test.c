@@ -199,7 +199,7 @@ static void a_full_heap_refuses_newcomers_until_some_have_left(void) {
     CHECK(stagecast_join(shared, token, NULL));
     int count = 0;
     sc_lock();
-    int admitted_late = 0; /* the last collections may each find a little more */
+    int admitted_late = 0;
     for (int refusals = 0; refusals < 10; count++) {
         sc_enlist(&crowd[count]);
         bool is_in = sc_call(&crowd[count], opening) != SC_REFUSED && sc_call(&crowd[count], joining) != SC_REFUSED;
@@ -208,7 +208,7 @@ static void a_full_heap_refuses_newcomers_until_some_have_left(void) {
         refusals += !is_in;
     }
     sc_unlock();
-    CHECK(count > 510 && admitted_late < 10);
+    CHECK(count > 1010 && admitted_late < 3);
     CHECK(stagecast_read(shared, sound));
     sc_lock();
     while (count--) {

@@ -240,8 +240,9 @@ class TranslatedClientTest {
         show.cluster.world().runFor(3 * Timing.SECOND);
         assertThat(laptop.events).anyMatch(event -> event.startsWith("FLOOR"));
         laptop.process.pause();
+        show.cluster.world().runFor(305 * Timing.SECOND);
         meanwhile.run();
-        show.cluster.world().runFor(310 * Timing.SECOND);
+        show.cluster.world().runFor(5 * Timing.SECOND);
         laptop.process.resume();
         show.cluster.world().runFor(4 * Timing.SECOND);
         assertThat(laptop.events).last().isEqualTo("ENDED TOKEN_EXPIRED");

@@ -36,10 +36,7 @@ final class Monitor implements SpeakerEvents {
 
     void close() {
         control.post(() -> {
-            Speaker present = speaker;
-            if (present != null) {
-                present.close();
-            }
+            hangUp();
             control.end();
         });
     }
@@ -52,21 +49,24 @@ final class Monitor implements SpeakerEvents {
     @Override
     public void onEnded(Reason reason) {
         control.post(() -> {
-            if (reason == Reason.TOKEN_EXPIRED && tokenAge.onExpired()) {
+            hangUp();
+            boolean isOutdated = reason == Reason.TOKEN_EXPIRED || reason == Reason.BAD_TOKEN; // or its key is retired
+            if (isOutdated && tokenAge.onExpired()) {
                 control.fetchToken(tokens, () -> {}, this::connect);
-            } else {
-                close();
             }
         });
     }
 
     private void connect(String token) throws IOException {
         tokenAge.onGiven(token);
-        Speaker expired = speaker;
-        if (expired == null) {
-            speaker = Speaker.monitor(url, token, this);
-        } else {
-            expired.renew(token);
+        speaker = Speaker.monitor(url, token, this);
+    }
+
+    private void hangUp() {
+        Speaker present = speaker;
+        speaker = null;
+        if (present != null) {
+            present.close();
         }
     }
 }

@@ -44,14 +44,11 @@ public final class Entry {
     }
 
     private static boolean holdsMoreThan(int bytes) {
-        if (usedBytes() > bytes) { // much of which may be garbage
+        long heapBytes = GC.availableBytes(); // what a collection adds to it counts as free only after the next
+        if (heapBytes - GC.getFreeMemory() > bytes) { // much of which may be garbage
             GC.collectGarbageFull();
         }
-        return usedBytes() > bytes;
-    }
-
-    private static long usedBytes() {
-        return GC.availableBytes() - GC.getFreeMemory();
+        return heapBytes - GC.getFreeMemory() > bytes;
     }
 
     @Unmanaged

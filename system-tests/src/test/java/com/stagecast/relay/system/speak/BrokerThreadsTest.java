@@ -14,6 +14,8 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.Slow;
@@ -51,6 +53,23 @@ class BrokerThreadsTest {
         stage.run(2 * SECOND);
         long startNs = stage.now();
         stage.lost = (from, _) -> from.equals(ann.device.address()) && stage.now() < startNs + 70 * MS;
+        SimProcess broker = stage.cluster.node(stage.broker(Lane.A).name()).process();
+        long before = admitted(Lane.A);
+
+        broker.pause();
+        broker.branches().forEach(SimProcess::resume);
+        stage.run(500 * MS);
+
+        assertThat(admitted(Lane.A) - before).isGreaterThan(20);
+    }
+
+    @Test
+    void aHolderWhosePlayerHasAMonitorNeedsTheHubNoMoreThanBefore() {
+        SimProcess player = stage.cluster.client();
+        String token = stage.cluster.token("ann", Stage.ROOM, Claims.Access.SPEAKER);
+        player.run(new SpeakerMachine(
+                player, stage.cluster.relay(), token, SpeakerOptions.MONITOR, new SpeakerEvents() {}));
+        stage.run(2 * SECOND);
         SimProcess broker = stage.cluster.node(stage.broker(Lane.A).name()).process();
         long before = admitted(Lane.A);
 

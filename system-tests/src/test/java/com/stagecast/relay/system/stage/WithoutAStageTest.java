@@ -43,20 +43,4 @@ class WithoutAStageTest {
         assertThat(frames).hasSize(50).allMatch(frame -> Talking.read(frame.payload()) == null);
         assertThat(booth.talking).isEmpty();
     }
-
-    @Test
-    void aMonitorLeavesItsCasterTheOnlySource() throws OpusException {
-        Booth booth = new Booth(2);
-        booth.cluster.ok(new Write.GrantFloor(Booth.ROOM, "ann"));
-        booth.run(3000);
-        List<Read.Speaker> before = booth.speakers().speakers();
-        booth.new Caster("ann", 0, SpeakerOptions.MONITOR, true);
-        booth.run(3000);
-        assertThat(booth.speakers().speakers()).isEqualTo(before);
-
-        booth.new Caster("ann", 400);
-        booth.run(3000);
-
-        assertThat(booth.speaker("ann").sources()).isEmpty();
-    }
 }
