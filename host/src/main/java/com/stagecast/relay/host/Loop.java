@@ -51,7 +51,7 @@ public abstract class Loop implements AutoCloseable {
     private final LoadMeter meter = new LoadMeter();
     private final Precedence precedence = new Precedence(meter::load);
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
+    private final Set<Runnable> refusals = ConcurrentHashMap.newKeySet();
     private final Waiter waiter;
     private final Thread thread;
     private volatile boolean closed;
@@ -147,17 +147,14 @@ public abstract class Loop implements AutoCloseable {
     /** Computes a value on the loop's thread. The answer fails if the loop ends first, or has ended. */
     public final <T> CompletableFuture<T> ask(Supplier<T> question) {
         CompletableFuture<T> answer = CompletableFuture.supplyAsync(question, this::post);
-        unanswered.add(answer);
-        var _ = answer.whenComplete((_, _) -> unanswered.remove(answer));
+        Runnable refusal =
+                () -> answer.completeExceptionally(new IllegalStateException(thread.getName() + " has ended"));
+        refusals.add(refusal);
+        var _ = answer.whenComplete((_, _) -> refusals.remove(refusal));
         if (ended) {
-            failUnanswered();
+            refusal.run();
         }
         return answer;
-    }
-
-    private void failUnanswered() {
-        unanswered.forEach(
-                each -> each.completeExceptionally(new IllegalStateException(thread.getName() + " has ended")));
     }
 
     /** Whether the thread runs, and is not stuck in one turn. */
@@ -298,7 +295,7 @@ public abstract class Loop implements AutoCloseable {
         } finally {
             closed = true;
             ended = true;
-            failUnanswered();
+            refusals.forEach(Runnable::run);
             release();
         }
     }
