@@ -384,7 +384,7 @@ public final class SpeakerMachine implements Machine {
     private boolean isLateAtBrokers() {
         BrokerLine a = lines.get(0);
         BrokerLine b = lines.get(1);
-        return a.isUp() && b.isUp() ? a.findsLate() && b.findsLate() : a.findsLate() || b.findsLate();
+        return (a.findsLate() || b.findsLate()) && a.findsLate() == a.isUp() && b.findsLate() == b.isUp();
     }
 
     private Supply supplyAt(long nowNs) {

@@ -193,8 +193,9 @@ public final class RoomRules {
         return giveNotice(room, write.speaker(), atMs + write.cueMs(), atMs);
     }
 
-    /** Taking a voice off is a hand-off from the old stage to the new, so it is fenced as any speaker is. */
-    /** @param keepsScheduled false only for the commands of 0.4.0, which gave voices new stays once a hand-off had its deadline */
+    /** Taking a voice off is a hand-off from the old stage to the new, so it is fenced as any speaker is.
+     *
+     * @param keepsScheduled false only for the commands of 0.4.0, which gave voices new stays once a hand-off had its deadline */
     Room setStage(Write.SetStage write, int mostPerSlot, boolean keepsScheduled, long atMs) {
         Room old = require(write.room(), write.expectedGrant());
         boolean keepsGrant = StageRules.keepsGrant(old.stageWithFloor(), write.voices());
