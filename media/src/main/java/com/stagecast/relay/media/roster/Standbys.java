@@ -61,6 +61,7 @@ public final class Standbys {
     private Predicate<String> isSuspect = _ -> false;
     private long evenOutAtNs;
     private boolean sendsAway;
+    private boolean suspectsAll;
     private int draining;
 
     Standbys(Env env, Mesh mesh, Node self, Peers peers) {
@@ -209,6 +210,7 @@ public final class Standbys {
 
     /** Looks at the other servers, and says whether one that stood by for somebody has just been lost. */
     public boolean step() {
+        suspectsAll = mesh.links(Role.VOICE).stream().allMatch(link -> !link.isUp() || isSuspect.test(link.node()));
         boolean anyLost = false;
         for (Reservation each : byServer.values()) {
             Node server = mesh.catalog().node(each.link.node());
@@ -246,8 +248,9 @@ public final class Standbys {
         return server != null && server.drainByMs() == 0 && isAlive(link);
     }
 
+    /** If all others are suspected, and yet report that they serve, the trouble is here. Its listeners then need them most. */
     private boolean isAlive(Link link) {
-        return link.isUp() && !isSuspect.test(link.node());
+        return link.isUp() && (!isSuspect.test(link.node()) || (suspectsAll && peers.isLive(link.node())));
     }
 
     private boolean isDraining(@Nullable Node server) {
