@@ -3,6 +3,7 @@ package com.stagecast.relay.control.cell;
 import com.stagecast.relay.control.counts.CountCopy;
 import com.stagecast.relay.control.counts.CountMessage;
 import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -20,6 +21,7 @@ final class Caps {
     private static final long SETTLES_NS = 175 * Timing.MS;
 
     private final Mesh mesh;
+    private final String cell;
     private final CellSeats table;
     private final CountCopy inAllCells;
     /** The lowest count that each room's newcomers have found here in this period. A period ends only with a word from the registry. */
@@ -30,24 +32,36 @@ final class Caps {
     private boolean wasSettled = true;
     private boolean knowsAllSeats;
 
-    Caps(Mesh mesh, CellSeats table, long nowNs) {
+    Caps(Mesh mesh, String cell, CellSeats table, long nowNs) {
         this.mesh = mesh;
+        this.cell = cell;
         this.table = table;
         inAllCells = CountCopy.lasting(mesh.catalog(), nowNs);
     }
 
     /**
-     * Whoever has a seat here keeps it, through a failover too. Nobody else is listed in a full room. A join also waits until all seats
-     * are known, and for a share, unless it shows a receipt and so may be counted in the cell that it has just left.
+     * Whoever has a seat here keeps it, through a failover too. Nobody else is listed in a full room, and a ticket does not win
+     * back a seat that has lapsed in a cell that is sold out. A join to a capped room also waits until all seats are known,
+     * and for a share, unless it shows a receipt and so may be counted in the cell that it has just left.
      */
     boolean refuses(Seat.Report report, long nowNs) {
         long room = report.seat().room();
-        if (report.cap().listeners() == 0 || report.highest() == 0 || table.listed(report.seat()) != null) {
+        if (report.hears() && table.hasLapsed(report.seat()) && isSoldOut()) {
+            return true;
+        } else if (report.cap().listeners() == 0 || report.highest() == 0 || table.listed(report.seat()) != null) {
             return false;
         } else if (table.listedCount(room) >= report.cap().listeners()) {
             return true;
         }
         return !report.hears() && (!knowsAllSeats || (!report.rejoins() && !takeShare(room, report.cap(), nowNs)));
+    }
+
+    /** The seats of servers that are down count too, so that a failover never finds the cell sold out to others. */
+    private boolean isSoldOut() {
+        return table.listedCount()
+                >= mesh.catalog().nodes(Role.VOICE, cell).stream()
+                        .mapToLong(Node::seats)
+                        .sum();
     }
 
     private boolean takeShare(long id, Seat.Cap cap, long nowNs) {

@@ -53,7 +53,7 @@ final class Era implements CellSeats.Watcher {
         id = directory.era();
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
-        caps = new Caps(mesh, table, context.env().nowNs());
+        caps = new Caps(mesh, context.self().cell(), table, context.env().nowNs());
         desk = new Desk(
                 context.env(),
                 directory,

@@ -28,9 +28,8 @@ class CongestedHostTest {
         show.run(5000);
 
         Phone newcomer = show.phoneAt(List.of(server), show.token("newcomer"), ListenerOptions.DEFAULT, 20);
-        show.loses = (from, to, _) -> newcomer.machine.seating() == null
-                && show.byAddress.get(from) == newcomer
-                && !host.contains(to.host());
+        show.loses = (from, to, _) ->
+                newcomer.machine.seating() == null && show.byAddress.get(from) == newcomer && !host.contains(to.host());
         for (int waitedMs = 0; newcomer.machine.seating() == null; waitedMs += 10) {
             assertThat(waitedMs).isLessThan(30_000);
             show.run(10);

@@ -93,6 +93,20 @@ class OverbookingTest {
         assertThat(show.listed()).isEqualTo(SEATS);
     }
 
+    @Test
+    void listenersWhoseSeatsWereGivenAwayInADropoutDoNotOverbookACell() {
+        Set<Phone> away = Set.copyOf(show.seat(30, 20));
+        for (int n = 0; n < SEATS; n++) {
+            show.phone(show.token("other" + n), ListenerOptions.DEFAULT, 20);
+        }
+        away.forEach(phone -> phone.process.pause());
+        show.run(20_000);
+        away.forEach(phone -> phone.process.resume());
+        show.run(10_000);
+
+        assertThat(show.listed()).isEqualTo(SEATS);
+    }
+
     private long listedAfterARush(boolean losesPings) {
         show.seat(78, 20);
         show.run(3000);
