@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.cluster;
 
+import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
@@ -71,6 +72,9 @@ public final class KeysCommand {
             throws IOException {
         if (lifeS < 1) {
             throw new IllegalArgumentException("--ttl-s must be at least 1");
+        }
+        if (out != null) {
+            requirePlaceForToken(out);
         }
         ClusterDir dir = cluster.dir();
         try (Closeable _ = alone(dir)) {
@@ -183,6 +187,15 @@ public final class KeysCommand {
         say("Clients refuse the old identity once they have this URL: " + dir.relayUrl());
         say(
                 "If its keys were stolen, keep them from that host, and also run 'keys rotate-cluster': it shared secrets with other nodes.");
+    }
+
+    /** A new token may take the place of an old one, and of nothing else. */
+    private static void requirePlaceForToken(Path file) throws IOException {
+        OutputFiles.requireFree(file, true);
+        if (OutputFiles.isStream(file)
+                || (OutputFiles.holdsData(file) && JoinToken.read(file).isEmpty())) {
+            throw new IllegalArgumentException(file + " exists, and is not a file with a join token. Name another");
+        }
     }
 
     /** Each command reads files and then writes them anew, so it must be the only one. */

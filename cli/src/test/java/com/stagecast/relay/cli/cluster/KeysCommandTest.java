@@ -98,6 +98,24 @@ class KeysCommandTest {
     }
 
     @Test
+    void writesAJoinTokenOverAnOldOneAndOverNothingElse() throws IOException {
+        Terminal terminal = new Terminal(folder);
+        Path token = folder.resolve("join.token");
+        String toml = Files.readString(dir.clusterFile());
+        terminal.ok("keys", "join-token", "--cell", "west", "--ttl-s", 1, "--out", token);
+        String first = Files.readString(token);
+
+        terminal.ok("keys", "join-token", "--cell", "west", "--out", token);
+
+        assertThat(token).content().isNotEqualTo(first);
+        assertThat(List.of(dir.clusterFile(), folder))
+                .map(file -> terminal.run("keys", "join-token", "--cell", "west", "--out", file)
+                        .status())
+                .containsOnly(2);
+        assertThat(dir.clusterFile()).hasContent(toml);
+    }
+
+    @Test
     void initTakesTwoHostsOnlyForDevelopment() throws Exception {
         ClusterDir small = new ClusterDir(folder.resolve("small"));
         ProcessBuilder init = Jvm.LIGHT

@@ -133,8 +133,8 @@ final class Statuses {
             news.start(connections.stream()
                     .filter(each -> uses(each.microphone, slot))
                     .toList());
-        } else if (entry instanceof Entry.Removal && change.before() instanceof Room ended) {
-            confirmEnded(ended);
+        } else if (entry instanceof Entry.Removal && change.before() != null) {
+            confirmEnded(change.before());
         } else if (entry == null) {
             news.start(connections);
         }

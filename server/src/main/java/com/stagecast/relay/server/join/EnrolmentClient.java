@@ -1,7 +1,5 @@
 package com.stagecast.relay.server.join;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.api.wire.ErrorBody;
@@ -22,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
@@ -43,7 +40,7 @@ final class EnrolmentClient {
 
     private static final Duration ASK_NEXT_AFTER = Duration.ofSeconds(1);
     private static final int MAX_AUTHORITY_BYTES = 1 << 20;
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
     private static final String OF_ANOTHER_CLUSTER = "its certificate is not from the authority in the join token";
 
     private final List<URI> given;
@@ -60,7 +57,7 @@ final class EnrolmentClient {
     EnrolmentClient(List<URI> given, Path tokenFile) throws IOException {
         this.given = given;
         this.tokenFile = tokenFile;
-        token = readToken()
+        token = JoinToken.read(tokenFile)
                 .orElseThrow(() -> new IllegalArgumentException(
                         tokenFile + " holds no join token. Mint one with `stagecast keys join-token`"));
         authorities = new Authorities(token.authority());
@@ -182,19 +179,11 @@ final class EnrolmentClient {
 
     /** Its owner may have replaced it, or deleted it. */
     private void followTokenFile() throws IOException {
-        JoinToken next = Files.isReadable(tokenFile) ? readToken().orElse(token) : token;
+        JoinToken next = Files.isReadable(tokenFile) ? JoinToken.read(tokenFile).orElse(token) : token;
         if (!next.authority().equals(token.authority())) {
             authorities.add(next.authority());
         }
         token = next;
-    }
-
-    private Optional<JoinToken> readToken() throws IOException {
-        return Files.isDirectory(tokenFile)
-                ? Optional.empty()
-                : JoinToken.parse(new String(Files.readAllBytes(tokenFile), UTF_8)
-                        .replace(BYTE_ORDER_MARK, "")
-                        .strip());
     }
 
     private static URI at(URI member, String path) {

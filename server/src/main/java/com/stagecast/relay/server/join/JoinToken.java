@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.join;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.core.catalog.Node;
@@ -10,6 +12,9 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.server.config.Spelling;
 import com.stagecast.relay.server.keys.KeyHistory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -24,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record JoinToken(String cell, Role role, long expiresAtMs, String authority, byte[] signature) {
     private static final String PREFIX = "stagecast-join-1.";
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final String PURPOSE = "join token";
 
     public static JoinToken mint(KeyHistory keys, String cell, Role role, long expiresAtMs, String authority) {
@@ -45,6 +51,15 @@ public record JoinToken(String cell, Role role, long expiresAtMs, String authori
         } catch (MalformedException | IllegalArgumentException e) {
             return Optional.empty();
         }
+    }
+
+    /** The same for a file, as any editor may have saved it. */
+    public static Optional<JoinToken> read(Path file) throws IOException {
+        return Files.isDirectory(file)
+                ? Optional.empty()
+                : parse(new String(Files.readAllBytes(file), UTF_8)
+                        .replace(BYTE_ORDER_MARK, "")
+                        .strip());
     }
 
     public String text() {

@@ -314,6 +314,21 @@ class KeyFilesTest {
     }
 
     @Test
+    @KnownIssue("a member's files that hold the cluster key")
+    void aMemberThatEnrolsServersIsNotGivenTheClusterKey() throws IOException {
+        String key =
+                Base64.getEncoder().encodeToString(dir.secrets().clusterKey().secret());
+
+        dir.secrets().allowJoins(List.of(dir.keys("one")));
+
+        try (Stream<Path> files = Files.walk(dir.keys("one").folder())) {
+            assertThat(files.filter(Files::isRegularFile))
+                    .as("a member's files that hold the cluster key")
+                    .noneSatisfy(file -> assertThat(file).content().contains(key));
+        }
+    }
+
+    @Test
     void aClientWithTheNewestUrlRefusesARevokedNode() throws IOException {
         Certificate stolen = dir.keys("one")
                 .read(dir.read().node("one").node())
