@@ -24,7 +24,7 @@ interface Script {
         Heard of(Frame frame);
     }
 
-    /** @param atUs when it was said, on any one clock */
+    /** The voices in a frame, and when that was said, on any one clock. */
     record Heard(List<Integer> voices, long atUs) {}
 
     /** One voice, whose packets are their numbers. */
