@@ -44,8 +44,6 @@ public final class Standbys {
     /** Shares that differ by less are left alone, since listeners who come and go keep them a little apart. */
     static final double UNEVEN = 1.125;
 
-    private static final Predicate<Node> ANY = _ -> true;
-
     private final Env env;
     private final Mesh mesh;
     private final Node self;
@@ -110,7 +108,7 @@ public final class Standbys {
 
     /** Takes a place for a listener whose standby can never change. Null if this server is alone. */
     public @Nullable Reservation reserve(long room) {
-        Reservation best = best(room, "", ANY);
+        Reservation best = best(room, "", _ -> true);
         if (best != null) {
             best.listeners++;
         }
@@ -126,14 +124,14 @@ public final class Standbys {
 
     /** For a listener who has just joined. */
     public @Nullable Node assign(Claim claim, String avoid) {
-        return name(claim, best(claim.seat().room(), avoid, ANY));
+        return name(claim, best(claim.seat().room(), avoid, _ -> true));
     }
 
     /** For a listener whose standby may have been lost, or was only the best that there was. */
     public @Nullable Node replace(Claim claim, long nowNs) {
         Reservation held = claim.standby;
         if (held != null && !held.lost) {
-            return held.preferred ? null : evenOut(claim, held, "", ANY, nowNs);
+            return held.preferred ? null : evenOut(claim, held, "", _ -> true, nowNs);
         }
         boolean canWait = peers.isBusy() || (held != null && held.drains && draining > 1);
         return canWait || !replacements.trySpend(nowNs) ? null : assign(claim, "");
@@ -175,7 +173,7 @@ public final class Standbys {
 
     /** For a listener who says which standby it has, and which server has failed it. Either name may be empty. */
     public @Nullable Node onPing(Claim claim, String has, String avoid, long nowNs) {
-        return onPing(claim, has, avoid, ANY, nowNs);
+        return onPing(claim, has, avoid, _ -> true, nowNs);
     }
 
     /** The same for a listener who can dial only some of the servers. */
