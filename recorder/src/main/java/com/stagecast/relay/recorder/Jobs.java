@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.assembly.Assembly;
+import com.stagecast.relay.recorder.assembly.Clearing;
 import com.stagecast.relay.recorder.piece.Pieces;
 import com.stagecast.relay.recorder.spool.Errands;
 import com.stagecast.relay.recorder.spool.Spool;
@@ -23,10 +24,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes each of a recorder's recordings through its steps. Its pieces are deleted only on the registry's word that the file is final,
+ * Takes each of a recorder's recordings through its steps. Its pieces are cleared only on the registry's word that the file is final,
  * so a recording that a restored registry has lost is handed in like any other.
  */
 final class Jobs {
@@ -46,6 +48,7 @@ final class Jobs {
     private final Errands errands;
     private final Map<Long, Job> byId = new LinkedHashMap<>();
     private final SequencedSet<Job> queue = new LinkedHashSet<>();
+    private boolean hasStoppedRecording;
     private int running;
     private long awaited;
     /** The catalog's version when it had first caught up. The spool of an earlier run has nothing of a later recording. */
@@ -77,6 +80,9 @@ final class Jobs {
 
         @Nullable
         Ending ending;
+
+        /** Whether the registry has yet to take it up again. */
+        boolean isUnfiled;
 
         boolean isBusy;
         long runsUntilNs = Long.MAX_VALUE;
@@ -114,10 +120,20 @@ final class Jobs {
 
     void onFinished(long id, @Nullable Ending ending) {
         Job job = byId.get(id);
-        if (job != null && job.step == Step.HANDED_IN) {
+        if (job != null && job.step == Step.HANDED_IN && !job.isUnfiled) {
             job.step = Step.FINISHED;
             job.ending = ending;
         }
+    }
+
+    /** For good: the recorder is about to exit. */
+    void stopRecording() {
+        hasStoppedRecording = true;
+        byId.values().forEach(this::stopTape);
+    }
+
+    boolean hasStoppedRecording() {
+        return hasStoppedRecording;
     }
 
     /** The furthest place in the spool that a file is waiting for. */
@@ -144,8 +160,9 @@ final class Jobs {
         Recording listed = catalog.recording(job.recording.id());
         if (listed != null) {
             job.recording = listed;
+            job.isUnfiled = false;
             // A restore can bring back, as running, one that had stopped.
-            job.step = listed.isStopped() || job.isBusy ? job.step : Step.RECORDING;
+            job.step = listed.isStopped() ? job.step : Step.RECORDING;
         } else if (!job.recording.isStopped() && catalog.hasCaughtUp() && job.recording.id() <= catalog.version()) {
             job.recording = job.recording.stoppedAt(mesh.clock().nowMs(), false);
         }
@@ -161,25 +178,29 @@ final class Jobs {
         job.runsUntilNs =
                 job.recording.isStopped() ? Math.min(job.runsUntilNs, env.nowNs() + RUN_ON_NS) : Long.MAX_VALUE;
         if (env.nowNs() >= job.runsUntilNs) {
-            if (job.tape != null) {
-                tapes.stop(job.tape);
-                job.tape = null;
-            }
+            stopTape(job);
             job.step = Step.SHIPPING;
             job.end = spool.end();
             awaited = job.end;
         } else if (job.tape != null) {
             job.tape.recording = job.recording;
-        } else if (!job.recording.isStopped()) {
+        } else if (!job.recording.isStopped() && !hasStoppedRecording) {
             Room room = mesh.catalog().room(job.recording.room());
             job.tape = room == null ? null : tapes.start(job.recording, room);
+        }
+    }
+
+    private void stopTape(Job job) {
+        if (job.tape != null) {
+            tapes.stop(job.tape);
+            job.tape = null;
         }
     }
 
     private boolean hasErrand(Job job) {
         return switch (job.step) {
             case RECORDING -> false;
-            case SHIPPING -> spool.isShipped(job.start, job.end);
+            case SHIPPING -> spool.isShipped(job.recording.id(), job.start, job.end);
             case HANDED_IN -> isAssembler(job) && !hasAssembled(job);
             case FINISHED -> true;
         };
@@ -203,47 +224,50 @@ final class Jobs {
     }
 
     private void startErrand(Job job, Recording recording) {
-        Pieces pieces = new Pieces(store, recording);
         switch (job.step) {
-            case SHIPPING -> run(job, () -> pieces.handIn(self), () -> job.step = Step.HANDED_IN);
+            case SHIPPING -> run(job, in -> new Pieces(in, recording).handIn(self), () -> job.step = Step.HANDED_IN);
             case HANDED_IN -> {
                 List<RecorderMessage> made = new ArrayList<>();
-                run(job, () -> made.add(assemble(recording, pieces)), () -> {
+                run(job, in -> made.add(assemble(in, recording)), () -> {
                     job.assembled = made.getFirst();
                     job.assembledEdition = recording.edition();
                 });
             }
             case FINISHED -> {
                 Ending ending = job.ending;
-                run(job, () -> clear(pieces, ending), () -> byId.remove(recording.id()));
+                AtomicBoolean isClear = new AtomicBoolean();
+                run(job, in -> isClear.set(Clearing.clear(in, recording, self, ending)), () -> {
+                    if (isClear.get() && mesh.catalog().recording(recording.id()) == null) {
+                        byId.remove(recording.id());
+                    } else {
+                        job.step = Step.SHIPPING;
+                        job.isUnfiled = !isClear.get();
+                        job.retryAtNs = env.nowNs() + Errands.RETRY_NS;
+                    }
+                });
             }
             case RECORDING -> {}
         }
     }
 
-    private RecorderMessage assemble(Recording recording, Pieces pieces) throws IOException {
-        Ending ending = pieces.ending();
+    private static RecorderMessage assemble(Store store, Recording recording) throws IOException {
+        Ending ending = new Pieces(store, recording).ending();
         return ending == null ? Assembly.make(store, recording) : Assembly.makeSequel(store, recording, ending);
     }
 
-    private void clear(Pieces pieces, @Nullable Ending ending) throws IOException {
-        if (ending != null) {
-            pieces.markEnded(self, ending);
-        }
-        pieces.deleteAll();
-    }
-
-    private void run(Job job, Errands.Work work, Runnable onSuccess) {
+    private void run(Job job, Errands.StoreWork work, Runnable onSuccess) {
+        Step step = job.step;
+        long end = job.end;
         running++;
         job.isBusy = true;
-        errands.run(work, succeeded -> {
+        errands.run(store, work, succeeded -> {
             running--;
             job.isBusy = false;
-            if (succeeded) {
+            if (!succeeded) {
+                job.retryAtNs = env.nowNs() + Errands.RETRY_NS;
+            } else if (job.step == step && job.end == end) { // or else a restore has made it record again
                 onSuccess.run();
                 report(job);
-            } else {
-                job.retryAtNs = env.nowNs() + Errands.RETRY_NS;
             }
             startErrands();
         });
@@ -254,7 +278,9 @@ final class Jobs {
         job.repeatAtNs = env.nowNs() + RecorderMessage.REPEAT_NS;
         Recording listed = mesh.catalog().recording(job.recording.id());
         RecorderMessage news = listed == null || !listed.handedIn().contains(self)
-                ? new RecorderMessage.HandedIn(job.recording)
+                ? (job.isUnfiled
+                        ? new RecorderMessage.Unfiled(job.recording)
+                        : new RecorderMessage.HandedIn(job.recording))
                 : isAssembler(job) && hasAssembled(job) ? job.assembled : null;
         if (news != null && job.step == Step.HANDED_IN) {
             mesh.links(Role.REGISTRY).forEach(member -> member.send(news.write()));

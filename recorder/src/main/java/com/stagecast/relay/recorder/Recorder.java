@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the rooms that the catalog gives it. It takes both lanes from its cell's bridges as a voice server does, so it holds no seat and
@@ -43,6 +44,10 @@ public final class Recorder implements Machine {
     private final Jobs jobs;
     private final List<Recording> news = new ArrayList<>();
     private volatile String trouble = "";
+    private @Nullable Runnable onLeft;
+    /** The place in the spool up to which a recorder that leaves is shipping. */
+    private long leavesAt;
+
     private long tendAtNs;
     private long reportAtNs;
 
@@ -81,6 +86,25 @@ public final class Recorder implements Machine {
         return trouble;
     }
 
+    /** Ships all that it has, and calls back. It records on until its backlog is in the store, so only a moment's notes come last. */
+    public void leave(Runnable done) {
+        onLeft = done;
+        spool.cut();
+        leavesAt = spool.head();
+    }
+
+    private void goOnLeaving(Runnable done) {
+        if (!spool.isShipped(leavesAt)) {
+            return;
+        }
+        if (jobs.hasStoppedRecording()) {
+            done.run();
+        } else {
+            jobs.stopRecording();
+            leave(done);
+        }
+    }
+
     @Override
     public void onDatagram(Address from, Reader datagram) {
         mesh.onDatagram(from, datagram);
@@ -101,17 +125,24 @@ public final class Recorder implements Machine {
         }
         long next = Math.min(tapes.onTick(now), spool.onTick(now));
         shipper.onTick(now, jobs.awaited());
+        if (onLeft != null) {
+            goOnLeaving(onLeft);
+        }
         return Math.min(Math.min(next, tendAtNs), mesh.onTick());
     }
 
     /** One that no bridge feeds keeps quiet, so that the registry gives its rooms to another as well. */
     private void report() {
-        String all = Stream.of(storeErrands.trouble(), diskErrands.trouble(), spool.hangs() ? "its disk hangs" : "")
+        diskErrands.lookForHangs();
+        storeErrands.lookForHangs();
+        boolean keepsFrames = !spool.isRefused() || storeErrands.trouble().isEmpty();
+        String all = Stream.of(storeErrands.trouble(), diskErrands.trouble())
                 .filter(each -> !each.isEmpty())
                 .collect(Collectors.joining("; "));
         trouble = all.substring(0, Math.min(all.length(), RecorderMessage.MAX_TROUBLE_LENGTH));
         if (mesh.catalog().hasCaughtUp() && mesh.links(Role.BRIDGE).stream().anyMatch(Link::isUp)) {
-            mesh.links(Role.REGISTRY).forEach(member -> member.send(new RecorderMessage.Alive(trouble).write()));
+            mesh.links(Role.REGISTRY)
+                    .forEach(member -> member.send(new RecorderMessage.Alive(trouble, keepsFrames).write()));
         }
     }
 }

@@ -174,7 +174,7 @@ public final class Registry implements Machine, Operations {
         foundings = new Foundings(mesh, state);
         diagnoses = new Diagnoses(env, mesh, state);
         Recorders recorders = new Recorders(env, mesh.clock(), state, proposer);
-        producer = new Producer(mesh.clock(), state, recorders, proposer);
+        producer = new Producer(env, mesh.clock(), state, recorders, proposer);
         reads = new Reads(
                 env,
                 state,

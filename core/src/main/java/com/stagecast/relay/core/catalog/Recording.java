@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * A recording that has no final file yet.
  *
+ * @param salt a random number of its cluster, which keeps its names in the store apart from another cluster's. 0 if release 0.4.0 started it
  * @param id the catalog version that started it
  * @param fromCreation whether it started with its room, so that nothing was said before it
  * @param toEnd whether it stopped with its room, so that nothing was said after it
@@ -17,6 +18,7 @@ import java.util.List;
  * @param edition the catalog version that last named an assembler. It is in the file's name, so no file replaces another
  */
 public record Recording(
+        long salt,
         long id,
         long room,
         String roomName,
@@ -38,6 +40,7 @@ public record Recording(
 
     public Recording stoppedAt(long atMs, boolean roomEnds) {
         return new Recording(
+                salt,
                 id,
                 room,
                 roomName,
@@ -54,6 +57,7 @@ public record Recording(
     /** The part from a first word on, as a recording of its own. No other has the edition for its id. */
     public Recording sequelFrom(long atMs) {
         return new Recording(
+                salt,
                 edition,
                 room,
                 roomName,
@@ -69,6 +73,7 @@ public record Recording(
 
     public Recording withRecorders(List<String> all, List<String> thoseHandedIn) {
         return new Recording(
+                salt,
                 id,
                 room,
                 roomName,
@@ -84,6 +89,7 @@ public record Recording(
 
     public Recording withAssembler(String recorder, long newEdition) {
         return new Recording(
+                salt,
                 id,
                 room,
                 roomName,
@@ -97,7 +103,11 @@ public record Recording(
                 newEdition);
     }
 
+    /** A salt comes first, after a 0, which is no recording's id. */
     public Writer write(Writer out) {
+        if (salt != 0) {
+            out.varint(0).varint(salt);
+        }
         out.varint(id)
                 .varint(room)
                 .text(roomName)
@@ -112,8 +122,10 @@ public record Recording(
     }
 
     public static Recording read(Reader in) {
+        long first = in.varint();
         return new Recording(
-                in.varint(),
+                first == 0 ? in.varint() : 0,
+                first == 0 ? in.varint() : first,
                 in.varint(),
                 in.text(),
                 in.bool(),

@@ -9,6 +9,11 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param version a catalog version at which the file was final, so that no frame of a later grant belongs in it
  */
 public record Ending(long version, long stoppedAtMs, RecordingFile file) {
+    /** Whether a restore came between this ending and a grant. A restore moves the catalog's version up to the time in microseconds. */
+    public boolean isBeforeRestoreOf(long grant) {
+        return grant > Math.max(version, 1000 * stoppedAtMs);
+    }
+
     public Writer write(Writer out) {
         return file.writeBriefly(out.varint(version).varint(stoppedAtMs));
     }

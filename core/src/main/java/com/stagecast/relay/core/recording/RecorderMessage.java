@@ -14,11 +14,19 @@ public sealed interface RecorderMessage {
     long REPEAT_NS = 500 * Timing.MS;
     int MAX_TROUBLE_LENGTH = 300;
 
-    /** The recorder hears a bridge. {@code trouble} says what fails in its disk or the store, if anything does. */
-    record Alive(String trouble) implements RecorderMessage {}
+    /**
+     * The recorder hears a bridge.
+     *
+     * @param trouble what fails in its disk or the store, if anything does
+     * @param keepsFrames false if both fail, so that it has only its memory
+     */
+    record Alive(String trouble, boolean keepsFrames) implements RecorderMessage {}
 
     /** All that the recorder got is in the store. It sends the whole entry, since a restored registry may have lost that. */
     record HandedIn(Recording recording) implements RecorderMessage {}
+
+    /** The registry calls it finished, but it ran again between two restores, and no file has what was said then. */
+    record Unfiled(Recording recording) implements RecorderMessage {}
 
     /** The file is in the store, and holds the whole copies of these recorders. */
     record Assembled(long recording, long edition, List<String> merged, RecordingFile file) implements RecorderMessage {
@@ -57,8 +65,10 @@ public sealed interface RecorderMessage {
     default Writer write() {
         Writer out = new Writer().choice(Topic.RECORDING);
         return switch (this) {
-            case Alive(String trouble) -> out.u8(1).text(trouble);
+            case Alive(String trouble, boolean keepsFrames) ->
+                out.u8(1).text(trouble).bool(keepsFrames);
             case HandedIn(Recording recording) -> recording.write(out.u8(2));
+            case Unfiled(Recording recording) -> recording.write(out.u8(6));
             case Assembled assembled -> assembled.writeFields(out.u8(3));
             case Finished(long recording, Ending ending) -> {
                 out.u8(4).varint(recording);
@@ -70,11 +80,12 @@ public sealed interface RecorderMessage {
 
     static RecorderMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Alive(in.text());
+            case 1 -> new Alive(in.text(), in.bool());
             case 2 -> new HandedIn(Recording.read(in));
             case 3 -> Assembled.readFields(in);
             case 4 -> new Finished(in.varint(), in.remaining() > 0 ? Ending.read(in) : null);
             case 5 -> EndedBefore.readFields(in);
+            case 6 -> new Unfiled(Recording.read(in));
             default -> throw new MalformedException("unknown message of a recorder");
         };
     }

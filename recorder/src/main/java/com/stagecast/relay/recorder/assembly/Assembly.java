@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusWriter;
 import com.stagecast.relay.recorder.ogg.Soundtrack;
+import com.stagecast.relay.recorder.piece.Contents;
 import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.piece.Pieces;
 import com.stagecast.relay.recorder.store.Store;
@@ -18,7 +19,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,8 +34,8 @@ public final class Assembly {
 
     private final Recording recording;
     private final Pieces pieces;
-    private final NavigableMap<Mark, Frame> waiting =
-            new TreeMap<>(Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence));
+    private final NavigableMap<Mark, Frame> waiting = new TreeMap<>(Pieces.IN_ORDER);
+    private final Contents contents = new Contents();
     private final Gaps gaps;
     private final Speech speech;
     private final Overlap overlap = new Overlap();
@@ -79,36 +80,56 @@ public final class Assembly {
                 new RecorderMessage.Assembled(recording.id(), recording.edition(), sequel.recorders(), sequel.file()));
     }
 
-    private static long cutOf(Recording recording) {
+    /** A file of pieces that came too late for the final one, and hold frames that it lacks. */
+    static void makeExtra(Store store, Recording recording, List<String> keys) throws IOException {
+        String name = nameOf(recording, "extra-" + HexFormat.of().toHexDigits(keys.hashCode()));
+        var _ = makeOf(store, recording, new Pieces(store, recording), keys, name);
+    }
+
+    static long cutOf(Recording recording) {
         return recording.toEnd() ? Long.MAX_VALUE : recording.stoppedAtMs() * Timing.MS;
     }
 
     /** The index is written last. So if it is there, an earlier run has made this edition, and the pieces may have gone since. */
     private static RecordingIndex findOrMake(Store store, Recording recording, Pieces pieces, List<String> receipts)
             throws IOException {
-        String audio = nameOf(recording) + ".opus";
-        String index = RecordingFile.indexBeside(audio);
-        byte[] made = store.get(index);
-        if (made != null) {
-            return RecordingIndex.parse(made);
+        String name = nameOf(recording, Long.toString(recording.edition()));
+        byte[] made = store.get(name + ".json");
+        if (made == null) {
+            return makeOf(store, recording, pieces, pieces.list(receipts), name);
         }
-        List<String> keys = pieces.list(receipts);
+        RecordingIndex found = RecordingIndex.parse(made);
+        if (found.id() != recording.id() || found.startedAtMs() != recording.startedAtMs()) {
+            throw new IOException(store.locate(name + ".json") + " is of another recording");
+        }
+        return found;
+    }
+
+    private static RecordingIndex makeOf(
+            Store store, Recording recording, Pieces pieces, List<String> keys, String name) throws IOException {
+        String audio = name + ".opus";
+        String index = RecordingFile.indexBeside(audio);
         Assembly assembly = new Assembly(recording, pieces, new Speech());
         store.put(audio, assembly.contentOf(keys));
         if (assembly.speech.hasLateName()) {
             assembly = new Assembly(recording, pieces, assembly.speech.rewound());
             store.put(audio, assembly.contentOf(keys));
         }
+        pieces.addContents(name.substring(name.indexOf('/') + 1), assembly.contents);
         RecordingIndex result = assembly.index(store.locate(audio), store.locate(index));
         store.put(index, out -> out.write(result.toJson()));
         return result;
     }
 
-    /** A room's name is any text, so only its plainest characters go into a path. The edition tells rooms apart that look alike there. */
-    private static String nameOf(Recording recording) {
+    /**
+     * A room's name is any text, so only its plainest characters go into a path. The edition tells rooms apart that look alike there, and
+     * the last part tells clusters apart.
+     */
+    private static String nameOf(Recording recording, String edition) {
         String folder = recording.roomName().replaceAll("^-|[^A-Za-z0-9_-]", "_");
         return folder.substring(0, Math.min(folder.length(), MAX_FOLDER_LENGTH)) + "/"
-                + STAMP.format(Instant.ofEpochMilli(recording.startedAtMs())) + "-" + recording.edition();
+                + STAMP.format(Instant.ofEpochMilli(recording.startedAtMs())) + "-" + edition + "-"
+                + HexFormat.of().toHexDigits((int) (recording.salt() ^ recording.startedAtMs()));
     }
 
     private Store.Content contentOf(List<String> keys) {
@@ -121,6 +142,9 @@ public final class Assembly {
         Soundtrack track = new Soundtrack(ogg);
         for (String key : keys) {
             writeBefore(pieces.lowestOf(key), track, ogg);
+            if (pieces.readsAll()) {
+                contents.addPiece(key);
+            }
             for (Note note : pieces.read(key)) {
                 switch (note) {
                     case Note.Audio(Frame frame) -> waiting.putIfAbsent(Mark.of(frame), frame);
@@ -142,6 +166,7 @@ public final class Assembly {
     private void writeBefore(Mark mark, Soundtrack track, OpusWriter ogg) throws IOException {
         Map<Mark, Frame> due = waiting.headMap(mark);
         for (Frame frame : due.values()) {
+            contents.addFrame(frame);
             gaps.onFrame(frame);
             boolean repeats = speech.isOfStage(frame) && overlap.repeats(frame);
             if (frame.captureNs() < cutAtNs && !repeats) {

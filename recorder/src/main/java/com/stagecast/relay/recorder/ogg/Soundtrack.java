@@ -1,6 +1,6 @@
 package com.stagecast.relay.recorder.ogg;
 
-import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.edge.rtp.OpusFrames;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -32,7 +32,7 @@ public final class Soundtrack {
 
     public void add(Frame frame) throws IOException {
         try {
-            Opus.durationUs(frame.payload());
+            OpusFrames.read(frame.payload()); // players stop at a packet whose lengths do not add up
         } catch (MalformedException e) {
             notOpus++;
             return;

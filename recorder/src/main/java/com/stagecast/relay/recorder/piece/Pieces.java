@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,14 @@ import org.jspecify.annotations.Nullable;
  * Its name begins with the mark of its lowest frame, so pieces can be merged in the order of their names.
  */
 public final class Pieces {
+    public static final Comparator<Mark> IN_ORDER =
+            Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence);
+
     private static final int FORMAT = 1;
     private static final String PIECE = ".piece";
     private static final String RECEIPT = ".handed-in";
     private static final String MARKER = ".ending";
+    private static final String CONTENTS = ".contents";
     private static final HexFormat HEX = HexFormat.of();
 
     private final Store store;
@@ -41,9 +46,15 @@ public final class Pieces {
     public Pieces(Store store, Recording recording, long afterVersion) {
         this.afterVersion = afterVersion;
         this.store = store;
-        String name = recording.startedAtMs() + "-" + recording.id(); // another cluster may use the same ids
+        String name =
+                recording.startedAtMs() + "-" + recording.id() + (recording.salt() == 0 ? "" : "-" + recording.salt());
         folder = ".pieces/" + name;
         markers = ".finished/" + name;
+    }
+
+    /** Whether reading leaves no frame out. */
+    public boolean readsAll() {
+        return afterVersion == 0;
     }
 
     /** The name follows from the notes, so a second try replaces the first with the same. */
@@ -60,8 +71,7 @@ public final class Pieces {
         }
         lowest = lowest.equals(Mark.LAST) ? Mark.NONE : lowest; // it may name the holder of later frames
         Writer piece = new Writer().u8(FORMAT).raw(notes);
-        long sum = checksum(piece.array(), piece.length());
-        piece.u64(sum);
+        long sum = seal(piece);
         String name = HEX.toHexDigits(lowest.grant()) + HEX.toHexDigits(lowest.sequence());
         store.put(
                 folder + "/" + name + "-" + recorder + "-" + watchedToMs + "-" + sum + PIECE,
@@ -101,11 +111,20 @@ public final class Pieces {
         if (piece == null) {
             throw new IOException(store.locate(key) + " has gone");
         }
-        int length = piece.length - Long.BYTES;
-        if (length <= 0 || ByteBuffer.wrap(piece).getLong(length) != checksum(piece, length)) {
+        return notesOf(key, piece);
+    }
+
+    /** The same, but a piece that another recorder has cleared has no notes either. */
+    public List<Note> readIfThere(String key) throws IOException {
+        byte[] piece = store.get(key);
+        return piece == null ? List.of() : notesOf(key, piece);
+    }
+
+    private List<Note> notesOf(String key, byte[] piece) throws IOException {
+        Reader in = unseal(piece);
+        if (in == null) {
             return List.of();
         }
-        Reader in = new Reader(piece).wrap(piece, length);
         if (in.u8() != FORMAT) {
             throw new IOException(store.locate(key) + " is of a later release. Upgrade this recorder");
         }
@@ -162,16 +181,56 @@ public final class Pieces {
         }
     }
 
-    public void deleteAll() throws IOException {
-        List<String> keys = new ArrayList<>(store.list(folder));
-        keys.sort(Comparator.comparing(key -> !key.endsWith(RECEIPT)));
-        for (String key : keys) {
-            store.delete(key);
+    /** Says what went into the file of this name. That outlasts the pieces, since a recorder may bring its copy much later. */
+    public void addContents(String name, Contents contents) throws IOException {
+        Writer written = contents.write(new Writer().u8(FORMAT));
+        seal(written);
+        store.put(markers + "/" + name + CONTENTS, out -> out.write(written.array(), 0, written.length()));
+    }
+
+    /** Those of every file that has been made of the recording. Any that are damaged are left out. */
+    public List<Contents> contents() throws IOException {
+        List<Contents> all = new ArrayList<>();
+        for (String key : store.list(markers)) {
+            byte[] stored = key.endsWith(CONTENTS) ? store.get(key) : null;
+            Reader in = stored == null ? null : unseal(stored);
+            if (in != null && in.u8() == FORMAT) {
+                all.add(Contents.read(in));
+            }
         }
+        return all;
+    }
+
+    /** Deletes all but the pieces, and returns their keys in order. No file is made once the receipts have gone. */
+    public List<String> deleteReceipts() throws IOException {
+        for (String key : store.list(folder)) {
+            if (!key.endsWith(PIECE)) {
+                store.delete(key);
+            }
+        }
+        return list(List.of());
+    }
+
+    public boolean isOf(String recorder, String key) {
+        return key.substring(folder.length() + 1).matches("\\w+-" + Pattern.quote(recorder) + "-\\d+-\\d+\\" + PIECE);
     }
 
     private String receiptOf(String recorder) {
         return folder + "/" + recorder + RECEIPT;
+    }
+
+    /** Appends the checksum, and returns it. */
+    private static long seal(Writer object) {
+        long sum = checksum(object.array(), object.length());
+        object.u64(sum);
+        return sum;
+    }
+
+    /** Null if the object is damaged. */
+    private static @Nullable Reader unseal(byte[] object) {
+        int length = object.length - Long.BYTES;
+        boolean isSound = length > 0 && ByteBuffer.wrap(object).getLong(length) == checksum(object, length);
+        return isSound ? new Reader(object).wrap(object, length) : null;
     }
 
     private static long checksum(byte[] bytes, int length) {

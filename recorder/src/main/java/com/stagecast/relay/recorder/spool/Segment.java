@@ -2,6 +2,7 @@ package com.stagecast.relay.recorder.spool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Some seconds of a spool: a file, and the blocks that the disk has not taken. */
@@ -16,13 +17,20 @@ final class Segment {
     boolean hasFile;
     /** Whether the shipper has it in hand. */
     boolean isTaken;
-    /** Set once its file has failed to be read. */
+    /** Set once its file has failed to be read, or the store has refused a piece of it. */
     long retryAtNs;
+    /** The recordings whose pieces the store lacks. Null until it has been split. */
+    @Nullable
+    Set<Long> owed;
 
     Segment(String file, long number, boolean hasFile) {
         this.file = file;
         this.number = number;
         this.hasFile = hasFile;
+    }
+
+    boolean owes(long recording) {
+        return owed == null || owed.contains(recording);
     }
 
     boolean mustBeRead() {

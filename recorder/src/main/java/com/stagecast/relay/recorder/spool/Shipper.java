@@ -8,13 +8,15 @@ import com.stagecast.relay.recorder.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Takes a {@link Spool}'s segments to the store, oldest first, as one piece for each recording. It tries until the store has them. A file
- * that cannot be read holds up no other, and one whose reading hangs holds up nothing that is in memory.
+ * Takes a {@link Spool}'s segments to the store, oldest first, as one piece for each recording. It tries until the store has them. A piece
+ * that is refused, or a file that cannot be read, holds up no other. A file whose reading hangs holds up nothing that is in memory.
  */
 public final class Shipper {
     /** What the loss of a recorder's machine can lose of its copy. Each piece is a request, which a store may charge for. */
@@ -32,7 +34,7 @@ public final class Shipper {
     private final Store store;
     private final Errands errands;
     private final Consumer<Recording> onPiece;
-    private final Deque<SegmentFormat.Part> unsent = new ArrayDeque<>();
+    private final Deque<Piece> unsent = new ArrayDeque<>();
     /** The segments whose parts are being sent. */
     private final List<Segment> inHand = new ArrayList<>();
 
@@ -40,6 +42,8 @@ public final class Shipper {
     private int running;
     private int piecesInLast;
     private long retryAtNs;
+
+    private record Piece(SegmentFormat.Part part, Set<Long> owedBySegment) {}
 
     /** {@code onPiece} hears of the recording of each piece before it is sent, since it may be of an earlier run. */
     public Shipper(Env env, String self, Spool spool, Store store, Errands errands, Consumer<Recording> onPiece) {
@@ -65,7 +69,13 @@ public final class Shipper {
         if (running > 0) {
             return;
         }
-        inHand.forEach(spool::onShipped);
+        for (Segment segment : inHand) {
+            if (Objects.requireNonNull(segment.owed).isEmpty()) {
+                spool.onShipped(segment);
+            } else {
+                putBack(segment);
+            }
+        }
         inHand.clear();
         Segment next = spool.next(!isReading);
         boolean hurries = spool.isRefused() || awaited > spool.head();
@@ -107,24 +117,37 @@ public final class Shipper {
                     if (succeeded) {
                         onSplit(segment, parts);
                     } else {
-                        segment.isTaken = false;
-                        segment.retryAtNs = env.nowNs() + Errands.RETRY_NS;
+                        putBack(segment);
                     }
                 });
     }
 
-    private void onSplit(Segment segment, List<SegmentFormat.Part> parts) {
-        inHand.add(segment);
-        unsent.addAll(parts);
-        piecesInLast = parts.size();
-        parts.forEach(part -> onPiece.accept(part.recording));
+    private void putBack(Segment segment) {
+        segment.isTaken = false;
+        segment.retryAtNs = env.nowNs() + Errands.RETRY_NS;
     }
 
-    private void send(SegmentFormat.Part part) {
+    private void onSplit(Segment segment, List<SegmentFormat.Part> parts) {
+        Set<Long> owed = new HashSet<>();
+        for (SegmentFormat.Part part : parts) {
+            if (segment.owes(part.recording.id())) {
+                owed.add(part.recording.id());
+                unsent.add(new Piece(part, owed));
+                onPiece.accept(part.recording);
+            }
+        }
+        segment.owed = owed;
+        inHand.add(segment);
+        piecesInLast = parts.size();
+    }
+
+    private void send(Piece piece) {
+        SegmentFormat.Part part = piece.part();
         running++;
         errands.run(() -> new Pieces(store, part.recording).add(self, part.notes.toBytes()), succeeded -> {
-            if (!succeeded) {
-                unsent.addLast(part);
+            if (succeeded) {
+                piece.owedBySegment().remove(part.recording.id());
+            } else {
                 retryAtNs = env.nowNs() + Errands.RETRY_NS;
             }
             running--;

@@ -27,8 +27,6 @@ public final class Spool {
     private static final long WRITE_EVERY_NS = 10 * Timing.MS;
     /** What a power cut can lose. */
     private static final long SYNC_EVERY_NS = Timing.SECOND;
-    /** A disk that has not answered for this long is taken to hang. */
-    private static final long HUNG_AFTER_NS = 10 * Timing.SECOND;
     /** A segment is split in memory. */
     private static final int MAX_SEGMENT_BYTES = 32 << 20;
     /** Beyond this, notes are dropped. It holds three hours of one room at 32 kbit/s, or twelve seconds of a thousand. */
@@ -76,7 +74,7 @@ public final class Spool {
         }
         if (isOpenEmpty()) {
             openSinceNs = env.nowNs();
-            segments.getLast().copy = hangs() ? new ArrayList<>() : null;
+            segments.getLast().copy = errands.hangs() ? new ArrayList<>() : null;
         }
         if (described.add(recording.id())) {
             SegmentFormat.addEntry(rows, recording);
@@ -95,19 +93,15 @@ public final class Spool {
         return segments.getLast().number;
     }
 
-    /** Whether the store has all that lies between two places. */
-    public boolean isShipped(long from, long to) {
-        for (Segment segment : segments) {
-            if (segment.number >= from) {
-                return segment.number >= to;
-            }
-        }
-        return true;
+    /** Whether the store has all of a recording that lies between two places. */
+    public boolean isShipped(long recording, long from, long to) {
+        return segments.stream()
+                .noneMatch(segment -> segment.number >= from && segment.number < to && segment.owes(recording));
     }
 
-    /** Whether a call to the disk has long gone unanswered. */
-    public boolean hangs() {
-        return errands.longestWaitNs() >= HUNG_AFTER_NS;
+    /** Whether the store has all that lies before a place. */
+    public boolean isShipped(long to) {
+        return segments.getFirst().number >= to;
     }
 
     public long onTick(long now) {
@@ -140,16 +134,17 @@ public final class Spool {
     }
 
     /** Whether the disk has failed to take the last write, or hangs. */
-    boolean isRefused() {
-        return isRefused || hangs();
+    public boolean isRefused() {
+        return isRefused || errands.hangs();
     }
 
-    void cut() {
+    /** Lets all notes so far be shipped. */
+    public void cut() {
         endBlock();
         open(segments.getLast().number + 1);
     }
 
-    /** The oldest segment that has been cut and can be shipped now. Those whose files have failed come last, in turn. */
+    /** The oldest segment that has been cut and can be shipped now. Those that have failed come last, in turn. */
     @Nullable
     Segment next(boolean mayRead) {
         Segment best = null;

@@ -1,7 +1,9 @@
 package com.stagecast.relay.recorder.spool;
 
+import com.stagecast.relay.recorder.store.OwnerOnly;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -9,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A spool's files in a folder. It counts as full a little early, since other nodes of the host may keep their logs on the same disk. */
@@ -20,7 +23,7 @@ public final class SpoolFolder implements SpoolDisk {
     private final long leftFreeBytes;
 
     public SpoolFolder(Path folder) throws IOException {
-        this.folder = Files.createDirectories(folder);
+        this.folder = Files.createDirectories(folder, OwnerOnly.FOLDER);
         disk = Files.getFileStore(folder);
         leftFreeBytes = Math.min(MOST_LEFT_FREE_BYTES, disk.getTotalSpace() / 10);
     }
@@ -37,8 +40,8 @@ public final class SpoolFolder implements SpoolDisk {
         if (disk.getUsableSpace() < leftFreeBytes) {
             throw new IOException(folder + " is on a disk that is full, or nearly so");
         }
-        try (OutputStream out =
-                Files.newOutputStream(folder.resolve(file), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        try (OutputStream out = Channels.newOutputStream(Files.newByteChannel(
+                folder.resolve(file), Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND), OwnerOnly.FILE))) {
             for (byte[] block : blocks) {
                 out.write(block);
             }

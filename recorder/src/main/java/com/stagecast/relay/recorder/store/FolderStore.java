@@ -12,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +29,13 @@ public final class FolderStore implements Store {
     @Override
     public void put(String key, Content content) throws IOException {
         Path target = root.resolve(key);
-        Path folder = Files.createDirectories(Objects.requireNonNull(target.getParent()));
+        Path folder = Files.createDirectories(Objects.requireNonNull(target.getParent()), OwnerOnly.FOLDER);
         Path draft = root.resolve(key + UNFINISHED);
         try {
             try (FileChannel file = FileChannel.open(
-                    draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+                    draft,
+                    Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
+                    OwnerOnly.FILE)) {
                 OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file));
                 content.writeTo(out);
                 out.flush();

@@ -3,10 +3,11 @@ package com.stagecast.relay.recorder.store;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A bucket of an S3-compatible store. The client is given everything, so it asks no metadata service, and calls only the endpoint. */
 public final class S3Store implements Store {
@@ -57,6 +59,10 @@ public final class S3Store implements Store {
                         all.defaultProfileFile(ProfileFile.aggregator().build()).apiCallTimeout(CALL_WITHIN))
                 .httpClientBuilder(UrlConnectionHttpClient.builder().connectionTimeout(CONNECT_WITHIN))
                 .forcePathStyle(true)
+                .dualstackEnabled(false) // the environment could ask for either, and neither goes with an endpoint
+                .fipsEnabled(false)
+                // The HTTP client loses the reason of a refusal that comes before the body is sent.
+                .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
                 // Many compatible stores know none of the newer checksums.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -124,10 +130,17 @@ public final class S3Store implements Store {
 
     private static AwsCredentials readCredentials(Path file) {
         Properties keys = new Properties();
-        try (InputStream in = Files.newInputStream(file)) {
-            keys.load(in);
+        String text;
+        try {
+            text = Files.readString(file, StandardCharsets.ISO_8859_1);
+            keys.load(new StringReader(text));
         } catch (IOException | IllegalArgumentException e) {
             throw SdkException.create("cannot read the credentials in " + file, e);
+        }
+        if (text.lines().filter(line -> line.strip().startsWith("[")).count() > 1) {
+            throw SdkException.builder()
+                    .message(file + " must hold one profile only")
+                    .build();
         }
         String id = keys.getProperty("aws_access_key_id", "").strip();
         String secret = keys.getProperty("aws_secret_access_key", "").strip();
@@ -176,7 +189,12 @@ public final class S3Store implements Store {
 
         void complete() {
             if (id == null) {
-                client.putObject(put -> put.bucket(bucket.name()).key(key).contentType(type), body());
+                client.putObject(
+                        put -> put.bucket(bucket.name())
+                                .key(key)
+                                .contentType(type)
+                                .contentMD5(digest()),
+                        body());
                 return;
             }
             sendPart();
@@ -204,11 +222,17 @@ public final class S3Store implements Store {
                             put -> put.bucket(bucket.name())
                                     .key(key)
                                     .uploadId(id)
-                                    .partNumber(number),
+                                    .partNumber(number)
+                                    .contentMD5(digest()),
                             body())
                     .eTag();
             sent.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
             part.clear();
+        }
+
+        /** A bucket with Object Lock takes no upload without one. */
+        private String digest() {
+            return Md5Utils.md5AsBase64(part.toBytes());
         }
 
         private RequestBody body() {

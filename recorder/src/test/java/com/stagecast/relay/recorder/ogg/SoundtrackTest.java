@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +94,16 @@ class SoundtrackTest {
 
         assertThat(recording.notOpus()).isOne();
         assertThat(startsMs(SPEECH.length)).isEmpty();
+    }
+
+    @Test
+    void leavesOutPacketsWhoseLengthsDoNotAddUp() throws IOException {
+        for (byte[] head : List.of(new byte[] {(byte) 0xf1}, new byte[] {(byte) 0xf2, (byte) 0xc8})) {
+            recording.add(frame(1, 10, 0, 70_000).withPayload(Arrays.copyOf(head, 42)));
+        }
+
+        assertThat(recording.notOpus()).isEqualTo(2);
+        assertThat(startsMs(42)).isEmpty();
     }
 
     private static Frame frame(long grant, long sequence, long mediaMs, long captureMs) {

@@ -12,20 +12,25 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.assembly.Assembly;
+import com.stagecast.relay.recorder.assembly.Clearing;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
+import com.stagecast.relay.recorder.spool.SpoolFolder;
 import com.stagecast.relay.recorder.store.FolderStore;
 import com.stagecast.relay.recorder.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PiecesTest {
     private static final Recording RECORDING =
-            new Recording(5, 4, "final", true, true, 1000, 2000, List.of("a", "b"), List.of("a", "b"), "a", 9);
+            new Recording(0, 5, 4, "final", true, true, 1000, 2000, List.of("a", "b"), List.of("a", "b"), "a", 9);
 
     @TempDir
     Path folder;
@@ -77,8 +82,7 @@ class PiecesTest {
         Ending ending = new Ending(10, 20, new RecordingFile("x.opus", "x.json", 3, 4, false, 5, 6));
         assertThat(pieces.ending()).isNull();
 
-        pieces.markEnded("a", ending);
-        pieces.deleteAll();
+        Clearing.clear(new FolderStore(folder), RECORDING, "a", ending);
 
         assertThat(pieces.ending()).isEqualTo(ending);
         Path marker = folder.resolve(".finished/1000-5/a.ending");
@@ -104,11 +108,75 @@ class PiecesTest {
         pieces.handIn("a");
         pieces.handIn("b");
         RecordingFile first = Assembly.make(store, RECORDING).file();
-        pieces.deleteAll();
+        Clearing.clear(store, RECORDING, "a", null);
         assertThat(folder.resolve(".pieces")).isEmptyDirectory();
         pieces.handIn("a");
         pieces.handIn("b");
 
         assertThat(Assembly.make(store, RECORDING).file()).isEqualTo(first).matches(RecordingFile::whole);
+    }
+
+    @Test
+    void clustersThatStartLikeRecordingsInOneMillisecondKeepThemApart() throws IOException {
+        Store store = new FolderStore(folder);
+        List<Recording> twins = LongStream.of(7, 8)
+                .mapToObj(salt ->
+                        new Recording(salt, 5, 4, "final", true, true, 1000, 2000, List.of("a"), List.of("a"), "a", 9))
+                .toList();
+        for (Recording each : twins) {
+            Pieces pieces = new Pieces(store, each);
+            pieces.add(
+                    "a",
+                    withFrame(Note.writeHolder(new Writer(), each.salt(), "of " + each.salt()), each.salt())
+                            .toBytes());
+            pieces.handIn("a");
+        }
+
+        for (Recording each : twins) {
+            Path index = Path.of(Assembly.make(store, each).file().index());
+            Clearing.clear(store, each, "a", null);
+
+            assertThat(RecordingIndex.parse(Files.readAllBytes(index)).speech())
+                    .extracting(RecordingIndex.Turn::speaker)
+                    .containsExactly("of " + each.salt());
+        }
+    }
+
+    @Test
+    void aLateCopyWithMoreThanTheFinalFileIsDeletedOnlyOnceItHasAFileOfItsOwn() throws IOException {
+        Store store = new FolderStore(folder);
+        Pieces pieces = new Pieces(store, RECORDING);
+        pieces.add("a", withFrame(new Writer(), 7).toBytes());
+        pieces.handIn("a");
+        Recording early = RECORDING.withRecorders(List.of("a", "b"), List.of("a"));
+        Ending ending = new Ending(10, 2000, Assembly.make(store, early).file());
+        pieces.add("b", withFrame(new Writer(), 7).toBytes());
+        pieces.add("b", withFrame(Note.writeHolder(new Writer(), 8, "bob"), 8).toBytes());
+
+        Clearing.clear(store, RECORDING, "a", ending);
+        assertThat(pieces.list(List.of())).map(pieces::lowestOf).containsExactly(new Mark(8, 1));
+        Clearing.clear(store, RECORDING, "b", ending);
+
+        assertThat(pieces.list(List.of())).isEmpty();
+        assertThat(store.list("final"))
+                .filteredOn(key -> key.matches(".*-extra-.*json"))
+                .singleElement()
+                .satisfies(key -> assertThat(RecordingIndex.parse(Files.readAllBytes(folder.resolve(key)))
+                                .speech())
+                        .extracting(RecordingIndex.Turn::speaker)
+                        .containsExactly("bob"));
+    }
+
+    @Test
+    void onlyItsOwnerCanReadAStoreOrASpool() throws IOException {
+        new FolderStore(folder.resolve("store")).put("final/x.opus", out -> out.write(1));
+        new SpoolFolder(folder.resolve("spool")).append("x", List.of(new byte[1]));
+
+        try (Stream<Path> made = Files.walk(folder)) {
+            assertThat(made.skip(1))
+                    .hasSize(5)
+                    .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .endsWith("------"));
+        }
     }
 }

@@ -86,6 +86,7 @@ public final class RunningNode implements AutoCloseable {
     private final Hooks hooks;
     private final long catalogBudgetBytes;
     private final CatalogMemory memory;
+    private volatile Runnable shipRecordings = () -> {};
     private volatile List<Node> seeds;
     private volatile ClusterFile clusterFile;
     private volatile Enrolment.File clusterToml;
@@ -186,8 +187,11 @@ public final class RunningNode implements AutoCloseable {
         return drained;
     }
 
-    /** Moves a voice server's listeners to the others, and returns once they have gone, or at the drain's deadline. */
+    /** Moves a voice server's listeners to the others, or a recorder's frames to the store. It returns when that is done, or at its deadline. */
     public void leave() {
+        if (!failure.isDone()) {
+            shipRecordings.run();
+        }
         if (config.node().has(Role.VOICE) && !failure.isDone() && !drained.isDone()) {
             LOG.info("{} is told to stop, and moves its listeners away first", config.name());
             health.readyWhen("voice is leaving", () -> false);
@@ -253,7 +257,11 @@ public final class RunningNode implements AutoCloseable {
                 case BRIDGE ->
                     checkLane(loop, run(role, loop, Bridge::new).machine().mesh());
                 case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
-                case RECORDER -> run(role, loop, keep(new RecorderHost(dir, config.name()))::start);
+                case RECORDER -> {
+                    RecorderHost host = keep(new RecorderHost(dir, config.name()));
+                    run(role, loop, host::start);
+                    shipRecordings = host::shipAll;
+                }
                 case DIRECTORY -> {
                     loop.stampArrivals();
                     run(role, loop, context -> new RoomServer(context, log(role, context)));

@@ -152,7 +152,7 @@ class RecordingTest {
 
         RecordingInfo info = taping.await(State.FINISHED);
 
-        assertThat(info.file().audio()).matches("\\w[\\w-]*/\\d{8}T\\d{6}Z-\\d+\\.opus");
+        assertThat(info.file().audio()).matches("\\w[\\w-]*/\\d{8}T\\d{6}Z-\\d+-[0-9a-f]{8}\\.opus");
         assertThat(taping.indexOf(info).room()).isEqualTo(name);
     }
 }

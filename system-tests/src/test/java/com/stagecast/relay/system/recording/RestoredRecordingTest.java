@@ -84,6 +84,29 @@ class RestoredRecordingTest {
         assertThat(taping.announced()).containsExactly(first, sequel);
     }
 
+    @Test
+    void whatIsSaidBetweenTheRestoresOfAnOlderAndANewerBackupGetsItsFile() throws IOException {
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        byte[] older = taping.backUp();
+        taping.end(ann);
+        RecordingInfo first = taping.assertWhole();
+        byte[] newer = taping.backUp();
+        taping.restore(older);
+        taping.sent.clear();
+        Taping.Caster bob = taping.giveFloor(ROOM, "bob");
+        taping.run(5 * SECOND);
+        bob.talking = false;
+
+        taping.restore(newer);
+
+        RecordingInfo sequel = taping.await(State.FINISHED);
+        assertThat(taping.captures(sequel)).isNotEmpty().isEqualTo(taping.sent);
+        assertThat(taping.announced()).endsWith(first, sequel);
+        taping.run(5 * SECOND);
+        assertThat(taping.keysButForMarkers()).hasSize(4);
+    }
+
     /** One recorder sleeps through the end, so its part of the old copy reaches the store after the restore. */
     private RecordingInfo finishAndRestore(Backup taken) throws IOException {
         byte[] backup = taping.backUp();

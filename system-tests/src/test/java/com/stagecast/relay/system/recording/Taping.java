@@ -154,12 +154,12 @@ final class Taping {
         return bytes.toByteArray();
     }
 
-    /** What the store holds, apart from the finished recording's marker, of which there must be exactly one. */
+    /** What the store holds, apart from the finished recording's markers, of which exactly one must be its ending. */
     List<String> keysButForMarkers() {
         List<String> keys = new ArrayList<>(storage.objects().keySet());
         List<String> markers =
                 keys.stream().filter(key -> key.startsWith(".finished/")).toList();
-        assertThat(markers).hasSize(1);
+        assertThat(markers).filteredOn(key -> key.endsWith(".ending")).hasSize(1);
         keys.removeAll(markers);
         return keys;
     }

@@ -38,7 +38,7 @@ public final class Recorders {
     private final long startedNs;
     private final Map<String, Heard> heard = new HashMap<>();
 
-    private record Heard(long atNs, String trouble) {}
+    private record Heard(long atNs, long upSinceNs, String trouble, boolean keepsFrames) {}
 
     public Recorders(Env env, ClusterClock clock, RegistryState state, Proposer proposer) {
         this.env = env;
@@ -53,8 +53,13 @@ public final class Recorders {
             throw new MalformedException("only recorders report on recordings");
         }
         switch (RecorderMessage.read(in)) {
-            case RecorderMessage.Alive(String trouble) -> heard.put(from.node(), new Heard(env.nowNs(), trouble));
+            case RecorderMessage.Alive(String trouble, boolean keepsFrames) -> {
+                long upSinceNs = isUp(from.node()) ? lastOf(from.node()).upSinceNs() : env.nowNs();
+                heard.put(from.node(), new Heard(env.nowNs(), upSinceNs, trouble, keepsFrames));
+            }
             case RecorderMessage.HandedIn(Recording recording) -> onHandedIn(from, recording);
+            case RecorderMessage.Unfiled(Recording recording) ->
+                proposer.propose(new Command.ReopenRecording(withinBounds(recording)));
             case RecorderMessage.Assembled made ->
                 onAssembled(from, made, new Command.FileRecording(made, clock.nowMs()));
             case RecorderMessage.EndedBefore found ->
@@ -88,13 +93,23 @@ public final class Recorders {
                 && env.nowNs() - lastOf(recorder).atNs() < DOWN_AFTER_NS;
     }
 
+    /** Whether it is heard, and has been for so long that any others which were cut off with it have had time to come back. */
+    boolean isSettled(String recorder) {
+        Heard last = lastOf(recorder);
+        return env.nowNs() - last.upSinceNs() >= DOWN_AFTER_NS && env.nowNs() - last.atNs() < DOWN_AFTER_NS / 2;
+    }
+
+    boolean keepsFrames(String recorder) {
+        return lastOf(recorder).keepsFrames();
+    }
+
     /** Whether it is up, and its disk and the store work. */
     boolean isWell(String recorder) {
         return isUp(recorder) && lastOf(recorder).trouble().isEmpty();
     }
 
     private Heard lastOf(String recorder) {
-        return heard.getOrDefault(recorder, new Heard(startedNs, ""));
+        return heard.getOrDefault(recorder, new Heard(startedNs, startedNs, "", true));
     }
 
     private void onAssembled(Link from, RecorderMessage.Assembled made, Command filing) {
@@ -110,11 +125,16 @@ public final class Recorders {
             Ending ending =
                     info == null ? null : new Ending(state.catalog().version(), info.stoppedAtMs(), info.file());
             from.send(new RecorderMessage.Finished(recording.id(), ending).write());
-        } else if (isWithinBounds(recording)) {
-            proposer.propose(new Command.HandIn(from.node(), recording));
         } else {
+            proposer.propose(new Command.HandIn(from.node(), withinBounds(recording)));
+        }
+    }
+
+    private static Recording withinBounds(Recording recording) {
+        if (!isWithinBounds(recording)) {
             throw new MalformedException("no catalog could hold this recording");
         }
+        return recording;
     }
 
     private static boolean isWithinBounds(Recording recording) {
@@ -129,6 +149,9 @@ public final class Recorders {
                 .filter(name -> state.catalog().node(name) != null && !isWell(name))
                 .map(name -> isUp(name) ? name + ": " + lastOf(name).trouble() : name + " is down, or hears no bridge")
                 .collect(Collectors.joining(". "));
+        if (state.catalog().nodes(Role.RECORDER).isEmpty()) {
+            trouble = "the cluster has no recorder left. Add one";
+        }
         RecordingInfo last = state.recordings().files().get(entry.id());
         if (last != null) {
             return RecordingInfo.of(entry, last.state(), last.file(), last.awaited(), trouble);

@@ -118,6 +118,12 @@ public sealed interface Command {
     /** Ends a room that has been empty for too long, unless a speaker has come, or it has had an event after the last that the leader saw. */
     record EndEmpty(long room, long atMs, RoomTotals totals, long lastEvent) implements Command {}
 
+    /** The first of these gives later recordings their {@link Recording#salt()}. */
+    record SaltRecordings(long salt) implements Command {}
+
+    /** Puts a finished recording back in the catalog, so that what was said in it between two restores gets a file. */
+    record ReopenRecording(Recording recording) implements Command {}
+
     /** Has one more recorder take a recording. */
     record AddRecorder(long recording, String recorder) implements Command {}
 
@@ -271,6 +277,8 @@ public sealed interface Command {
                 totals.write(out.u8(182).varint(room).varint(atMs));
                 out.varint(lastEvent);
             }
+            case SaltRecordings(long salt) -> out.u8(200).varint(salt);
+            case ReopenRecording(Recording recording) -> recording.write(out.u8(201));
             case AddRecorder(long recording, String recorder) ->
                 out.u8(150).varint(recording).text(recorder);
             case HandIn(String recorder, Recording recording) ->
@@ -360,6 +368,8 @@ public sealed interface Command {
             case 155, 182 ->
                 new EndEmpty(in.varint(), in.varint(), RoomTotals.read(in), tag == 182 ? in.varint() : Long.MAX_VALUE);
             case 150 -> new AddRecorder(in.varint(), in.text());
+            case 201 -> new ReopenRecording(Recording.read(in));
+            case 200 -> new SaltRecordings(in.varint());
             case 151 -> new HandIn(in.text(), Recording.read(in));
             case 152 -> new NameAssembler(in.varint(), in.varint(), in.text());
             case 153 -> new FileRecording(RecorderMessage.Assembled.readFields(in), in.varint());

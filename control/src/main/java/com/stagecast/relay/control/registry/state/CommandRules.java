@@ -88,6 +88,8 @@ final class CommandRules {
                 }
             }
             case Command.AddRecorder(long id, String recorder) -> state.recordings.addRecorder(id, recorder);
+            case Command.SaltRecordings(long salt) -> state.recordings.offerSalt(salt);
+            case Command.ReopenRecording(Recording recording) -> state.recordings.reopen(recording);
             case Command.HandIn(String recorder, Recording recording) -> state.recordings.handIn(recorder, recording);
             case Command.NameAssembler(long id, long lastEdition, String recorder) ->
                 state.recordings.appoint(id, lastEdition, recorder);

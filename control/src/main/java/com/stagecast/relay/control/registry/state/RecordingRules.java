@@ -13,7 +13,9 @@ import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** What each command does to a recording. One that has its final file leaves the catalog, and is remembered here for a while. */
 public final class RecordingRules {
     /** Two take each recording, so a recorder has about twice as many. */
-    static final int MAX_PER_RECORDER = 1000;
+    public static final int MAX_PER_RECORDER = 1000;
 
     private static final int MAX_UNFINISHED = 20_000;
     private static final int MAX_UNFINISHED_PER_ROOM = 20;
@@ -45,6 +47,7 @@ public final class RecordingRules {
 
     private final NavigableMap<Long, RecordingInfo> filesById = new TreeMap<>();
     final LostVersions lost = new LostVersions();
+    private long salt;
 
     RecordingRules(Catalog catalog, CatalogFeed feed, EventLog events) {
         this.catalog = catalog;
@@ -55,6 +58,23 @@ public final class RecordingRules {
     /** The recordings that have a file, by id. */
     public NavigableMap<Long, RecordingInfo> files() {
         return Collections.unmodifiableNavigableMap(filesById);
+    }
+
+    /** Whether the cluster has drawn its {@link Recording#salt()}. */
+    public boolean hasSalt() {
+        return salt != 0;
+    }
+
+    void offerSalt(long drawn) {
+        salt = hasSalt() ? salt : drawn;
+    }
+
+    Table<?> saltTable() {
+        return new Table<Long>(
+                () -> hasSalt() ? List.of(salt) : List.of(),
+                Writer::varint,
+                Reader::varint,
+                stored -> salt = stored.isEmpty() ? 0 : stored.getFirst());
     }
 
     /** Whether the recording has had its final file. One that is no longer remembered has, unless a restore has lost it. */
@@ -107,8 +127,8 @@ public final class RecordingRules {
     /** Returns the room as it is to be published. */
     Room start(Room room, List<String> recorders, boolean fromCreation, long atMs) {
         long id = catalog.version() + 1;
-        feed.publish(
-                new Recording(id, room.id(), room.name(), fromCreation, false, atMs, 0, recorders, List.of(), "", 0));
+        feed.publish(new Recording(
+                salt, id, room.id(), room.name(), fromCreation, false, atMs, 0, recorders, List.of(), "", 0));
         return room.with(room.options().withRecording(id));
     }
 
@@ -139,7 +159,7 @@ public final class RecordingRules {
                 && !isFinished(reported.id())
                 && reported.id() <= catalog.version()
                 && catalog.recordings().size() < MAX_UNFINISHED) {
-            old = reported.withRecorders(reported.recorders(), List.of()).withAssembler("", 0);
+            old = takenUp(reported);
         }
         if (old != null
                 && old.isStopped()
@@ -147,6 +167,18 @@ public final class RecordingRules {
                 && !old.handedIn().contains(recorder)) {
             feed.publish(old.withRecorders(old.recorders(), plus(old.handedIn(), recorder)));
         }
+    }
+
+    void reopen(Recording reported) {
+        if (isFinished(reported.id())
+                && reported.isStopped()
+                && catalog.recordings().size() < MAX_UNFINISHED) {
+            feed.publish(takenUp(reported));
+        }
+    }
+
+    private static Recording takenUp(Recording reported) {
+        return reported.withRecorders(reported.recorders(), List.of()).withAssembler("", 0);
     }
 
     void appoint(long id, long lastEdition, String assembler) {

@@ -39,6 +39,7 @@ final class SnapshotFormat {
     static final int CHECKPOINTS = 40;
     static final int RECORDING_FILES = 150;
     static final int LOST_VERSIONS = 151;
+    static final int RECORDING_SALT = 200;
     static final int STRAY_REMOVALS = 17;
 
     static final int FOUNDED_CELLS = 19;
@@ -86,6 +87,7 @@ final class SnapshotFormat {
                 .with(CHECKPOINTS, state.checkpoints.table())
                 .with(STRAY_REMOVALS, new Table<byte[]>(strays::written, Writer::bytes, Reader::bytes, strays::restore))
                 .with(RECORDING_FILES, state.recordings.table())
+                .with(RECORDING_SALT, state.recordings.saltTable())
                 .with(LOST_VERSIONS, state.recordings.lost.table())
                 .with(LEAVING_NODES, state.denials.table())
                 .with(FOUNDED_CELLS, state.foundedCells.table())

@@ -13,15 +13,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The store of a simulated cluster's recordings, and its recorders' disks. Each can be made to fail. */
 public final class SimStorage implements Store {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Map<String, Disk> disks = new HashMap<>();
+    private final Map<String, Recorder> recorders = new HashMap<>();
     private boolean isDown;
+    private Predicate<String> isRefused = _ -> false;
+    private boolean putsHang;
+    private boolean deletesHang;
     private long maxUnwrittenBytes = Spool.MAX_UNWRITTEN_BYTES;
 
     /** One recorder's, through all of its lives. */
@@ -133,6 +139,18 @@ public final class SimStorage implements Store {
         isDown = down;
     }
 
+    /** From now on the store refuses to take these keys, and no others. */
+    public void setRefused(Predicate<String> keys) {
+        isRefused = keys;
+    }
+
+    /** Says which of the store's calls do not return from now on. */
+    public void setHanging(boolean puts, boolean deletes) {
+        putsHang = puts;
+        deletesHang = deletes;
+        new TreeMap<>(disks).values().forEach(Disk::retryStuckCalls);
+    }
+
     /** For recorders that start from now on. */
     public void setMaxUnwrittenBytes(long bytes) {
         maxUnwrittenBytes = bytes;
@@ -145,11 +163,24 @@ public final class SimStorage implements Store {
 
     Recorder start(NodeContext context) {
         Disk disk = diskOf(context.self().name());
-        return new Recorder(context, disk, this, disk::run, maxUnwrittenBytes);
+        Recorder recorder = new Recorder(context, disk, this, disk::run, maxUnwrittenBytes);
+        recorders.put(context.self().name(), recorder);
+        return recorder;
+    }
+
+    /** The one of this name that was started last. */
+    public Recorder recorder(String name) {
+        return Objects.requireNonNull(recorders.get(name));
     }
 
     @Override
     public void put(String key, Content content) throws IOException {
+        if (putsHang) {
+            throw new Disk.Hang();
+        }
+        if (isRefused.test(key)) {
+            throw new IOException("Permission denied");
+        }
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         content.writeTo(bytes);
         reached().put(key, bytes.toByteArray());
@@ -167,6 +198,9 @@ public final class SimStorage implements Store {
 
     @Override
     public void delete(String key) throws IOException {
+        if (deletesHang) {
+            throw new Disk.Hang();
+        }
         reached().remove(key);
     }
 

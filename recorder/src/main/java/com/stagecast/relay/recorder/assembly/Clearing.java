@@ -1,0 +1,69 @@
+package com.stagecast.relay.recorder.assembly;
+
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.Ending;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.recorder.piece.Contents;
+import com.stagecast.relay.recorder.piece.Note;
+import com.stagecast.relay.recorder.piece.Pieces;
+import com.stagecast.relay.recorder.store.Store;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Deletes the pieces of a recording whose file is final. A piece goes only if a file is known to hold all of it. */
+public final class Clearing {
+    private Clearing() {}
+
+    /**
+     * A recorder whose pieces hold more than the files do first makes a file of those. It leaves such pieces of others to them.
+     *
+     * @return false if it stopped at speech from after a restore that no file has, so that the recording must be opened again
+     */
+    public static boolean clear(Store store, Recording recording, String self, @Nullable Ending told)
+            throws IOException {
+        Pieces pieces = new Pieces(store, recording);
+        if (told != null) {
+            pieces.markEnded(self, told);
+        }
+        Ending ending = pieces.ending();
+        List<Contents> filed = pieces.contents();
+        List<String> unfiled = new ArrayList<>();
+        for (String key : pieces.deleteReceipts()) {
+            boolean isMerged = filed.stream().anyMatch(contents -> contents.hasPiece(key));
+            List<Frame> lacking = (isMerged ? List.<Note>of() : pieces.readIfThere(key))
+                    .stream()
+                            .flatMap(
+                                    note -> note instanceof Note.Audio(Frame frame) ? Stream.of(frame) : Stream.empty())
+                            .filter(frame -> filed.stream().noneMatch(contents -> contents.hasFrame(frame)))
+                            .filter(frame -> isOnTheRecord(frame, recording, ending))
+                            .toList();
+            if (ending != null && lacking.stream().anyMatch(frame -> ending.isBeforeRestoreOf(frame.grant()))) {
+                return false;
+            }
+            if (lacking.isEmpty()) {
+                store.delete(key);
+            } else if (pieces.isOf(self, key)) {
+                unfiled.add(key);
+            }
+        }
+        if (!unfiled.isEmpty()) {
+            Assembly.makeExtra(store, recording.withRecorders(recording.recorders(), List.of(self)), unfiled);
+            for (String key : unfiled) {
+                store.delete(key);
+            }
+        }
+        return true;
+    }
+
+    private static boolean isOnTheRecord(Frame frame, Recording recording, @Nullable Ending ending) {
+        boolean isOfLastRun = ending == null || ending.isBeforeRestoreOf(frame.grant());
+        Recording run = isOfLastRun
+                ? recording
+                : recording.stoppedAt(Objects.requireNonNull(ending).stoppedAtMs(), recording.toEnd());
+        return frame.captureNs() < Assembly.cutOf(run);
+    }
+}
