@@ -144,6 +144,9 @@ final class Jobs {
     void tend(long now) {
         if (firstVersion == Long.MAX_VALUE && mesh.catalog().hasCaughtUp()) {
             firstVersion = mesh.catalog().version();
+            spool.firstPieces.recordings().stream()
+                    .filter(id -> mesh.catalog().recording(id) == null)
+                    .forEach(spool.firstPieces::forget);
         }
         byId.values().forEach(this::review);
         byId.values().stream()
@@ -183,7 +186,7 @@ final class Jobs {
             job.end = spool.end();
             awaited = job.end;
         } else if (job.tape != null) {
-            job.tape.recording = job.recording;
+            job.tape.onListed(job.recording);
         } else if (!job.recording.isStopped() && !hasStoppedRecording) {
             Room room = mesh.catalog().room(job.recording.room());
             job.tape = room == null ? null : tapes.start(job.recording, room);
@@ -225,7 +228,14 @@ final class Jobs {
 
     private void startErrand(Job job, Recording recording) {
         switch (job.step) {
-            case SHIPPING -> run(job, in -> new Pieces(in, recording).handIn(self), () -> job.step = Step.HANDED_IN);
+            case SHIPPING -> {
+                Errands.StoreWork check = spool.firstPieces.check(recording);
+                Errands.StoreWork handIn = in -> {
+                    check.run(in);
+                    new Pieces(in, recording).handIn(self);
+                };
+                run(job, handIn, () -> job.step = Step.HANDED_IN);
+            }
             case HANDED_IN -> {
                 List<RecorderMessage> made = new ArrayList<>();
                 run(job, in -> made.add(assemble(in, recording)), () -> {
@@ -239,6 +249,7 @@ final class Jobs {
                 run(job, in -> isClear.set(Clearing.clear(in, recording, self, ending)), () -> {
                     if (isClear.get() && mesh.catalog().recording(recording.id()) == null) {
                         byId.remove(recording.id());
+                        spool.firstPieces.forget(recording.id());
                     } else {
                         job.step = Step.SHIPPING;
                         job.isUnfiled = !isClear.get();

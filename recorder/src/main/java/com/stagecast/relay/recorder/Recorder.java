@@ -135,8 +135,12 @@ public final class Recorder implements Machine {
     private void report() {
         diskErrands.lookForHangs();
         storeErrands.lookForHangs();
-        boolean keepsFrames = !spool.isRefused() || storeErrands.trouble().isEmpty();
-        String all = Stream.of(storeErrands.trouble(), diskErrands.trouble())
+        boolean keepsFrames =
+                tapes.isFed() && (!spool.isRefused() || storeErrands.trouble().isEmpty());
+        String all = Stream.of(
+                        storeErrands.trouble(),
+                        diskErrands.trouble(),
+                        tapes.isFed() ? "" : "its bridges bring no audio")
                 .filter(each -> !each.isEmpty())
                 .collect(Collectors.joining("; "));
         trouble = all.substring(0, Math.min(all.length(), RecorderMessage.MAX_TROUBLE_LENGTH));

@@ -5,7 +5,6 @@ import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
-import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.piece.Note;
@@ -13,59 +12,78 @@ import com.stagecast.relay.recorder.spool.Spool;
 
 /** Notes one room's frames in the spool, with who has the floor and for how long the feed has been alive. */
 final class Tape {
-    /** A feed that fails for less is not told from one that is slow. The sequence numbers show what it has lost. */
-    private static final long LONGEST_BLINK_MS = 500;
-
-    private static final long NOTE_WATCH_EVERY_MS = 400;
+    private static final long NOTE_CLOCK_EVERY_MS = 1000;
     /** The most by which two paths may date one moment differently. */
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
-    /** A broker repeats its word of shedding well within this. */
-    private static final long SHED_FOR_NS = 250 * Timing.MS;
-
-    private static final long NEVER = 0;
-
     private final Spool spool;
+    private final long id;
     private final Writer note = new Writer();
-    private final long[] shedUntilNs = {Long.MIN_VALUE, Long.MIN_VALUE};
-    Recording recording;
+    private final Writer clockNote = new Writer();
+    final TapeClock clock;
+    final Watches watches = new Watches(this::add);
+    /** What was captured earlier is not of this recording. */
+    private final long startsAtUs;
+
+    private Recording recording;
     /** As it last was, if it has ended. */
     Room room;
 
     private long notedGrant;
-    private long watchedSinceMs = NEVER;
-    private long watchedUntilMs;
+    private long clockNotedIn = -1;
+    private long clockNotedAtMs;
+    private long stopHeardAtMs;
     private Mark take = Mark.NONE;
     private long takeCapturedNs;
     private long grant;
     private long highest;
+    private long highestCapturedNs;
     /** Bit n is set if the frame n before the highest is noted. */
     private long seen;
 
-    Tape(Spool spool, Recording recording, Room room) {
+    Tape(long id, Spool spool, TapeClock clock, Recording recording, Room room) {
+        this.id = id;
         this.spool = spool;
+        this.clock = clock;
         this.recording = recording;
         this.room = room;
+        startsAtUs = recording.fromCreation() ? 0 : 1000 * clock.of(recording.startedAtMs(), clock.nowMs());
         onRoom(room);
     }
 
+    void onListed(Recording now) {
+        stopHeardAtMs = now.stoppedAtMs() == recording.stoppedAtMs() ? stopHeardAtMs : clock.nowMs();
+        recording = now;
+    }
+
     /** Frames are noted as they come, late ones too. Only the assembly puts them in order, so none is given up for lost. */
-    void onFrame(FrameBuffer frame, long capturedAtUs) {
-        if (!isOfReplacedSource(frame) && !isSecondCopy(frame)) {
-            add(Note.writeAudio(note.clear(), frame, capturedAtUs));
+    void onFrame(FrameBuffer frame) {
+        if (isOfReplacedSource(frame)) {
+            if (frame.captureNs() > highestCapturedNs + DATING_ERROR_NS) {
+                watches.end(); // the later source has stopped, and listeners who never got it hear this one
+            }
+        } else if (!isSecondCopy(frame)) {
+            noteAudio(frame);
         }
     }
 
     /** It is noted even as a second copy, so that it also shows what the spool has lost before it. */
-    void onLastFrame(FrameBuffer frame, long capturedAtUs) {
-        if (capturedAtUs >= 1000 * recording.startedAtMs() && !isOfReplacedSource(frame)) {
-            add(Note.writeAudio(note.clear(), frame, capturedAtUs));
+    void onLastFrame(FrameBuffer frame) {
+        if (!isOfReplacedSource(frame)) {
+            noteAudio(frame);
+        }
+    }
+
+    private void noteAudio(FrameBuffer frame) {
+        if (clock.capturedAtUs(frame) >= startsAtUs) {
+            add(Note.writeAudio(note.clear(), frame, clock.capturedAtUs(frame)));
         }
     }
 
     void onRoom(Room now) {
         room = now;
         Floor floor = now.floor();
+        watches.onFloor(floor, floor.isHeldBy(floor.speaker()) || now.notice().isGiven(), clock.nowMs());
         if (floor.grant() != notedGrant
                 && !floor.speaker().isEmpty()
                 && add(Note.writeHolder(note.clear(), floor.grant(), floor.speaker()))) {
@@ -79,46 +97,30 @@ final class Tape {
         }
     }
 
-    void onAlive(long nowMs) {
-        if (watchedSinceMs == NEVER || nowMs - watchedUntilMs > LONGEST_BLINK_MS) {
-            noteWatch();
-            watchedSinceMs = nowMs;
-        }
-        watchedUntilMs = nowMs;
-        if (nowMs - watchedSinceMs >= NOTE_WATCH_EVERY_MS) {
-            noteWatch();
-        }
+    void onRoomEnded() {
+        watches.onFloor(Floor.FREE, false, clock.nowMs());
     }
 
-    void onShed(Lane lane, long nowNs) {
-        shedUntilNs[lane.ordinal()] = nowNs + SHED_FOR_NS;
-    }
-
-    /** Whether the lane may lack frames that its broker was sent. */
-    boolean isShed(Lane lane, long nowNs) {
-        return nowNs < shedUntilNs[lane.ordinal()];
-    }
-
-    /** However soon the feed is whole again, this moment is not vouched for. */
-    void endWatch() {
-        noteWatch();
-        watchedSinceMs = NEVER;
-    }
-
-    void onClockSetBack(long byMs) {
-        add(Note.writeSetback(note.clear(), byMs));
-    }
-
-    void noteWatch() {
-        if (watchedSinceMs != NEVER && add(Note.writeWatch(note.clear(), watchedSinceMs, watchedUntilMs))) {
-            watchedSinceMs = watchedUntilMs;
+    void stop() {
+        watches.end();
+        if (recording.isStopped()) {
+            add(Note.writeStop(
+                    note.clear(), recording.stoppedAtMs(), clock.of(recording.stoppedAtMs(), stopHeardAtMs)));
         }
     }
 
-    /** A time in which anything was dropped does not count as watched. */
+    /** Each segment of the spool becomes a piece, and so must name the tape. */
     private boolean add(Writer written) {
+        long nowMs = clock.nowMs();
+        if ((clockNotedIn != spool.head() || nowMs - clockNotedAtMs >= NOTE_CLOCK_EVERY_MS)
+                && spool.add(recording, Note.writeClock(clockNote.clear(), id, nowMs, clock.aheadMs()))) {
+            clockNotedIn = spool.head();
+            clockNotedAtMs = nowMs;
+        }
         boolean isKept = spool.add(recording, written);
-        watchedSinceMs = isKept ? watchedSinceMs : NEVER;
+        if (!isKept) {
+            watches.onLoss();
+        }
         return isKept;
     }
 
@@ -141,6 +143,7 @@ final class Tape {
             seen = (ahead < Long.SIZE ? seen << ahead : 0) | 1;
             grant = frame.grant();
             highest = frame.sequence();
+            highestCapturedNs = frame.captureNs();
             return false;
         }
         long behind = highest - frame.sequence();

@@ -2,6 +2,7 @@ package com.stagecast.relay.recorder;
 
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
@@ -14,22 +15,19 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** The {@link Tape}s that are running, and the feeds of their rooms. A room has two for a moment if it is stopped and started again. */
 final class Tapes implements FrameSink {
     private static final long LOOK_EVERY_NS = 100 * Timing.MS;
-    /** A bridge's answer that has waited puts the cluster's clock back by less. */
-    private static final long CLOCK_JITTER_MS = 1000;
+    /** Longer than it takes to replace a broker. */
+    private static final long UNFED_AFTER_NS = 3 * Timing.SECOND;
 
     private final Env env;
     private final Mesh mesh;
     private final Spool spool;
     private final CellFeed feed;
     private final Long2ObjectMap<List<Tape>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
-    /** What turns a time of this machine's clock into one of the cluster's. */
-    private long clockOffsetUs;
-
+    private long fedAtNs;
     private long lookAtNs;
 
     Tapes(Env env, Mesh mesh, Spool spool) {
@@ -45,17 +43,16 @@ final class Tapes implements FrameSink {
     }
 
     Tape start(Recording recording, Room room) {
-        setClock();
         if (byRoom.putIfAbsent(room.id(), new ArrayList<>()) == null) {
             feed.want(room.id());
         }
-        Tape tape = new Tape(spool, recording, room);
+        Tape tape = new Tape(env.random().nextLong(), spool, new TapeClock(env, mesh.clock()), recording, room);
         tapesOf(room.id()).add(tape);
         return tape;
     }
 
     void stop(Tape tape) {
-        tape.noteWatch();
+        tape.stop();
         long room = tape.room.id();
         tapesOf(room).remove(tape);
         if (tapesOf(room).isEmpty()) {
@@ -64,12 +61,16 @@ final class Tapes implements FrameSink {
         }
     }
 
+    /** False if it has rooms, and for some seconds no lane of any has been alive. */
+    boolean isFed() {
+        return byRoom.isEmpty() || env.nowNs() - fedAtNs < UNFED_AFTER_NS;
+    }
+
     long onTick(long now) {
         if (now >= lookAtNs) {
             lookAtNs = now + LOOK_EVERY_NS;
-            setClock();
-            long nowMs = mesh.clock().nowMs();
-            byRoom.values().forEach(tapes -> tapes.forEach(tape -> look(tape, nowMs)));
+            fedAtNs = byRoom.isEmpty() ? now : fedAtNs;
+            byRoom.values().forEach(tapes -> tapes.forEach(this::look));
             env.counters().get("rooms").set(byRoom.size());
         }
         return Math.min(lookAtNs, feed.onTick());
@@ -79,7 +80,7 @@ final class Tapes implements FrameSink {
     public void onFrame(long room, FrameBuffer frame) {
         List<Tape> tapes = tapesOf(room);
         for (int i = 0; i < tapes.size(); i++) {
-            tapes.get(i).onFrame(frame, frame.captureNs() / 1000 + clockOffsetUs);
+            tapes.get(i).onFrame(frame);
         }
     }
 
@@ -90,7 +91,7 @@ final class Tapes implements FrameSink {
 
     @Override
     public void onLastFrame(long room, FrameBuffer frame) {
-        tapesOf(room).forEach(tape -> tape.onLastFrame(frame, frame.captureNs() / 1000 + clockOffsetUs));
+        tapesOf(room).forEach(tape -> tape.onLastFrame(frame));
     }
 
     @Override
@@ -100,37 +101,39 @@ final class Tapes implements FrameSink {
 
     @Override
     public void onShed(long room, Lane lane) {
-        tapesOf(room).forEach(tape -> tape.onShed(lane, env.nowNs()));
+        tapesOf(room).forEach(tape -> tape.watches.onShed(lane, tape.clock.nowMs()));
     }
 
     @Override
-    public void onSpeakerPresent(long room) {}
+    public void onSpeakerPresent(long room, Lane lane) {
+        tapesOf(room).forEach(tape -> tape.watches.onVouched(lane, tape.clock.nowMs()));
+    }
 
     @Override
     public int listeners(long room) {
         return 0;
     }
 
-    private void look(Tape tape, long nowMs) {
-        tape.onRoom(Objects.requireNonNullElse(mesh.catalog().room(tape.room.id()), tape.room));
-        if (isWhole(tape, Lane.A) || isWhole(tape, Lane.B)) {
-            tape.onAlive(nowMs);
-        } else if (tape.isShed(Lane.A, env.nowNs()) || tape.isShed(Lane.B, env.nowNs())) {
-            tape.endWatch();
+    private void look(Tape tape) {
+        tape.clock.look();
+        Room room = mesh.catalog().room(tape.room.id());
+        if (room == null) {
+            tape.onRoomEnded();
+        } else {
+            tape.onRoom(room);
         }
+        tape.watches.look(lane -> isAlive(tape.room, lane), lane -> hasNoBroker(tape.room, lane), tape.clock.nowMs());
     }
 
-    private boolean isWhole(Tape tape, Lane lane) {
-        return feed.isAlive(tape.room, lane) && !tape.isShed(lane, env.nowNs());
+    private boolean isAlive(Room room, Lane lane) {
+        boolean isAlive = feed.isAlive(room, lane);
+        fedAtNs = isAlive ? env.nowNs() : fedAtNs;
+        return isAlive;
     }
 
-    private void setClock() {
-        long beforeUs = clockOffsetUs;
-        clockOffsetUs = 1000 * (mesh.clock().nowMs() - env.nowNs() / Timing.MS);
-        long setbackMs = (beforeUs - clockOffsetUs) / 1000;
-        if (setbackMs > CLOCK_JITTER_MS) {
-            byRoom.values().forEach(tapes -> tapes.forEach(tape -> tape.onClockSetBack(setbackMs)));
-        }
+    private boolean hasNoBroker(Room room, Lane lane) {
+        Slot slot = mesh.catalog().slot(room.slot(lane));
+        return slot != null && slot.lastHolder().isEmpty();
     }
 
     private List<Tape> tapesOf(long room) {

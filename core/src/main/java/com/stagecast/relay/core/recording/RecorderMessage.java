@@ -18,7 +18,7 @@ public sealed interface RecorderMessage {
      * The recorder hears a bridge.
      *
      * @param trouble what fails in its disk or the store, if anything does
-     * @param keepsFrames false if both fail, so that it has only its memory
+     * @param keepsFrames false if both fail, so that it has only its memory, or if no audio reaches it
      */
     record Alive(String trouble, boolean keepsFrames) implements RecorderMessage {}
 

@@ -74,7 +74,7 @@ final class LaneTap implements Machine, FrameSink {
     }
 
     @Override
-    public void onSpeakerPresent(long room) {}
+    public void onSpeakerPresent(long room, Lane lane) {}
 
     @Override
     public int listeners(long room) {

@@ -45,8 +45,11 @@ final class RtpStream {
     private boolean waiting;
     private boolean newEncoder;
     private int afterSkipped = -1;
+    private long skippedInARow;
+    /** The highest count of a packet that was young enough to be aired. */
+    private long highestInTime = -1;
 
-    /** {@code followsBreak} says that nothing before it is worth waiting for. */
+    /** {@code followsBreak} says that no audio before it was lost. */
     record Place(RtpPacket packet, long count, long captureNs, boolean followsBreak) {
         long mediaUs() {
             return mediaUsOf(packet);
@@ -137,6 +140,7 @@ final class RtpStream {
     void forgetCounts() {
         beginsAnew = true;
         highest = -1;
+        highestInTime = -1;
         newest = null;
     }
 
@@ -157,6 +161,7 @@ final class RtpStream {
 
     /** A packet of the stream had no audio to send, so its number is no hole. */
     void onSkipped(RtpPacket packet) {
+        skippedInARow = packet.header().sequence() == afterSkipped ? skippedInARow + 1 : 1;
         afterSkipped = (packet.header().sequence() + 1) & 0xffff;
     }
 
@@ -212,12 +217,22 @@ final class RtpStream {
         if (waiting) {
             return;
         }
-        boolean followsSkip = count > highest + 1 && packet.header().sequence() == afterSkipped;
-        boolean jumped = clock.hasLeapt() || count > highest + REORDERED_PACKETS;
+        long unaired = count - highestInTime - 1;
+        long skipped = packet.header().sequence() == afterSkipped ? skippedInARow : 0;
+        // Numbers that jump further than the timestamps allow for were never used.
+        boolean followsLoss = highestInTime >= 0
+                && unaired > skipped
+                && unaired < WRAP / 2
+                && (count <= highest + 1
+                        || (newest != null && (count - highest) * SHORTEST_PACKET_US * 1000 <= packet.afterNs(newest)));
+        boolean jumped = startsOver || count > highest + (skipped > 0 ? 1 : REORDERED_PACKETS);
+        if (packet.arrivalNs() - captureNs < Timing.MAX_AGE_NS) {
+            highestInTime = Math.max(highestInTime, count);
+        }
         if (count > highest) {
             highest = count;
             newest = packet;
         }
-        sink.accept(new Place(packet, count, captureNs, startsOver || followsSkip || jumped));
+        sink.accept(new Place(packet, count, captureNs, clock.hasLeapt() || (jumped && !followsLoss)));
     }
 }

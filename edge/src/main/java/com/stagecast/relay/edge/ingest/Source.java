@@ -73,6 +73,7 @@ public final class Source implements Session, SpeakerEvents {
     public void send(byte[] packet, long captureNs) {
         int durationUs = durationUs(packet);
         if (durationUs == 0) {
+            speaker.skipLost();
             return;
         }
         boolean broughtAudio = bringsAudio();
@@ -121,7 +122,7 @@ public final class Source implements Session, SpeakerEvents {
             } else if (broughtAudio != bringsAudio()) {
                 owner.client().onChanged();
             }
-        } else {
+        } else if (packet.payload().length == 0) { // any other was meant as audio, and leaves a hole
             skip(packet);
         }
     }

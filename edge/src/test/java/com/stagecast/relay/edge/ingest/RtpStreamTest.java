@@ -163,6 +163,22 @@ class RtpStreamTest {
         assertThat(fresh().stream().map(RtpStreamTest::number).distinct()).hasSize(100);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 25, 100})
+    void packetsThatAreLostLeaveAHoleAndThoseOfAnotherKindDoNot(int lacking) {
+        send(0, 10, i -> 20L * i);
+        send(10 + lacking, 200, i -> 20L * i);
+        for (int i = 200; i < 200 + lacking; i++) {
+            stream.onSkipped(packet(i, 20L * i));
+        }
+        send(200 + lacking, 400, i -> 20L * i);
+
+        assertThat(places)
+                .filteredOn(RtpStream.Place::followsBreak)
+                .map(RtpStreamTest::number)
+                .containsExactly(0, 200 + lacking);
+    }
+
     /** Those that would be played, though they came over 500 ms after their timestamps say. */
     private List<RtpStream.Place> stale() {
         return fresh().stream()

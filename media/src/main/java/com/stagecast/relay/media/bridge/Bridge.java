@@ -134,7 +134,7 @@ public final class Bridge implements Machine, FrameSink {
     }
 
     @Override
-    public void onSpeakerPresent(long room) {
+    public void onSpeakerPresent(long room, Lane lane) {
         voiceServers.vouchForSpeaker(room);
     }
 

@@ -77,8 +77,8 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
-    public void onSpeakerPresent(long room) {
-        sink.onSpeakerPresent(room);
+    public void onSpeakerPresent(long room, Lane lane) {
+        sink.onSpeakerPresent(room, lane);
     }
 
     @Override

@@ -19,8 +19,8 @@ public interface FrameSink {
     /** The lane's broker has dropped some of what a recorded room's holder sent, without reading it. */
     default void onShed(long room, Lane lane) {}
 
-    /** A broker has just said that the room's floor holder is connected. */
-    void onSpeakerPresent(long room);
+    /** The lane's broker has just said that the room's floor holder is connected. */
+    void onSpeakerPresent(long room, Lane lane);
 
     /** About how many listen to the room from here on down, which a broker weighs when it cannot carry all. */
     int listeners(long room);

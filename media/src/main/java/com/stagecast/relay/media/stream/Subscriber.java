@@ -124,7 +124,7 @@ public final class Subscriber {
             case PULSE -> health.onPulse(in, env.nowNs());
             case ROLL_CALL -> {
                 while (in.remaining() > 0) {
-                    sink.onSpeakerPresent(in.varint());
+                    sink.onSpeakerPresent(in.varint(), lane);
                 }
             }
             case LAST_FRAME -> {

@@ -5,7 +5,6 @@ import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.listen.Mark;
-import com.stagecast.relay.protocol.listen.Overlap;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusWriter;
@@ -22,35 +21,37 @@ import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Merges every piece of a recording into one Ogg Opus file, which runs from its start to its stop. It holds a few pieces at a time. */
 public final class Assembly {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final int MAX_FOLDER_LENGTH = 64;
+    /** Tapes that date the stop further from the catalog's time have seen the clock move, and the file is made again by theirs. */
+    private static final long SAME_STOP_WITHIN_MS = 50;
 
     private final Recording recording;
     private final Pieces pieces;
-    private final NavigableMap<Mark, Frame> waiting = new TreeMap<>(Pieces.IN_ORDER);
+    private final long stopMs;
+    private final Timeline timeline;
     private final Contents contents = new Contents();
     private final Gaps gaps;
     private final Speech speech;
-    private final Overlap overlap = new Overlap();
     /** A room that goes on is not recorded past the stop, of which a recorder hears a little later. */
     private long cutAtNs;
 
+    private boolean wasSetBack;
     private long bytes;
     private long durationMs;
 
-    private Assembly(Recording recording, Pieces pieces, Speech speech) {
+    private Assembly(Recording recording, Pieces pieces, Speech speech, long stopMs) {
+        this.stopMs = stopMs;
         this.speech = speech;
         this.recording = recording;
         this.pieces = pieces;
-        gaps = new Gaps(recording);
-        cutAtNs = cutOf(recording);
+        timeline = new Timeline(recording);
+        gaps = new Gaps(recording, stopMs);
+        cutAtNs = cutOf(recording.stoppedAt(stopMs, recording.toEnd()));
     }
 
     /** It names the copies that the file was made from. Others may have been handed in since. */
@@ -109,10 +110,11 @@ public final class Assembly {
             Store store, Recording recording, Pieces pieces, List<String> keys, String name) throws IOException {
         String audio = name + ".opus";
         String index = RecordingFile.indexBeside(audio);
-        Assembly assembly = new Assembly(recording, pieces, new Speech());
+        Assembly assembly = new Assembly(recording, pieces, new Speech(), recording.stoppedAtMs());
         store.put(audio, assembly.contentOf(keys));
-        if (assembly.speech.hasLateName()) {
-            assembly = new Assembly(recording, pieces, assembly.speech.rewound());
+        long stopMs = assembly.timeline.stopMs();
+        if (assembly.speech.hasLateName() || Math.abs(stopMs - recording.stoppedAtMs()) > SAME_STOP_WITHIN_MS) {
+            assembly = new Assembly(recording, pieces, assembly.speech.rewound(), stopMs);
             store.put(audio, assembly.contentOf(keys));
         }
         pieces.addContents(name.substring(name.indexOf('/') + 1), assembly.contents);
@@ -140,40 +142,45 @@ public final class Assembly {
         OpusWriter ogg =
                 new OpusWriter(counted(out), Long.hashCode(recording.startedAtMs() + recording.id())).inStereo();
         Soundtrack track = new Soundtrack(ogg);
+        Takeovers takeovers = new Takeovers((frame, followsLoss) -> {
+            gaps.onFrame(frame, followsLoss);
+            if (frame.captureNs() < cutAtNs) {
+                write(frame, track, ogg);
+            }
+        });
         for (String key : keys) {
-            writeBefore(pieces.lowestOf(key), track, ogg);
-            if (pieces.readsAll()) {
-                contents.addPiece(key);
-            }
-            for (Note note : pieces.read(key)) {
-                switch (note) {
-                    case Note.Audio(Frame frame) -> waiting.putIfAbsent(Mark.of(frame), frame);
-                    case Note.Holder holder -> speech.onHolder(holder);
-                    case Note.Watch watch -> gaps.onWatch(watch);
-                    case Note.Setback setback -> {
-                        gaps.onSetback(setback);
-                        cutAtNs = Long.MAX_VALUE;
-                    }
-                }
-            }
+            passBefore(pieces.lowestOf(key), takeovers);
+            read(key);
         }
-        writeBefore(Mark.LAST, track, ogg);
-        ogg.silenceUntil(1000 * (recording.stoppedAtMs() - recording.startedAtMs()));
+        passBefore(Mark.LAST, takeovers);
+        takeovers.flush();
+        ogg.silenceUntil(1000 * (Math.min(stopMs, timeline.stopMs() + SAME_STOP_WITHIN_MS) - recording.startedAtMs()));
         ogg.close();
         durationMs = ogg.endUs() / 1000;
     }
 
-    private void writeBefore(Mark mark, Soundtrack track, OpusWriter ogg) throws IOException {
-        Map<Mark, Frame> due = waiting.headMap(mark);
-        for (Frame frame : due.values()) {
-            contents.addFrame(frame);
-            gaps.onFrame(frame);
-            boolean repeats = speech.isOfStage(frame) && overlap.repeats(frame);
-            if (frame.captureNs() < cutAtNs && !repeats) {
-                write(frame, track, ogg);
+    private void read(String key) throws IOException {
+        if (pieces.readsAll()) {
+            contents.addPiece(key);
+        }
+        List<Note> notes = pieces.read(key);
+        timeline.addPiece(notes);
+        for (Note note : notes) {
+            if (note instanceof Note.Holder holder) {
+                speech.onHolder(holder);
+            } else if (note instanceof Note.Setback setback) {
+                gaps.onSetback(setback);
+                wasSetBack = true;
+                cutAtNs = Long.MAX_VALUE;
             }
         }
-        due.clear();
+    }
+
+    private void passBefore(Mark mark, Takeovers takeovers) throws IOException {
+        for (Frame frame : timeline.takeBefore(mark)) {
+            contents.addFrame(frame);
+            takeovers.add(frame, speech.isOfStage(frame) && !wasSetBack);
+        }
     }
 
     private void write(Frame frame, Soundtrack track, OpusWriter ogg) throws IOException {
@@ -190,8 +197,8 @@ public final class Assembly {
     }
 
     private RecordingIndex index(String audio, String index) {
-        List<RecordingIndex.Hole> holes = gaps.holes();
-        List<RecordingIndex.Span> unwatched = gaps.unwatched();
+        List<RecordingIndex.Hole> holes = gaps.holes(timeline);
+        List<RecordingIndex.Span> unwatched = gaps.unwatched(timeline);
         RecordingFile file = new RecordingFile(
                 audio,
                 index,

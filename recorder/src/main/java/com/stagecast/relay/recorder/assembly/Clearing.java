@@ -10,7 +10,6 @@ import com.stagecast.relay.recorder.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +50,8 @@ public final class Clearing {
             }
         }
         if (!unfiled.isEmpty()) {
-            Assembly.makeExtra(store, recording.withRecorders(recording.recorders(), List.of(self)), unfiled);
+            Assembly.makeExtra(
+                    store, asFiled(recording, ending).withRecorders(recording.recorders(), List.of(self)), unfiled);
             for (String key : unfiled) {
                 store.delete(key);
             }
@@ -60,10 +60,14 @@ public final class Clearing {
     }
 
     private static boolean isOnTheRecord(Frame frame, Recording recording, @Nullable Ending ending) {
-        boolean isOfLastRun = ending == null || ending.isBeforeRestoreOf(frame.grant());
-        Recording run = isOfLastRun
+        boolean isOfLaterRun = ending != null && ending.isBeforeRestoreOf(frame.grant());
+        return frame.captureNs() < Assembly.cutOf(isOfLaterRun ? recording : asFiled(recording, ending));
+    }
+
+    /** A recorder that has missed the stop knows only when it noticed that. */
+    private static Recording asFiled(Recording recording, @Nullable Ending ending) {
+        return ending == null
                 ? recording
-                : recording.stoppedAt(Objects.requireNonNull(ending).stoppedAtMs(), recording.toEnd());
-        return frame.captureNs() < Assembly.cutOf(run);
+                : recording.stoppedAt(recording.startedAtMs() + ending.file().durationMs(), recording.toEnd());
     }
 }

@@ -1,20 +1,16 @@
 package com.stagecast.relay.recorder.assembly;
 
 import com.stagecast.relay.core.catalog.Recording;
-import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.piece.Note;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a recording may lack. Nothing is missing between two frames whose sequence numbers follow each other, whatever the recorders
- * went through meanwhile. Any other time must have been watched by a recorder.
+ * went through meanwhile. For any other time, both lanes must have been watched.
  */
 final class Gaps {
     /** A feed reads as alive for this long before a new subscription has surely reached the broker. */
@@ -23,46 +19,25 @@ final class Gaps {
     private static final long WATCH_ENDS_MS = 1000;
     /** The time that the order to record may take to reach a recorder. */
     private static final long STARTS_WITHIN_MS = 1000;
+    /** A room's last frame does not show that it was the last, so the moment after it must be watched too. */
+    private static final long PAST_THE_END_MS = 20;
     /** Holes that are closer are listed as one, which bounds the list. */
     private static final long ONE_HOLE_WITHIN_MS = 1000;
 
     private final Recording recording;
-    private final Spans watched = new Spans();
     private final Spans unbroken = new Spans();
-    private final List<RecordingIndex.Hole> holes = new ArrayList<>();
+    private final List<Loss> losses = new ArrayList<>();
     private @Nullable Frame last;
     private long lengthMs;
     private long unbrokenSinceMs;
     private long setbackMs;
 
-    /** A set of moments, in milliseconds from the recording's start. */
-    private static final class Spans {
-        final NavigableMap<Long, Long> endByStart = new TreeMap<>();
+    /** The frames that a hole has time for. Unless {@code isCounted}, the numbers do not say how many of those were sent. */
+    private record Loss(long fromMs, long toMs, long frames, boolean isCounted) {}
 
-        void add(long fromMs, long toMs) {
-            if (fromMs >= toMs) {
-                return;
-            }
-            long start = fromMs;
-            long end = toMs;
-            for (var met = endByStart.floorEntry(end);
-                    met != null && met.getValue() >= start;
-                    met = endByStart.floorEntry(end)) {
-                start = Math.min(start, met.getKey());
-                end = Math.max(end, met.getValue());
-                endByStart.remove(met.getKey());
-            }
-            endByStart.put(start, end);
-        }
-    }
-
-    Gaps(Recording recording) {
+    Gaps(Recording recording, long stopMs) {
         this.recording = recording;
-        lengthMs = recording.stoppedAtMs() - recording.startedAtMs();
-    }
-
-    void onWatch(Note.Watch watch) {
-        watched.add(watch.fromMs() - recording.startedAtMs(), watch.toMs() - recording.startedAtMs());
+        lengthMs = stopMs - recording.startedAtMs();
     }
 
     /** A time that came twice may have been watched only once. */
@@ -71,7 +46,7 @@ final class Gaps {
     }
 
     /** Frames come in their order, with those just after the stop. */
-    void onFrame(Frame frame) {
+    void onFrame(Frame frame, boolean followsLoss) {
         long atMs = timeOf(frame);
         if (recording.toEnd()) { // a room goes on for as long as the call to end it waits
             lengthMs = Math.max(lengthMs, atMs);
@@ -83,62 +58,83 @@ final class Gaps {
         endUnbroken();
         unbrokenSinceMs = atMs;
         // A recording that is started later may begin in the middle of a take.
-        if (!Mark.before(frame).equals(Mark.NONE) && (last != null || recording.fromCreation())) {
+        if (followsLoss && (last != null || recording.fromCreation())) {
             long fromMs = last == null ? 0 : timeOf(last) + last.durationUs() / 1000;
-            // If a take's first frames are lost, the numbers do not say how many. Nor can more be missing than there
-            // was time for.
-            long skipped = last != null && last.grant() == frame.grant() ? frame.sequence() - last.sequence() - 1 : 1;
+            long skipped = last != null && last.grant() == frame.grant()
+                    ? frame.sequence() - last.sequence() - 1
+                    : Long.MAX_VALUE;
             long toMs = Math.min(atMs, lengthMs);
-            addHole(fromMs, toMs, Math.clamp(Math.ceilDiv(1000 * (toMs - fromMs), frame.durationUs()), 1, skipped));
+            long frames = Math.clamp(Math.ceilDiv(1000 * (toMs - fromMs), frame.durationUs()), 1, skipped);
+            losses.add(new Loss(fromMs, toMs, frames, skipped != Long.MAX_VALUE));
         }
         last = frame;
     }
 
     /** The frame is not Opus, so the file lacks it. */
     void onUnusable(Frame frame) {
-        addHole(timeOf(frame), timeOf(frame) + frame.durationUs() / 1000, 1);
+        losses.add(new Loss(timeOf(frame), timeOf(frame) + frame.durationUs() / 1000, 1, true));
     }
 
-    List<RecordingIndex.Hole> holes() {
+    /** A turn whose beginning is lost is taken to have filled the time before it that nobody watched. */
+    List<RecordingIndex.Hole> holes(Timeline timeline) {
+        Spans known = known(timeline);
+        List<RecordingIndex.Hole> holes = new ArrayList<>();
+        for (Loss loss : losses) {
+            if (loss.fromMs() >= lengthMs) {
+                continue;
+            }
+            long frames = loss.isCounted() || loss.frames() == 1
+                    ? loss.frames()
+                    : Math.max(
+                            1,
+                            loss.frames()
+                                    * known.lacking(loss.fromMs(), loss.toMs()).length()
+                                    / (loss.toMs() - loss.fromMs()));
+            RecordingIndex.Hole before =
+                    !holes.isEmpty() && loss.fromMs() - holes.getLast().endMs() < ONE_HOLE_WITHIN_MS
+                            ? holes.removeLast()
+                            : new RecordingIndex.Hole(loss.fromMs(), loss.fromMs(), 0);
+            holes.add(new RecordingIndex.Hole(
+                    before.startMs(), Math.max(before.endMs(), loss.toMs()), before.frames() + frames));
+        }
         return holes;
     }
 
-    List<RecordingIndex.Span> unwatched() {
-        endUnbroken();
-        Spans known = new Spans();
-        unbroken.endByStart.forEach(known::add);
-        watched.endByStart.forEach((fromMs, toMs) ->
-                known.add(fromMs <= STARTS_WITHIN_MS ? 0 : fromMs + WATCH_BEGINS_MS, toMs - WATCH_ENDS_MS));
-        known.add(lengthMs, Long.MAX_VALUE);
+    List<RecordingIndex.Span> unwatched(Timeline timeline) {
         List<RecordingIndex.Span> unknown = new ArrayList<>();
-        long atMs = 0;
-        for (Map.Entry<Long, Long> span : known.endByStart.entrySet()) {
-            if (span.getKey() > atMs) {
-                unknown.add(new RecordingIndex.Span(atMs, span.getKey()));
-            }
-            atMs = Math.max(atMs, span.getValue());
-        }
+        known(timeline)
+                .lacking(0, lengthMs + (recording.toEnd() ? PAST_THE_END_MS : 0))
+                .forEach((fromMs, toMs) -> unknown.add(new RecordingIndex.Span(fromMs, toMs)));
         if (setbackMs > 0) {
             unknown.add(new RecordingIndex.Span(lengthMs, lengthMs + setbackMs));
         }
         return unknown;
     }
 
+    private Spans known(Timeline timeline) {
+        endUnbroken();
+        Spans lacksALane = watched(timeline, Note.Lanes.A).lacking(0, Long.MAX_VALUE);
+        watched(timeline, Note.Lanes.B).lacking(0, Long.MAX_VALUE).forEach(lacksALane::add);
+        Spans known = lacksALane.lacking(0, Long.MAX_VALUE);
+        watched(timeline, Note.Lanes.BOTH).forEach(known::add);
+        unbroken.forEach(known::add);
+        return known;
+    }
+
+    private Spans watched(Timeline timeline, Note.Lanes lanes) {
+        Spans sure = new Spans();
+        long startMs = recording.startedAtMs();
+        timeline.watched(lanes)
+                .forEach((fromMs, toMs) -> sure.add(
+                        fromMs - startMs <= STARTS_WITHIN_MS ? 0 : fromMs - startMs + WATCH_BEGINS_MS,
+                        toMs - startMs - WATCH_ENDS_MS));
+        return sure;
+    }
+
     private void endUnbroken() {
         if (last != null) {
             unbroken.add(unbrokenSinceMs, timeOf(last));
         }
-    }
-
-    private void addHole(long fromMs, long toMs, long frames) {
-        if (fromMs >= lengthMs) {
-            return;
-        }
-        RecordingIndex.Hole before =
-                !holes.isEmpty() && fromMs - holes.getLast().endMs() < ONE_HOLE_WITHIN_MS
-                        ? holes.removeLast()
-                        : new RecordingIndex.Hole(fromMs, fromMs, 0);
-        holes.add(new RecordingIndex.Hole(before.startMs(), Math.max(before.endMs(), toMs), before.frames() + frames));
     }
 
     private long timeOf(Frame frame) {

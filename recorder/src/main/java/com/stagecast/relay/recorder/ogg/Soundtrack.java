@@ -12,15 +12,19 @@ public final class Soundtrack {
     /** A longer loss is left silent, since concealment soon sounds worse. */
     private static final long MAX_CONCEALED_US = 120_000;
 
-    /** More than this is a step of the clock, which must not swallow the pauses after it. */
-    private static final long MAX_AHEAD_US = Timing.MAX_AGE_NS / 1000;
+    /** A file that is further from the clock has drifted, and is brought back. Less is jitter in the frames' dates. */
+    private static final long DRIFT_US = 100_000;
+
+    /** In unbroken speech, a source that is too slow gets one frame of filling at most this often. */
+    private static final long FILL_EVERY_US = 1_000_000;
 
     private final OpusWriter out;
     private @Nullable Frame last;
     private long lastStartUs;
-    /** By how much the takes so far have outrun the clock. The pause before the next makes up for it. */
+    /** By how much the takes so far have outrun the clock. The pauses that follow make up for it. */
     private long aheadUs;
 
+    private long filledAtUs;
     private long stalledUs; // not yet taken out of the silence
     private long missedUntilNs;
     private long packets;
@@ -40,16 +44,29 @@ public final class Soundtrack {
         if (last != null) {
             long byClockUs = (frame.captureNs() - last.captureNs()) / 1000;
             long byMediaUs = frame.mediaUs() - last.mediaUs();
+            boolean goesOn = frame.sequence() == last.sequence() + 1 && byMediaUs <= last.durationUs() + DRIFT_US;
             // The speaker's own timeline is exact, but each take has its own, and a take's first frame can be lost.
             boolean sameTake = frame.grant() == last.grant()
                     && !frame.startsTake()
                     && byMediaUs >= 0
-                    && Math.abs(byMediaUs - byClockUs) < Timing.MAX_AGE_NS / 1000;
-            long stepUs = sameTake ? byMediaUs : Math.max(byClockUs - aheadUs, out.endUs() - lastStartUs);
+                    && (goesOn || Math.abs(byMediaUs - byClockUs) < Timing.MAX_AGE_NS / 1000);
+            long lastUs = out.endUs() - lastStartUs;
+            boolean keepsTime =
+                    sameTake && (byMediaUs - last.durationUs() <= MAX_CONCEALED_US || Math.abs(aheadUs) <= DRIFT_US);
+            long stepUs = keepsTime ? byMediaUs : Math.max(byClockUs - aheadUs, lastUs);
+            boolean fills = keepsTime && aheadUs < -DRIFT_US && lastStartUs - filledAtUs >= FILL_EVERY_US;
+            if (fills) {
+                stepUs += last.durationUs();
+                filledAtUs = lastStartUs;
+            }
             lastStartUs += stepUs;
-            aheadUs = Math.clamp(aheadUs + stepUs - byClockUs, -MAX_AHEAD_US, MAX_AHEAD_US);
+            // Only a step of the clock takes it back that far, and it must not swallow the pauses after it.
+            aheadUs += sameTake || byClockUs > -Timing.SECOND / 1000 ? stepUs - byClockUs : 0;
             shortenSilenceBefore(0);
-            if (sameTake && frame.sequence() > last.sequence() + 1 && lastStartUs - out.endUs() <= MAX_CONCEALED_US) {
+            if (fills
+                    || (sameTake
+                            && frame.sequence() > last.sequence() + 1
+                            && lastStartUs - out.endUs() <= MAX_CONCEALED_US)) {
                 out.concealUntil(lastStartUs);
             }
             out.silenceUntil(lastStartUs);

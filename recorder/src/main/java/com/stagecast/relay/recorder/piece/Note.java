@@ -7,7 +7,7 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
-/** One thing that a recorder has seen of a room. Times are Unix times on the cluster's clock. */
+/** One thing that a recorder has seen of a room. Times are Unix times on the clock of the tape that noted it. */
 public sealed interface Note {
     /** Its {@code captureNs} is a Unix time too. */
     record Audio(Frame frame) implements Note {}
@@ -15,11 +15,29 @@ public sealed interface Note {
     /** Whose the frames of a grant are. */
     record Holder(long grant, String speaker) implements Note {}
 
-    /** The room's feed was alive for this time, and every frame that came in it is noted earlier. */
-    record Watch(long fromMs, long toMs) implements Note {}
+    /** For this time, every frame that came by these lanes is noted earlier. */
+    record Watch(Lanes lanes, long fromMs, long toMs) implements Note {}
 
-    /** The cluster's clock has gone back, so times no longer say what came before the stop. */
+    /** What a {@link Watch} covers. */
+    enum Lanes {
+        A,
+        B,
+        /** One lane was alive, and the other cannot have carried anything else. */
+        BOTH
+    }
+
+    /** The cluster's clock has gone back. Only release 0.4.0, whose tapes had no clocks of their own, noted this. */
     record Setback(long byMs) implements Note {}
+
+    /**
+     * Names the tape of the notes around it. A tape's clock is set by the cluster's as it starts, and never steps.
+     *
+     * @param aheadMs by how much the cluster's clock has since got ahead of it
+     */
+    record Clock(long tape, long atMs, long aheadMs) implements Note {}
+
+    /** When, by the tape's clock, came the stop that the catalog dates {@code stoppedAtMs}. */
+    record Stop(long stoppedAtMs, long atMs) implements Note {}
 
     /** Writes an {@link Audio} without making one. */
     static Writer writeAudio(Writer out, FrameBuffer frame, long capturedAtUs) {
@@ -33,12 +51,18 @@ public sealed interface Note {
         return out.u8(2).varint(grant).text(speaker);
     }
 
-    static Writer writeWatch(Writer out, long fromMs, long toMs) {
-        return out.u8(3).varint(fromMs).varint(toMs);
+    static Writer writeWatch(Writer out, Lanes lanes, long fromMs, long toMs) {
+        return (lanes == Lanes.BOTH ? out.u8(3) : out.u8(5).choice(lanes))
+                .varint(fromMs)
+                .varint(toMs);
     }
 
-    static Writer writeSetback(Writer out, long byMs) {
-        return out.u8(4).varint(byMs);
+    static Writer writeClock(Writer out, long tape, long atMs, long aheadMs) {
+        return out.u8(6).u64(tape).varint(atMs).varint(atMs + aheadMs);
+    }
+
+    static Writer writeStop(Writer out, long stoppedAtMs, long atMs) {
+        return out.u8(7).varint(stoppedAtMs).varint(atMs);
     }
 
     static Note read(Reader in) {
@@ -55,8 +79,15 @@ public sealed interface Note {
                         0,
                         in.bytes()));
             case 2 -> new Holder(in.varint(), in.text());
-            case 3 -> new Watch(in.varint(), in.varint());
+            case 3 -> new Watch(Lanes.BOTH, in.varint(), in.varint());
             case 4 -> new Setback(in.varint());
+            case 5 -> new Watch(in.choice(Lanes.values()), in.varint(), in.varint());
+            case 6 -> {
+                long tape = in.u64();
+                long atMs = in.varint();
+                yield new Clock(tape, atMs, in.varint() - atMs);
+            }
+            case 7 -> new Stop(in.varint(), in.varint());
             default -> throw new MalformedException("unknown note");
         };
     }

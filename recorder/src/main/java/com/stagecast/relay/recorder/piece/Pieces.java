@@ -27,6 +27,9 @@ public final class Pieces {
             Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence);
 
     private static final int FORMAT = 1;
+    /** It adds three kinds of note to the first. */
+    private static final int PIECE_FORMAT = 2;
+
     private static final String PIECE = ".piece";
     private static final String RECEIPT = ".handed-in";
     private static final String MARKER = ".ending";
@@ -57,8 +60,8 @@ public final class Pieces {
         return afterVersion == 0;
     }
 
-    /** The name follows from the notes, so a second try replaces the first with the same. */
-    public void add(String recorder, byte[] notes) throws IOException {
+    /** The name follows from the notes, so a second try replaces the first with the same. It returns the key. */
+    public String add(String recorder, byte[] notes) throws IOException {
         Mark lowest = Mark.LAST;
         long watchedToMs = 0;
         for (Reader in = new Reader(notes); in.remaining() > 0; ) {
@@ -66,16 +69,16 @@ public final class Pieces {
                 case Note.Audio(Frame frame) -> lowest = lowest.isAfter(Mark.of(frame)) ? Mark.of(frame) : lowest;
                 case Note.Watch watch -> watchedToMs = watch.toMs();
                 case Note.Setback _ -> lowest = Mark.NONE;
-                case Note.Holder _ -> {}
+                case Note.Holder _, Note.Clock _, Note.Stop _ -> {}
             }
         }
         lowest = lowest.equals(Mark.LAST) ? Mark.NONE : lowest; // it may name the holder of later frames
-        Writer piece = new Writer().u8(FORMAT).raw(notes);
+        Writer piece = new Writer().u8(PIECE_FORMAT).raw(notes);
         long sum = seal(piece);
         String name = HEX.toHexDigits(lowest.grant()) + HEX.toHexDigits(lowest.sequence());
-        store.put(
-                folder + "/" + name + "-" + recorder + "-" + watchedToMs + "-" + sum + PIECE,
-                out -> out.write(piece.array(), 0, piece.length()));
+        String key = folder + "/" + name + "-" + recorder + "-" + watchedToMs + "-" + sum + PIECE;
+        store.put(key, out -> out.write(piece.array(), 0, piece.length()));
+        return key;
     }
 
     /** Says that all of this recorder's pieces are here. */
@@ -125,7 +128,7 @@ public final class Pieces {
         if (in == null) {
             return List.of();
         }
-        if (in.u8() != FORMAT) {
+        if (in.u8() > PIECE_FORMAT) {
             throw new IOException(store.locate(key) + " is of a later release. Upgrade this recorder");
         }
         List<Note> notes = new ArrayList<>();
@@ -209,6 +212,10 @@ public final class Pieces {
             }
         }
         return list(List.of());
+    }
+
+    public boolean isOurs(String key) {
+        return key.startsWith(folder + "/");
     }
 
     public boolean isOf(String recorder, String key) {

@@ -144,8 +144,10 @@ public final class Shipper {
     private void send(Piece piece) {
         SegmentFormat.Part part = piece.part();
         running++;
-        errands.run(() -> new Pieces(store, part.recording).add(self, part.notes.toBytes()), succeeded -> {
+        List<String> key = new ArrayList<>();
+        errands.run(() -> key.add(new Pieces(store, part.recording).add(self, part.notes.toBytes())), succeeded -> {
             if (succeeded) {
+                spool.firstPieces.onShipped(part.recording.id(), key.getFirst());
                 piece.owedBySegment().remove(part.recording.id());
             } else {
                 retryAtNs = env.nowNs() + Errands.RETRY_NS;

@@ -33,6 +33,7 @@ public final class Spool {
     public static final int MAX_UNWRITTEN_BYTES = 2 * MAX_SEGMENT_BYTES;
 
     private final Env env;
+    public final FirstPieces firstPieces;
     final SpoolDisk disk;
     final Errands errands;
     private final long maxUnwrittenBytes;
@@ -64,6 +65,7 @@ public final class Spool {
                 .sorted()
                 .forEach(file -> segments.add(new Segment(file, segments.size(), true)));
         open(segments.size());
+        firstPieces = new FirstPieces(this);
     }
 
     /** Says whether there was room for the note. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -104,6 +105,35 @@ class SoundtrackTest {
 
         assertThat(recording.notOpus()).isEqualTo(2);
         assertThat(startsMs(42)).isEmpty();
+    }
+
+    @Test
+    void keepsTimeThroughTheUnbrokenSpeechOfASlowSource() throws IOException {
+        for (int i = 0; i < 6000; i++) {
+            recording.add(frame(1, i, 20L * i, 201L * i / 10));
+        }
+
+        assertThat(startsMs(SPEECH.length)).hasSize(6000).last().matches(ms -> Math.abs(ms - 120_580) <= 120);
+    }
+
+    @Test
+    void makesUpInTheNextPauseForAllThatCameFasterThanRealTime() throws IOException {
+        for (int i = 0; i < 250; i++) {
+            recording.add(frame(1, i, 20L * i, 4L * i));
+        }
+        recording.add(frame(2, 1, 0, 11_000));
+
+        assertThat(startsMs(SPEECH.length)).hasSize(251).endsWith(11_000L);
+    }
+
+    @Test
+    @KnownIssue("the file's length")
+    void keepsTimeThroughTheUnbrokenSpeechOfAFastSource() throws IOException {
+        for (int i = 0; i < 6000; i++) {
+            recording.add(frame(1, i, 20L * i, 199L * i / 10));
+        }
+
+        assertThat(writer.endUs() / 1000).as("the file's length").isLessThan(119_400 + 120);
     }
 
     private static Frame frame(long grant, long sequence, long mediaMs, long captureMs) {

@@ -36,9 +36,9 @@ class PiecesTest {
     Path folder;
 
     @Test
-    void aPieceOfFormatOneKeepsItsBytes() throws IOException {
+    void aPieceOfFormatTwoKeepsItsBytes() throws IOException {
         Pieces pieces = new Pieces(new FolderStore(folder), RECORDING);
-        Writer notes = Note.writeWatch(Note.writeHolder(new Writer(), 7, "ann"), 1, 2);
+        Writer notes = Note.writeWatch(Note.writeHolder(new Writer(), 7, "ann"), Note.Lanes.BOTH, 1, 2);
         Note.writeAudio(
                 notes, new FrameBuffer().set(new Frame(7, 3, true, 0, 20_000, 0, Lane.A, 0, new byte[] {0x78})), 9);
 
@@ -46,9 +46,11 @@ class PiecesTest {
 
         String key = pieces.list(List.of()).getFirst();
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve(key))))
-                .startsWith("01" + "020703616e6e" + "030102" + "0107030100a09c01090178");
+                .startsWith("02" + "020703616e6e" + "030102" + "0107030100a09c01090178");
         assertThat(pieces.lowestOf(key)).isEqualTo(new Mark(7, 3));
-        assertThat(pieces.read(key)).hasSize(3).startsWith(new Note.Holder(7, "ann"), new Note.Watch(1, 2));
+        assertThat(pieces.read(key))
+                .hasSize(3)
+                .startsWith(new Note.Holder(7, "ann"), new Note.Watch(Note.Lanes.BOTH, 1, 2));
     }
 
     @Test
@@ -104,7 +106,8 @@ class PiecesTest {
     void anAssemblerThatRestartsAfterThePiecesHaveGoneLeavesItsFileAlone() throws IOException {
         Store store = new FolderStore(folder);
         Pieces pieces = new Pieces(store, RECORDING);
-        pieces.add("a", Note.writeWatch(new Writer(), 1000, 4000).toBytes());
+        pieces.add(
+                "a", Note.writeWatch(new Writer(), Note.Lanes.BOTH, 1000, 4000).toBytes());
         pieces.handIn("a");
         pieces.handIn("b");
         RecordingFile first = Assembly.make(store, RECORDING).file();

@@ -179,8 +179,16 @@ public final class SpeakerMachine implements Machine {
         return lateness.isLate();
     }
 
+    /** In place of {@link #send}, for a frame that cannot be sent. It uses up its number, so that a recording shows the loss. */
+    public void skipLost() {
+        if (grant() != 0) {
+            take.skip(grant, place.base());
+        }
+    }
+
     /** In place of {@link #send}, for a frame that is already too old to be played. */
     public void skipExpired() {
+        skipLost();
         lateness.onFrame(false, env.nowNs());
     }
 

@@ -31,6 +31,13 @@ final class Take {
         return byClockUs - nextMediaUs >= SILENCE_US ? byClockUs : nextMediaUs;
     }
 
+    /** A frame is lost before it is sent. It uses up its count, and the next does not claim to start the take. */
+    void skip(long grant, long base) {
+        lastGrant = grant;
+        lastBase = base;
+        nextCount++;
+    }
+
     /** The next frame starts another. */
     void end() {
         lastGrant = 0;

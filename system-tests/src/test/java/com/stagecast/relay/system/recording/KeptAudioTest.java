@@ -8,9 +8,12 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,50 @@ class KeptAudioTest {
         taping.run(4 * SECOND);
 
         assertThat(taping.newest().recorders()).hasSize(3);
+    }
+
+    @Test
+    void aRecorderWhoseCellHasLostTheBrokersSaysSoAndGetsAStandIn() {
+        Taping taping = new Taping(1, 3, Scale.of(3, 2, 100));
+        taping.open();
+        taping.run(2 * SECOND);
+        List<Address> brokers = taping.cluster.nodes(Role.BROKER).stream()
+                .map(each -> each.node().addressOf(Role.BROKER))
+                .toList();
+        List<Address> bridges = taping.cluster.layout().nodes(Role.BRIDGE, "cell-2").stream()
+                .map(each -> each.addressOf(Role.BRIDGE))
+                .toList();
+        taping.cluster.world().setNetwork((from, to, _, arrive) -> {
+            if (!brokers.contains(from) || !bridges.contains(to)) {
+                arrive.accept(SECOND / 10_000);
+            }
+        });
+        taping.run(6 * SECOND);
+
+        assertThat(taping.newest().recorders()).hasSize(3);
+        assertThat(taping.newest().trouble()).contains("its bridges bring no audio");
+    }
+
+    @Test
+    void noFileIsMadeInANewStoreUntilTheEarlierPiecesAreThere() throws IOException {
+        Taping taping = new Taping(1, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(35 * SECOND);
+        Map<String, byte[]> former = Map.copyOf(taping.storage.objects());
+        taping.storage.objects().clear();
+        for (int i = 0; i < 2; i++) {
+            taping.kill(i);
+            taping.start(i);
+            taping.run(3 * SECOND);
+        }
+        taping.end(ann);
+        taping.run(10 * SECOND);
+        assertThat(taping.newest().state()).isEqualTo(State.FINISHING);
+        assertThat(taping.newest().trouble()).contains("Copy the folder .pieces");
+
+        taping.storage.objects().putAll(former);
+
+        taping.assertWhole();
     }
 
     @Test

@@ -49,6 +49,8 @@ final class Taping {
         final SimProcess device = cluster.client();
         private final SpeakerMachine machine;
         boolean talking = true;
+        /** Its frames are too old to send, as those that reach an edge after a stall are. */
+        boolean isStalled;
 
         Caster(String room, String name) {
             machine = device.run(new SpeakerMachine(
@@ -68,7 +70,10 @@ final class Taping {
                     .array();
             if (talking) {
                 device.post(() -> {
-                    if (machine.send(payload, 20_000, device.nowNs()) != null) {
+                    if (isStalled) {
+                        machine.skipExpired();
+                        sent.add(capturedNs);
+                    } else if (machine.send(payload, 20_000, device.nowNs()) != null) {
                         sent.add(capturedNs);
                     }
                 });

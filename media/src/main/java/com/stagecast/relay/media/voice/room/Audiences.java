@@ -113,7 +113,7 @@ public final class Audiences implements FrameSink {
     }
 
     @Override
-    public void onSpeakerPresent(long room) {
+    public void onSpeakerPresent(long room, Lane lane) {
         Audience audience = byRoom.get(room);
         if (audience != null) {
             audience.attendance.excuse(env.nowNs());

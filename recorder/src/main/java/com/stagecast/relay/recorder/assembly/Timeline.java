@@ -1,0 +1,169 @@
+package com.stagecast.relay.recorder.assembly;
+
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.recorder.piece.Note;
+import com.stagecast.relay.recorder.piece.Pieces;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Puts the notes of a recording's tapes, each of which has its own clock, on the clock of the one with the first frame. The frames that two
+ * tapes have in common show how far their clocks are apart.
+ */
+final class Timeline {
+    /** Tapes whose clocks kept this close to the cluster's have seen no step of it. */
+    private static final long STEP_MS = 1000;
+
+    private final Recording recording;
+    private final Map<Long, Tape> tapes = new LinkedHashMap<>();
+    /** Those that have frames, in the order of their first. */
+    private final List<Tape> placed = new ArrayList<>();
+
+    private final NavigableMap<Mark, Copy> waiting = new TreeMap<>(Pieces.IN_ORDER);
+    private long latestNs;
+
+    private record Copy(Frame frame, int rank) {}
+
+    private static final class Tape {
+        final Map<Note.Lanes, Spans> watched = new EnumMap<>(Note.Lanes.class);
+        Note.Clock clock = new Note.Clock(0, 0, 0);
+        /** What is added to its times. */
+        long shiftNs;
+        /** 0 unless it ran until the stop. */
+        long stopMs;
+    }
+
+    Timeline(Recording recording) {
+        this.recording = recording;
+    }
+
+    /** Pieces come in the order of their lowest frames. Those of release 0.4.0 name no tape, and count as of one. */
+    void addPiece(List<Note> notes) {
+        Map<Tape, List<Frame>> frames = new LinkedHashMap<>();
+        Tape tape = tapeOf(notes.stream()
+                .flatMap(note -> note instanceof Note.Clock clock ? Stream.of(clock.tape()) : Stream.empty())
+                .findFirst()
+                .orElse(0L));
+        for (Note note : notes) {
+            switch (note) {
+                case Note.Clock clock -> {
+                    tape = tapeOf(clock.tape());
+                    tape.clock = clock.atMs() >= tape.clock.atMs() ? clock : tape.clock;
+                }
+                case Note.Audio(Frame frame) ->
+                    frames.computeIfAbsent(tape, _ -> new ArrayList<>()).add(frame);
+                case Note.Watch(Note.Lanes lanes, long fromMs, long toMs) ->
+                    tape.watched.computeIfAbsent(lanes, _ -> new Spans()).add(fromMs, toMs);
+                case Note.Stop(long stoppedAtMs, long atMs)
+                when stoppedAtMs == recording.stoppedAtMs() -> tape.stopMs = atMs;
+                case Note.Stop _, Note.Holder _, Note.Setback _ -> {}
+            }
+        }
+        frames.forEach(this::place);
+    }
+
+    /** Removes the frames before a mark, and returns them in their order. */
+    List<Frame> takeBefore(Mark mark) {
+        Map<Mark, Copy> due = waiting.headMap(mark);
+        List<Frame> frames = due.values().stream().map(Copy::frame).toList();
+        due.clear();
+        return frames;
+    }
+
+    /** When the recording stopped. A slow link can only make a tape date that too late, so the earliest counts. */
+    long stopMs() {
+        return (placed.isEmpty()
+                        ? stopsOf(tapes.values()).max()
+                        : stopsOf(placed).min())
+                .orElseGet(() -> recording.stoppedAtMs() + shiftOfClusterNs() / Timing.MS);
+    }
+
+    /** The Unix times, in milliseconds, for which some tape has watched these lanes. */
+    Spans watched(Note.Lanes lanes) {
+        boolean hasStepped = tapes.values().stream().anyMatch(tape -> Math.abs(tape.clock.aheadMs()) > STEP_MS);
+        Spans all = new Spans();
+        for (Tape tape : tapes.values()) {
+            boolean goesByStop = hasStepped && !placed.contains(tape);
+            if (!goesByStop || tape.stopMs != 0) {
+                long shiftMs = goesByStop ? stopMs() - tape.stopMs : tape.shiftNs / Timing.MS;
+                tape.watched
+                        .getOrDefault(lanes, new Spans())
+                        .forEach((from, to) -> all.add(from + shiftMs, to + shiftMs));
+            }
+        }
+        return all;
+    }
+
+    private static LongStream stopsOf(Collection<Tape> some) {
+        return some.stream().filter(tape -> tape.stopMs != 0).mapToLong(tape -> tape.stopMs + tape.shiftNs / Timing.MS);
+    }
+
+    private Tape tapeOf(long id) {
+        return tapes.computeIfAbsent(id, _ -> new Tape());
+    }
+
+    /** A tape follows only earlier ones, and does so at each piece, since two machines' clocks drift apart. */
+    private void place(Tape tape, List<Frame> frames) {
+        if (!placed.contains(tape)) {
+            tape.shiftNs = shiftOfClusterNs();
+            long earlyNs = latestNs - (frames.getFirst().captureNs() + tape.shiftNs);
+            boolean comesLast = waiting.isEmpty() || Mark.of(frames.getFirst()).isAfter(waiting.lastKey());
+            tape.shiftNs += comesLast && earlyNs > STEP_MS * Timing.MS ? earlyNs : 0; // a step back that no tape saw
+            placed.add(tape);
+        }
+        int rank = placed.indexOf(tape);
+        LongList apartNs = new LongArrayList();
+        for (Frame frame : frames) {
+            Copy other = waiting.get(Mark.of(frame));
+            if (other != null && other.rank() < rank) {
+                apartNs.add(other.frame().captureNs() - frame.captureNs());
+            }
+        }
+        if (!apartNs.isEmpty()) {
+            apartNs.sort(null);
+            tape.shiftNs = apartNs.getLong(apartNs.size() / 2);
+        }
+        for (Frame frame : frames) {
+            waiting.merge(
+                    Mark.of(frame),
+                    new Copy(shifted(frame, tape.shiftNs), rank),
+                    (one, other) -> other.rank() < one.rank() ? other : one);
+            latestNs = Math.max(latestNs, frame.captureNs() + tape.shiftNs);
+        }
+    }
+
+    /** What is added to a time of the cluster's clock, as that was when a placed tape last looked. */
+    private long shiftOfClusterNs() {
+        return placed.stream()
+                .max(Comparator.comparingLong(tape -> tape.clock.atMs() * Timing.MS + tape.shiftNs))
+                .map(tape -> tape.shiftNs - tape.clock.aheadMs() * Timing.MS)
+                .orElse(0L);
+    }
+
+    private static Frame shifted(Frame frame, long byNs) {
+        return new Frame(
+                frame.grant(),
+                frame.sequence(),
+                frame.startsTake(),
+                frame.mediaUs(),
+                frame.durationUs(),
+                frame.captureNs() + byNs,
+                frame.lane(),
+                frame.brokerEpoch(),
+                frame.payload());
+    }
+}

@@ -1,0 +1,78 @@
+package com.stagecast.relay.recorder.assembly;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.core.catalog.Recording;
+import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.core.source.Checkpoint;
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.recorder.ogg.OpusReader;
+import com.stagecast.relay.recorder.piece.Note;
+import com.stagecast.relay.recorder.piece.Pieces;
+import com.stagecast.relay.recorder.store.FolderStore;
+import com.stagecast.relay.recorder.store.Store;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A stage's mixer that is cut off goes on by itself, and a few of those frames reach a recorder. */
+class MixersInAFileTest {
+    private static final long START_MS = 1_000_000;
+    private static final Recording RECORDING =
+            new Recording(0, 5, 4, "final", true, false, START_MS, START_MS + 12_000, List.of("a"), List.of(), "a", 9);
+
+    private final Writer notes = Note.writeHolder(new Writer(), 7, Names.STAGE);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void itsLastFrameDoesNotTakeThePlaceOfItsSuccessorsFirstOnes() throws IOException {
+        mix(1, 0, 50, true);
+        mix(1, 65, 66, false);
+        mix(2, 50, 600, true);
+
+        assertThatTheFileHasEachMomentOnce();
+    }
+
+    @Test
+    void framesThatAreNumberedAboveTheMixThatWasHeardAddNoSilence() throws IOException {
+        mix(1, 0, 550, true);
+        mix(2, 50, 52, true);
+        mix(3, 550, 600, true);
+
+        assertThatTheFileHasEachMomentOnce();
+    }
+
+    private void mix(long step, int from, int to, boolean startsTake) {
+        for (int i = from; i < to; i++) {
+            byte[] payload = ByteBuffer.allocate(5).put((byte) 0x78).putInt(i).array();
+            Frame frame = new Frame(
+                    7, step * Checkpoint.STEP + i, startsTake && i == from, 20_000L * i, 20_000, 0, Lane.A, 0, payload);
+            Note.writeAudio(notes, new FrameBuffer().set(frame), 1000 * START_MS + 20_000L * i);
+        }
+    }
+
+    private void assertThatTheFileHasEachMomentOnce() throws IOException {
+        Store store = new FolderStore(folder);
+        new Pieces(store, RECORDING).add("a", notes.toBytes());
+
+        RecordingFile file = Assembly.make(store, RECORDING).file();
+
+        assertThat(file.durationMs()).isEqualTo(12_000);
+        assertThat(file.missingFrames()).isZero();
+        OpusReader audio = new OpusReader(new ByteArrayInputStream(Files.readAllBytes(Path.of(file.audio()))));
+        for (int i = 0; i < 600; i++) {
+            assertThat(ByteBuffer.wrap(audio.next().bytes()).getInt(1)).isEqualTo(i);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package com.stagecast.relay.system.recording;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.recording.Taping.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RecordingInfo.State;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A file runs from its start to its stop, with each frame at its time, whatever the clocks do. */
+class RecordedTimeTest {
+    private final Taping taping = new Taping(1, 2);
+
+    @ParameterizedTest
+    @CsvSource({"-2000, false", "10000, false", "-3600000, false", "-2000, true", "10000, true", "-3600000, true"})
+    void aStepOfTheClocksMovesNothing(long stepMs, boolean recordersRestart) throws IOException {
+        long startNs = taping.cluster.world().nowNs();
+        Taping.Caster ann = taping.open();
+        taping.run(3 * SECOND);
+        ann.talking = false;
+        taping.cluster
+                .layout()
+                .nodes()
+                .forEach(node -> taping.cluster.node(node.name()).process().stepWallClock(stepMs));
+        taping.run(3 * SECOND);
+        ann.talking = true;
+        for (int i = 0; i < 2; i++) {
+            if (recordersRestart) {
+                taping.kill(i);
+                taping.start(i);
+            }
+            taping.run(4 * SECOND);
+        }
+
+        assertThatItStopsInTime(startNs);
+    }
+
+    @Test
+    void aRecorderBehindASlowLossyLinkMovesNothing() throws IOException {
+        long startNs = taping.cluster.world().nowNs();
+        taping.open();
+        taping.run(25 * SECOND);
+        for (Node slow : taping.recorders) {
+            taping.cluster.world().setNetwork((_, to, _, arrive) -> {
+                if (!to.equals(slow.addressOf(Role.RECORDER))) {
+                    arrive.accept(MS / 10);
+                } else if (taping.cluster.world().random().nextInt(10) > 0) {
+                    arrive.accept(550 * MS);
+                }
+            });
+            taping.run(12 * SECOND);
+            taping.cluster.world().setNetwork((_, _, _, arrive) -> arrive.accept(MS / 10));
+            taping.run(5 * SECOND);
+        }
+
+        assertThatItStopsInTime(startNs);
+    }
+
+    @Test
+    void whatASlowLaneBringsFromBeforeTheStartIsLeftOut() throws IOException {
+        taping.open();
+        taping.run(2 * SECOND);
+        List<Address> slow = taping.cluster.nodes(Role.BRIDGE).stream()
+                .filter(each -> each.node().lane() == Lane.A)
+                .map(each -> each.node().addressOf(Role.BRIDGE))
+                .toList();
+        List<Address> recorders = taping.recorders.stream()
+                .map(each -> each.addressOf(Role.RECORDER))
+                .toList();
+        taping.cluster
+                .world()
+                .setNetwork((from, to, _, arrive) ->
+                        arrive.accept(slow.contains(from) && recorders.contains(to) ? 900 * MS : MS / 10));
+        taping.run(2 * SECOND);
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+        taping.run(SECOND);
+        long startNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.StartRecording(ROOM));
+        taping.run(3 * SECOND);
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+
+        assertThat(taping.captures(taping.await(State.FINISHED)).getFirst()).isCloseTo(startNs, within(25 * MS));
+    }
+
+    private void assertThatItStopsInTime(long startNs) throws IOException {
+        long stopNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(taping.captures(info).getLast()).isCloseTo(stopNs, within(25 * MS));
+        assertThat(info.file().durationMs()).isCloseTo((stopNs - startNs) / MS, within(25L));
+        assertThat(taping.framesOf(info).stream()
+                        .mapToLong(frame -> Math.abs(startNs + 1000 * frame.startUs() - frame.capturedNs()))
+                        .max()
+                        .orElseThrow())
+                .isLessThan(25 * MS);
+        assertThat(info.file().whole()).as("%s", taping.indexOf(info)).isTrue();
+    }
+}

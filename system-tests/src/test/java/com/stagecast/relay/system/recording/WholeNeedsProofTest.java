@@ -1,0 +1,132 @@
+package com.stagecast.relay.system.recording;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.recording.Taping.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RecordingInfo.State;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file is called whole only if listeners can have heard nothing that it lacks. */
+class WholeNeedsProofTest {
+    private final Taping taping = new Taping(1, 2, Scale.of(3, 2, 100));
+
+    @ParameterizedTest
+    @ValueSource(longs = {600, 10_000})
+    void aTurnThatOnlyTheLaneWhichTheRecordersLackHasCarriedIsUnwatched(long turnMs) throws IOException {
+        RecordingInfo info = recordATurnWithoutLaneA(turnMs, true);
+
+        assertThat(taping.captures(info)).hasSizeLessThan(taping.sent.size());
+        assertThat(info.file().whole()).isFalse();
+        assertThat(info.file().unwatchedMs()).isPositive().isGreaterThan(turnMs - 1000);
+    }
+
+    @Test
+    void oneLaneIsEnoughWhileItsBrokerHearsEachHolder() throws IOException {
+        recordATurnWithoutLaneA(3000, false);
+
+        taping.assertWhole();
+    }
+
+    private RecordingInfo recordATurnWithoutLaneA(long turnMs, boolean reachesOnlyA) {
+        Taping.Caster ann = taping.open();
+        Taping.Caster bo = taping.new Caster(ROOM, "bo");
+        Address brokerB = taping.cluster.node("broker-b1").node().addressOf(Role.BROKER);
+        cut((from, to) -> (isRecorder(to) && addressesOf(Role.BRIDGE, Lane.A).contains(from))
+                || (reachesOnlyA && from.equals(bo.device.address()) && to.equals(brokerB)));
+        taping.run(4 * SECOND);
+        ann.talking = false;
+        taping.cluster.ok(new Write.GrantFloor(ROOM, "bo"));
+        taping.run(turnMs * MS);
+        bo.talking = false;
+        taping.cluster.ok(new Write.GrantFloor(ROOM, "ann"));
+        ann.talking = true;
+        taping.run(3 * SECOND);
+        taping.end(ann);
+        return taping.await(State.FINISHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 1500})
+    void lastWordsThatOnlyACutOffBrokerHasCarriedAreUnwatched(long grantAfterMs) throws IOException {
+        Taping.Caster ann = taping.open();
+        Taping.Caster bo = taping.new Caster(ROOM, "bo");
+        taping.run(4 * SECOND);
+        List<Address> apart = List.of(
+                ann.device.address(), taping.cluster.node("broker-a1").node().addressOf(Role.BROKER));
+        cut((from, to) -> apart.contains(from) != apart.contains(to));
+        taping.run(grantAfterMs * MS);
+        taping.cluster.ok(new Write.GrantFloor(ROOM, "bo"));
+        taping.run(5 * SECOND);
+        cut((_, _) -> false);
+        taping.run(5 * SECOND);
+        taping.end(bo);
+
+        assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThan(500);
+    }
+
+    @Test
+    void framesThatAnEdgeDropsAsTooOldAreCounted() {
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        ann.isStalled = true;
+        taping.run(800 * MS);
+        ann.isStalled = false;
+        taping.run(SECOND);
+        taping.end(ann);
+
+        assertThat(taping.await(State.FINISHED).file().missingFrames()).isEqualTo(40);
+    }
+
+    @Test
+    void whatIsLostAroundAHandOffThatNoRecorderSawIsEstimatedByItsTime() throws IOException {
+        taping.open();
+        Taping.Caster bo = taping.new Caster(ROOM, "bo");
+        taping.run(3 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        taping.run(SECOND);
+        taping.cluster.ok(new Write.GrantFloor(ROOM, "bo"));
+        taping.run(3 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+        taping.run(3 * SECOND);
+        taping.end(bo);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().missingFrames())
+                .isCloseTo(taping.sent.size() - taping.captures(info).size(), within(25L));
+    }
+
+    private void cut(BiPredicate<Address, Address> isLost) {
+        taping.cluster.world().setNetwork((from, to, _, arrive) -> {
+            if (!isLost.test(from, to)) {
+                arrive.accept(MS / 10);
+            }
+        });
+    }
+
+    private boolean isRecorder(Address address) {
+        return taping.recorders.stream()
+                .anyMatch(node -> node.addressOf(Role.RECORDER).equals(address));
+    }
+
+    private List<Address> addressesOf(Role role, Lane lane) {
+        return taping.cluster.nodes(role).stream()
+                .filter(each -> each.node().lane() == lane)
+                .map(each -> each.node().addressOf(role))
+                .toList();
+    }
+}
