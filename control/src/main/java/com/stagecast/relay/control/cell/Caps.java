@@ -22,8 +22,11 @@ final class Caps {
 
     private final Mesh mesh;
     private final String cell;
+    private final Lookout lookout;
     private final CellSeats table;
     private final CountCopy inAllCells;
+    private final SeatsInDoubt inDoubt = new SeatsInDoubt();
+
     /** The lowest count that each room's newcomers have found here in this period. A period ends only with a word from the registry. */
     private Long2IntMap lowest = new Long2IntOpenHashMap();
 
@@ -32,9 +35,10 @@ final class Caps {
     private boolean wasSettled = true;
     private boolean knowsAllSeats;
 
-    Caps(Mesh mesh, String cell, CellSeats table, long nowNs) {
+    Caps(Mesh mesh, String cell, Lookout lookout, CellSeats table, long nowNs) {
         this.mesh = mesh;
         this.cell = cell;
+        this.lookout = lookout;
         this.table = table;
         inAllCells = CountCopy.lasting(mesh.catalog(), nowNs);
     }
@@ -50,7 +54,8 @@ final class Caps {
             return true;
         } else if (report.cap().listeners() == 0 || report.highest() == 0 || table.listed(report.seat()) != null) {
             return false;
-        } else if (table.listedCount(room) >= report.cap().listeners()) {
+        } else if (table.listedCount(room) + inDoubt.besides(report.seat())
+                >= report.cap().listeners()) {
             return true;
         }
         return !report.hears() && (!knowsAllSeats || (!report.rejoins() && !takeShare(room, report.cap(), nowNs)));
@@ -86,8 +91,26 @@ final class Caps {
         return room == null ? 0 : room.options().maxListeners();
     }
 
-    void setKnowsAllSeats(boolean knows) {
-        knowsAllSeats = knows;
+    void onDropped(Seat seat) {
+        if (capOf(seat.room()) != 0 || seat.room() > mesh.catalog().version()) {
+            inDoubt.add(seat);
+            onPresence(seat);
+        }
+    }
+
+    void onPresence(Seat seat) {
+        if (!inDoubt.isEmpty()) {
+            inDoubt.setListed(seat, table.listed(seat) != null);
+        }
+    }
+
+    void onRound(boolean isCurrent) {
+        knowsAllSeats = isCurrent;
+        if (inDoubt.isEmpty() || lookout.accountsForAll()) {
+            inDoubt.clear();
+        } else {
+            lookout.askRegistry();
+        }
     }
 
     void onPage(CountMessage.Page page) {

@@ -53,7 +53,8 @@ final class Era implements CellSeats.Watcher {
         id = directory.era();
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
-        caps = new Caps(mesh, context.self().cell(), table, context.env().nowNs());
+        caps = new Caps(
+                mesh, context.self().cell(), lookout, table, context.env().nowNs());
         desk = new Desk(
                 context.env(),
                 directory,
@@ -83,7 +84,7 @@ final class Era implements CellSeats.Watcher {
     void onRound(boolean leads, boolean isCurrent, long nowNs) {
         upkeep.onRound(leads, nowNs);
         desk.onRound();
-        caps.setKnowsAllSeats(isCurrent);
+        caps.onRound(isCurrent);
         table.onRound();
         formerHolders
                 .onRound(nowNs, leads && isCurrent)
@@ -111,6 +112,7 @@ final class Era implements CellSeats.Watcher {
 
     @Override
     public void onPresence(Seat.At session, boolean present) {
+        caps.onPresence(session.seat());
         presence.record(new PresenceLog.Event(
                 session.seat().room(), session.seat().participant(), session.generation(), present));
     }
@@ -118,6 +120,11 @@ final class Era implements CellSeats.Watcher {
     @Override
     public void onCount(long room, int listed) {
         counts.set(room, listed, caps.capOf(room) != 0);
+    }
+
+    @Override
+    public void onDropped(Seat seat) {
+        caps.onDropped(seat);
     }
 
     @Override

@@ -19,7 +19,7 @@ public final class CountCopy {
     private static final long ASK_EVERY_NS = Timing.SECOND;
 
     /** By then the next question has had half an interval to be answered. */
-    public static final long MISSED_AFTER_NS = ASK_EVERY_NS * 3 / 2;
+    private static final long MISSED_AFTER_NS = ASK_EVERY_NS * 3 / 2;
 
     private final Catalog catalog;
     private final Watcher watcher;

@@ -60,6 +60,9 @@ public final class CellSeats {
         /** The number of a room's listed participants has changed. */
         default void onCount(long room, int listed) {}
 
+        /** The lease of a seat's server has ended, and no other server has seated its listener. */
+        default void onDropped(Seat seat) {}
+
         void onReplaced(ServerLease loser, Seat.At winner);
 
         /** A later join has begun for a seat that this server claims. */
@@ -299,6 +302,9 @@ public final class CellSeats {
         Occupancy rest = seats.claims(row);
         if (rest.claims().removeIf(claim -> ended.contains(claim.lease()))) {
             setClaims(rows.seat(row), row, seats.claims(row), rest);
+            if (rest.highestSeated() == 0) {
+                watcher.onDropped(rows.seat(row));
+            }
         }
     }
 

@@ -129,7 +129,7 @@ class AdmissionQueueTest {
         world.runFor(1900 * MS);
         assertThat(visitor.awayNs).isZero();
 
-        world.runFor(300 * MS);
+        world.runFor(200 * MS);
 
         assertThat(visitor.awayNs).isEqualTo(AdmissionQueue.ELSEWHERE);
     }

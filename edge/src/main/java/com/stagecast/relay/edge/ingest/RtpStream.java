@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.ingest;
 
+import com.stagecast.relay.edge.ingest.Stragglers.Onset;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.speak.Aired;
@@ -40,7 +41,7 @@ final class RtpStream {
     private @Nullable RtpPacket newest;
     private long highest = -1;
     private long lastAgeNs;
-    private boolean mayHavePaused;
+    private boolean fellBehindAtOnce;
     private boolean beginsAnew;
     private boolean waiting;
     private boolean newEncoder;
@@ -116,13 +117,13 @@ final class RtpStream {
         long captureNs = clock.date(packet);
 
         long ageNs = packet.arrivalNs() - captureNs;
-        // An encoder that pauses falls behind at once. One that falls behind while it sends is waiting in a queue.
-        mayHavePaused = ageNs > BEHIND_NS && (mayHavePaused || ageNs - lastAgeNs > BEHIND_NS);
+        fellBehindAtOnce = ageNs > BEHIND_NS && (fellBehindAtOnce || ageNs - lastAgeNs > BEHIND_NS);
         lastAgeNs = ageNs;
-        if (!renumbered && !mayHavePaused) {
+        if (!renumbered && ageNs <= BEHIND_NS) {
             stragglers.clear();
         } else {
-            List<RtpPacket> run = stragglers.add(packet, renumbered);
+            Onset onset = renumbered ? Onset.RENUMBERED : fellBehindAtOnce ? Onset.SUDDEN : Onset.GRADUAL;
+            List<RtpPacket> run = stragglers.add(packet, onset);
             if (!run.isEmpty()) {
                 startOver(run, renumbered ? count + WRAP : count, sink);
                 return;
@@ -205,7 +206,7 @@ final class RtpStream {
 
     private void startOver(List<RtpPacket> run, long lastCount, Consumer<Place> sink) {
         clock.restartAt(run.getFirst());
-        mayHavePaused = false;
+        fellBehindAtOnce = false;
         lastAgeNs = 0;
         for (int i = 0; i < run.size(); i++) {
             RtpPacket packet = run.get(i);

@@ -19,7 +19,7 @@ final class Stragglers {
     /** Long enough to tell a backlog from jitter, and short enough for the first of the run to be worth playing. */
     private static final long WATCH_NS = 150 * Timing.MS;
 
-    /** Each watch that finds a rush doubles the next, or jitter would sooner or later pass one for real time. */
+    /** Each watch that finds another pace doubles the next, or jitter would sooner or later pass one for real time. */
     private static final int MOST_DOUBLINGS = 3;
 
     /** A frame's life, at 2.5 ms a packet. */
@@ -27,11 +27,19 @@ final class Stragglers {
 
     private final Deque<RtpPacket> run = new ArrayDeque<>();
     private @Nullable RtpPacket first;
-    private int rushes;
+    private int failures;
     private boolean hasJitter;
 
+    /** How the stream came to be behind. */
+    enum Onset {
+        RENUMBERED,
+        SUDDEN,
+        /** By short breaks, or in a queue that is still growing. Only an exact pace tells those apart. */
+        GRADUAL
+    }
+
     /** Returns the run, this packet included, once it has kept to real time for a watch. Until then it returns nothing. */
-    List<RtpPacket> add(RtpPacket packet, boolean isRenumbered) {
+    List<RtpPacket> add(RtpPacket packet, Onset onset) {
         first = first == null ? packet : first;
         run.add(packet);
         if (run.size() > MOST_KEPT) {
@@ -39,16 +47,17 @@ final class Stragglers {
         }
         long elapsedNs = packet.arrivalNs() - first.arrivalNs();
         hasJitter |= Math.abs(packet.afterNs(first) - elapsedNs) > STEADY_NS;
-        long watchNs = hasJitter && !isRenumbered ? WATCH_NS : BRIEF_WATCH_NS;
-        if (elapsedNs < watchNs << rushes) {
+        long watchNs = onset == Onset.GRADUAL || (onset == Onset.SUDDEN && hasJitter) ? WATCH_NS : BRIEF_WATCH_NS;
+        if (elapsedNs < watchNs << failures) {
             return List.of();
         }
-        if (Math.abs(packet.afterNs(first) - elapsedNs) < elapsedNs / 3) {
+        long leewayNs = onset == Onset.GRADUAL ? Timing.MS + elapsedNs / 100 : elapsedNs / 3;
+        if (Math.abs(packet.afterNs(first) - elapsedNs) < leewayNs) {
             List<RtpPacket> watched = List.copyOf(run);
             clear();
             return watched;
         }
-        rushes = Math.min(MOST_DOUBLINGS, rushes + 1);
+        failures = Math.min(MOST_DOUBLINGS, failures + 1);
         first = packet;
         run.clear();
         run.add(packet);
@@ -58,7 +67,7 @@ final class Stragglers {
     void clear() {
         run.clear();
         first = null;
-        rushes = 0;
+        failures = 0;
         hasJitter = false;
     }
 }

@@ -133,6 +133,13 @@ class RtpStreamTest {
     }
 
     @Test
+    void shortBreaksThatAddUpCostNoAudio() {
+        send(0, 1000, i -> 20L * i + 80L * Math.min(12, i / 12));
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct()).hasSize(1000);
+    }
+
+    @Test
     @KnownIssue("played late")
     void audioOnARouteThatGainsASecondKeepsItsAge() {
         send(0, 200, i -> 20L * i + (i < 50 ? 0 : 1000));

@@ -198,6 +198,17 @@ class RoomLimitsTest {
     }
 
     @Test
+    void theSeatsOfAHostThatIsCutOffAndMayBePlayingAreNotGivenAway() {
+        assertKeepsTheSeatsOfACutOffHost(false);
+    }
+
+    @Test
+    @KnownIssue("those who hear during the cut")
+    void norAreTheyIfTheDirectoryLosesItsLeaderToo() {
+        assertKeepsTheSeatsOfACutOffHost(true);
+    }
+
+    @Test
     void aNewLeaderAdmitsNobodyByAReceiptBeforeItKnowsAllSeats() {
         createInOneCell(1);
         Show.Fan former = show.join(1, LOUNGE, "").getFirst();
@@ -240,10 +251,12 @@ class RoomLimitsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void listenersWhoChangeCellsCountOnceInThePeak(boolean cellDies) {
+    @ValueSource(strings = {"assigned", "dead", "unfed"})
+    void listenersWhoChangeCellsCountOnceInThePeak(String cause) {
         List<Show.Fan> fans = show.seat(10, "cell-1");
-        if (cellDies) {
+        if (cause.equals("unfed")) {
+            show.nodes(Role.BRIDGE, "cell-1").forEach(bridge -> show.cut(bridge, show.nodes(Role.BROKER, "")));
+        } else if (cause.equals("dead")) {
             show.nodes("cell-1").forEach(cluster.fleet()::kill);
         } else {
             cluster.ok(new Write.AssignCells(Show.ROOM, List.of("cell-2")));
@@ -409,6 +422,30 @@ class RoomLimitsTest {
 
     private void create(int emptyTimeoutS, int maxListeners) {
         cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(emptyTimeoutS, maxListeners));
+    }
+
+    private void assertKeepsTheSeatsOfACutOffHost(boolean leaderDies) {
+        createInOneCell(4);
+        List<Show.Fan> crowd = show.join(12, LOUNGE, "");
+        show.runFor(4 * SECOND);
+        List<Show.Fan> first = seated(crowd);
+        List<Node> host = List.of(
+                show.serverOf(first.getFirst()),
+                show.nodes(Role.BRIDGE, "cell-1").getFirst());
+        List<Node> others = show.nodes("cell-1").stream()
+                .filter(node -> !host.contains(node))
+                .toList();
+
+        host.forEach(node -> show.cut(node, others));
+        if (leaderDies) {
+            cluster.fleet().kill(show.leaders("cell-1").getFirst());
+        }
+        show.runFor(12 * SECOND);
+        assertThat(seated(crowd)).as("those who hear during the cut").isEqualTo(first);
+
+        host.forEach(node -> show.cut(node, List.of()));
+        show.runFor(5 * SECOND);
+        assertThat(seated(crowd)).isEqualTo(first);
     }
 
     private void createInOneCell(int maxListeners) {

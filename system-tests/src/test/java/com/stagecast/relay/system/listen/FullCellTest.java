@@ -26,7 +26,7 @@ class FullCellTest {
     private static final long PORTS_OPEN_NS = 2 * SECOND;
     private static final long COLD_NS = 1500 * MS;
 
-    private final Show show = new Show(Scale.of(1, 8, 200), 1);
+    private Show show = new Show(Scale.of(1, 8, 200), 1);
 
     @Test
     @Slow
@@ -57,13 +57,22 @@ class FullCellTest {
         assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(3000);
     }
 
-    /** The cell has the seats, but only once those of the sessions that were left behind no longer count. */
     @Test
     @Slow
     void aCrowdThatReturnsDoesNotWaitForTheSeatsThatItLeftBehind() {
         leaveSeatsBehind("fan");
 
         assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(3000);
+    }
+
+    /** The cell has the seats, but only once those of the sessions that were left behind no longer count. */
+    @Test
+    @Slow
+    void norDoesItInACellThatItNearlyFills() {
+        show = new Show(Scale.of(1, 8, 130), 1);
+        leaveSeatsBehind("fan");
+
+        assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(3500);
     }
 
     /** Until those seats expire, their listeners cannot be told from ones whose pings are lost. */
@@ -77,7 +86,7 @@ class FullCellTest {
                         .filteredOn(phone -> phone.played > 0)
                         .hasSizeGreaterThanOrEqualTo(8 * 200 - LISTENERS));
 
-        assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(7000);
+        assertThat(msUntilAllHear(_ -> ListenerOptions.DEFAULT)).isLessThanOrEqualTo(6000);
     }
 
     @Test

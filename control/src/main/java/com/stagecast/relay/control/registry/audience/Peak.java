@@ -14,7 +14,7 @@ final class Peak {
 
     private long certain;
 
-    /** The highest sums of this period and the last. A cell in them may have died, and not been missed yet. */
+    /** The highest sums of this period and the last. A cell in them may have died or lost its feed, and not been missed yet. */
     private long inThisPeriod;
 
     private long inLastPeriod;
@@ -35,7 +35,7 @@ final class Peak {
         if (!leftCells.containsAll(cells)) {
             inThisPeriod = 0;
             inLastPeriod = 0;
-        } else if (nowNs - periodBegunNs > CountCopy.MISSED_AFTER_NS) {
+        } else if (nowNs - periodBegunNs > CountCopy.LAPSES_AFTER_NS) {
             periodBegunNs = nowNs;
             certain = Math.max(certain, inLastPeriod);
             inLastPeriod = inThisPeriod;

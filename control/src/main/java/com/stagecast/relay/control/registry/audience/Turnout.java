@@ -46,6 +46,7 @@ public final class Turnout {
     /** The sums of the rooms that have a cap, for the cells. */
     private final CountLog capped;
 
+    private List<String> unfed = List.of();
     private LongConsumer onChange = _ -> {};
     /** Rooms up to this id have lived through a time that this member did not see. */
     private long unseenUpTo = Long.MAX_VALUE;
@@ -118,6 +119,10 @@ public final class Turnout {
         }
         if (now >= meterAtNs) {
             meterAtNs = now + METER_EVERY_NS;
+            unfed = byCell.keySet().stream()
+                    .filter(cell ->
+                            catalog.nodes(Role.VOICE, cell).stream().noneMatch(node -> rolls.hears(node.name())))
+                    .toList();
             for (int left = Math.min(METERED_AT_ONCE, attended.size()); left > 0; left--) {
                 meter(attended.firstLongKey(), attended.removeFirst());
             }
@@ -195,6 +200,7 @@ public final class Turnout {
         return cell == null
                 || cell.drainByMs() != 0
                 || (room != null && !room.allows(name))
+                || unfed.contains(name)
                 || Objects.requireNonNull(byCell.get(name)).hasMissedAnAnswer(env.nowNs());
     }
 
