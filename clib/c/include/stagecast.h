@@ -129,7 +129,7 @@ stagecast_client *stagecast_open(const stagecast_options *options);
 /*
  * Joins the room that the token names, in place of any present one, and keeps trying until it is turned away for good.
  * The resumption may be NULL. Returns false, and stays where it is, if the token is malformed.
- * A speaker that has ended with TOKEN_EXPIRED stays the same device, so one that has replaced it keeps the air.
+ * A speaker that has ended for its token stays the same device, so one that has replaced it keeps the air.
  */
 bool stagecast_join(stagecast_client *client, const char *token, const char *resumption);
 

@@ -100,7 +100,8 @@ public final class StagecastClient {
         if case .state(let state, let cause) = event, state == STAGECAST_ENDED, cause != STAGECAST_CAUSE_LEFT {
             if fetch != nil { return } // the next room's token is on its way
             let hadExpiredWhenGiven = abs(renewed.timeIntervalSinceNow) < 5
-            if cause == STAGECAST_CAUSE_TOKEN_EXPIRED && !hadExpiredWhenGiven && device != nil {
+            let isOutdated = cause == STAGECAST_CAUSE_TOKEN_EXPIRED || cause == STAGECAST_CAUSE_BAD_TOKEN
+            if isOutdated && !hadExpiredWhenGiven && device != nil {
                 return join(renews: true)
             }
             stop()

@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -154,7 +155,7 @@ public final class Microphone implements AutoCloseable {
         @Override
         public void onEnded(Reason reason) {
             control.post(() -> {
-                if (reason == Reason.TOKEN_EXPIRED && tokenAge.onExpired()) {
+                if (tokenAge.callsForAnother(Cause.of(reason))) {
                     fetchToken();
                 } else {
                     stop();

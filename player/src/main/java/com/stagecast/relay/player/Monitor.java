@@ -3,6 +3,7 @@ package com.stagecast.relay.player;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,7 @@ final class Monitor implements SpeakerEvents {
     public void onEnded(Reason reason) {
         control.post(() -> {
             hangUp();
-            boolean isOutdated = reason == Reason.TOKEN_EXPIRED || reason == Reason.BAD_TOKEN; // or its key is retired
-            if (isOutdated && tokenAge.onExpired()) {
+            if (tokenAge.callsForAnother(Cause.of(reason))) {
                 control.fetchToken(tokens, () -> {}, this::connect);
             }
         });

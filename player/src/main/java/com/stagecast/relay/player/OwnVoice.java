@@ -19,6 +19,7 @@ public final class OwnVoice {
     private long namedGrant;
     private boolean mayBeOwn;
     private boolean isInMix;
+    private long monitoredGrant;
     private long monitoredUntilNs = Long.MIN_VALUE;
     private @Nullable Frame last;
 
@@ -49,13 +50,15 @@ public final class OwnVoice {
         }
         List<String> talking = Talking.read(frame.payload());
         isInMix = talking == null ? isInMix : talking.contains(participant);
-        if (!mayBeOwn && !isInMix && nowNs >= monitoredUntilNs) {
+        boolean isMonitored = frame.grant() == monitoredGrant && nowNs < monitoredUntilNs;
+        if (!mayBeOwn && !isInMix && !isMonitored) {
             play(frame, nowNs);
         }
     }
 
     /** Takes a stage's mix without this speaker. While that comes, it is played in place of the room's. */
     public synchronized void onOtherVoices(Frame frame, long nowNs) {
+        monitoredGrant = frame.grant();
         monitoredUntilNs = nowNs + Timing.MAX_AGE_NS;
         play(frame, nowNs);
     }

@@ -168,7 +168,7 @@ public final class Player implements AutoCloseable {
     private void onListenerEnded(Cause cause) {
         if (token.isEmpty()) {
             leave(); // the next room's token is on its way
-        } else if (cause == Cause.TOKEN_EXPIRED && tokenAge.onExpired()) {
+        } else if (tokenAge.callsForAnother(cause)) {
             leave();
             token = "";
             join();

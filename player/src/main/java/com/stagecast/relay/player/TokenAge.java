@@ -1,5 +1,7 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.sdk.listen.Cause;
+
 /** Tells a token that expired in use, which its source can replace, from one that had expired when the source gave it. */
 final class TokenAge {
     /** The relay needs less than this to refuse a token for good, and takes one for a minute after its time. */
@@ -16,8 +18,11 @@ final class TokenAge {
         givenMs = System.currentTimeMillis();
     }
 
-    /** The relay has refused it as expired. Says whether to ask the source again. */
-    boolean onExpired() {
+    /** The client has ended. Says whether to ask the source again. A token whose key has been retired is refused as bad. */
+    boolean callsForAnother(Cause end) {
+        if (end != Cause.TOKEN_EXPIRED && end != Cause.BAD_TOKEN) {
+            return false;
+        }
         boolean wasStale = token.equals(expired) || Math.abs(System.currentTimeMillis() - givenMs) < REFUSED_AT_ONCE_MS;
         boolean hasNoBetter = !expired.isEmpty() && wasStale;
         expired = token;

@@ -59,4 +59,17 @@ class OwnVoiceTest {
 
         assertThat(played).containsExactly(1L, 4L, 30L);
     }
+
+    @Test
+    void theSpeakerWhoFollowsAStageIsPlayedFromTheFirstFrame() {
+        List<Long> grants = new ArrayList<>();
+        OwnVoice voice = new OwnVoice("ann", (frame, atNs) -> grants.add(frame.grant()));
+        voice.onNamed(7, Names.STAGE);
+        voice.onOtherVoices(frame(1), 0);
+
+        voice.onFrame(new Frame(8, 1, true, 0, 20_000, 0, Lane.A, 1, new byte[1]), 60 * Timing.MS);
+        voice.onNamed(8, "cy");
+
+        assertThat(grants).containsExactly(7L, 8L);
+    }
 }

@@ -11,6 +11,7 @@ import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.listen.SoundFigures;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -149,7 +150,7 @@ abstract class Callbacks {
         @Override
         public void onEnded(Reason reason) {
             if (!ended) {
-                ended = reason != Reason.TOKEN_EXPIRED; // which a renewal undoes
+                ended = !SpeakerMachine.isRenewable(reason);
                 call("onEnded", () -> application.onEnded(reason));
             }
         }

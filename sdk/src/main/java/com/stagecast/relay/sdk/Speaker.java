@@ -71,8 +71,8 @@ public final class Speaker implements AutoCloseable {
     }
 
     /**
-     * Goes on with a new token after the end {@link Reason#TOKEN_EXPIRED}, and does nothing at any other time. Unlike a new speaker,
-     * it does not take the air from a device that has replaced it meanwhile.
+     * Goes on with a new token after the end {@link Reason#TOKEN_EXPIRED} or {@link Reason#BAD_TOKEN}, and does nothing at any other
+     * time. Unlike a new speaker, it does not take the air from a device that has replaced it meanwhile.
      *
      * @throws IllegalArgumentException if the token is for another participant or room, or is too long
      */

@@ -258,6 +258,24 @@ class PlayerEndToEndTest {
     }
 
     @Test
+    void aPlayerAndAMicrophoneReplaceATokenThatNoTrustedKeyHasSigned() throws Exception {
+        operator.run("room", "create", "rekeyed");
+        operator.run("floor", "grant", "rekeyed", "ann");
+        whistle(firstUntrusted(token("rekeyed", "ann", Access.SPEAKER)), LOW_HZ);
+
+        Phone fan = new Phone(firstUntrusted(token("rekeyed", "fan", Access.LISTENER)));
+
+        await(() -> fan.state != ListenerState.JOINING);
+        assertThat(fan.cause).isNotEqualTo(Cause.BAD_TOKEN);
+        fan.awaitNote(LOW_HZ);
+    }
+
+    private static TokenSource firstUntrusted(TokenSource good) {
+        AtomicInteger calls = new AtomicInteger();
+        return () -> calls.incrementAndGet() > 1 ? good.fetch() : good.fetch().replaceFirst("[^.]+$", "A".repeat(86));
+    }
+
+    @Test
     void aPlayerEndsIfItsSourceGivesOnlyExpiredTokens() throws Exception {
         operator.run("room", "create", "stale");
 

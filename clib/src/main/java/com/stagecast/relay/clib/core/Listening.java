@@ -180,7 +180,7 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
 
     @Override
     public void onEnded(Reason reason) {
-        if (reason == Reason.TOKEN_EXPIRED || reason == Reason.BAD_TOKEN) { // a resumption has let the player in
+        if (SpeakerMachine.isRenewable(reason)) { // a resumption has let the player in
             host.tell(Event.WARNING, 0, reason + ": join with a new token to hear the other voices of a stage");
         }
     }

@@ -65,14 +65,20 @@ final class Status {
 
     /** Neither the server nor the standby has been heard for this long. */
     void onSilence(@Nullable Line server, long silentNs, long nowNs) {
+        boolean heardSince = server != null && server.heardNs() >= nowNs - silentNs;
         if (state == ListenerState.LISTENING && silentNs >= RECONNECTING_AFTER_NS) {
-            boolean answers = server != null && server.answers(nowNs);
-            show(ListenerState.RECONNECTING, answers ? whyUnheard(server, nowNs) : Cause.SERVER_LOST);
+            // Until one of these holds, the ping that will tell is still to go or under way.
+            if (server == null || !server.answers(nowNs)) {
+                show(ListenerState.RECONNECTING, Cause.SERVER_LOST);
+            } else if (heardSince) {
+                show(ListenerState.RECONNECTING, whyUnheard(server, nowNs));
+            }
         } else if (seating != null && isLost(server, nowNs) && silentNs >= RECONNECTING_AFTER_NS) {
             show(ListenerState.RECONNECTING, Cause.SERVER_LOST); // before its first audio
         } else if (server != null && server.isMeasured() && silentNs >= RECONNECTING_AFTER_NS + 2 * server.rttNs()) {
             Cause why = whyUnheard(server, nowNs);
-            if (why != cause && (cause == Cause.NONE || why == Cause.TOO_LATE)) {
+            boolean isBack = cause == Cause.SERVER_LOST && heardSince && server.answers(nowNs);
+            if (why != cause && (cause == Cause.NONE || why == Cause.TOO_LATE || isBack)) {
                 onSetback(why); // it has a seat, so no search may be under way that would say so
             }
         }

@@ -272,8 +272,13 @@ public final class SpeakerMachine implements Machine {
         take.end();
     }
 
+    /** Whether a new token can undo this end. One whose key has been retired is refused as bad. */
+    public static boolean isRenewable(Reason end) {
+        return end == Reason.TOKEN_EXPIRED || end == Reason.BAD_TOKEN;
+    }
+
     /**
-     * Goes on after it has ended with an expired token. It stays the same source, so a device that has replaced it keeps the air.
+     * Goes on after it has ended for its token. It stays the same source, so a device that has replaced it keeps the air.
      * Returns false, and does nothing, unless it ended so and the token is for the same participant and room.
      */
     public boolean renew(String newToken) {
@@ -581,7 +586,7 @@ public final class SpeakerMachine implements Machine {
 
     private void end(Reason reason) {
         close();
-        awaitsToken = reason == Reason.TOKEN_EXPIRED;
+        awaitsToken = isRenewable(reason);
         events.onEnded(reason);
     }
 }
