@@ -165,9 +165,8 @@ public final class Mesh implements Machine {
     /** Whether this node, or one that is heard, runs a member of this role that takes no part in its group. */
     public boolean isOutOfGroup(String node, Role member) {
         Link link = link(node, member);
-        return member == role && node.equals(context.self().name())
-                ? !inGroup.getAsBoolean()
-                : link != null && link.isUp() && link.isOutOfGroup;
+        boolean isSelf = member == role && node.equals(context.self().name());
+        return isSelf ? !inGroup.getAsBoolean() : (link != null && link.isUp() && link.isOutOfGroup);
     }
 
     /** Drains this voice server until its process ends. Its pings tell the others of its cell. */

@@ -35,16 +35,19 @@ import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.testing.RealTime;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -241,6 +244,28 @@ class ReleasedRecordsTest {
         assertThat(directory.generation(new Seat(late, "fan")))
                 .isEqualTo(
                         answer(fixture, "fan", JsonNode.class).get("generation").asLong());
+    }
+
+    /** Members upgrade from snapshots of different ages, and must not then be taken to differ. */
+    @Test
+    void aRegistryHasOneSummaryWhetherItBeginsFromItsSnapshotOrItsLog() throws Exception {
+        List<byte[]> summaries = new ArrayList<>();
+        for (Source source : List.of(Source.SNAPSHOT_AND_LOG, Source.LOG_ALONE)) {
+            ByteArrayOutputStream out = new ByteArrayOutputStream();
+            open(
+                            FIXTURE,
+                            source,
+                            Role.REGISTRY,
+                            "core-1",
+                            "",
+                            (context, mesh) -> new RegistryState(context, mesh, new Deaf()))
+                    .summary()
+                    .writeTo(out);
+            summaries.add(out.toByteArray());
+            Files.move(folder.resolve("member"), folder.resolve(source.name()));
+        }
+
+        assertThat(summaries.getFirst()).isNotEmpty().isEqualTo(summaries.getLast());
     }
 
     /** The releases that gave these answers had none of these fields, so their rooms must open with the defaults. */
