@@ -1,4 +1,4 @@
-import { isFor, type Resumption } from "./resumption.js";
+import { isFor, marked, type Resumption } from "./resumption.js";
 
 export type TokenSource = string | (() => string | Promise<string>);
 
@@ -24,7 +24,8 @@ export class Admission {
   credential(): Credential {
     this.#token ??= this.#ask();
     const token = this.#token;
-    const own = this.#receipt;
+    // A client that connects again by itself must not unseat a newer device. A speaker has a pass too, and no seat.
+    const own = this.#receipt && !this.#receipt.includes("~") ? marked(this.#receipt, "same device") : this.#receipt;
     const { restored } = this;
     let showsRestored = false;
     return {

@@ -135,8 +135,8 @@ export class Line {
     return this.#messages > before;
   }
 
-  /** Has a standby play for a while, prolongs its session with a newer ticket, or answers a survey. */
-  order(what: "cover" | `show ${string}` | `quality ${string}`): void {
+  /** docs/protocol-web.md says what each order does. */
+  order(what: "cover" | "beacons" | `show ${string}` | `quality ${string}`): void {
     this.#socket.send(`!${what}`);
   }
 

@@ -5,7 +5,7 @@ import { type Events, Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
-import { watchPulse } from "./pulse.js";
+import { watchWebRtcPulse } from "./pulse.js";
 import { QualityMeter } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import { readResumption, writeResumption } from "./resumption.js";
@@ -130,11 +130,7 @@ export class Listener extends Keeper {
       const delayMs = delayMeter(peer);
       const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
       link.stream = new MediaStream([receiver.track]);
-      watchPulse(
-        link,
-        () => receiver.getSynchronizationSources()[0]?.rtpTimestamp,
-        () => [link.line],
-      );
+      watchWebRtcPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
       watchUdp(link, () => packetsReceived(peer));
       const takeReading = readings(peer);
       link.takeReading = async () => {

@@ -7,6 +7,12 @@ const TICK_MS = 50;
 /** Audio or a beacon is due every 200 ms. Ticks are counted, so a page that was itself held up blames nobody. */
 const QUIET_TICKS = 5;
 
+/** Longer than between two RTP packets. */
+const TICKS_TO_ORDER = 4;
+
+/** An order for beacons lasts twice as long. */
+const ORDER_EVERY_TICKS = 20;
+
 /**
  * Notices a path that has died without a word, as when Wi-Fi gives way to mobile. `pulse` changes whenever audio or a
  * beacon comes. When it stops the link's servers are asked, which tells a lost path from a speaker's silence.
@@ -28,4 +34,18 @@ export function watchPulse(link: Link, pulse: () => number | undefined, lines: (
     if (!answers.includes(true) && pulse() === beat) link.lose(new RelayError("no_answer"));
   }, TICK_MS);
   void link.silent.then(() => clearInterval(timer));
+}
+
+/** RTP has no beacons. So while `audio` does not change, the socket that follows the session is asked for them. */
+export function watchWebRtcPulse(link: Link, audio: () => number | undefined = () => undefined): void {
+  let last: number | undefined;
+  let quietTicks = 0;
+  const pulse = () => {
+    const beat = audio();
+    quietTicks = beat === last && link.status ? quietTicks + 1 : 0;
+    last = beat;
+    if (quietTicks % ORDER_EVERY_TICKS === TICKS_TO_ORDER) link.line?.order("beacons");
+    return (beat ?? 0) + (link.line?.heardMs ?? 0);
+  };
+  watchPulse(link, pulse, () => [link.line]);
 }

@@ -26,7 +26,7 @@ export function readResumption(text: string): Resumption | undefined {
       room: String(room),
       participant: String(participant),
       // What is saved may be restored twice, so the relay must take each restorer for a new device.
-      receipt: encode(Uint8Array.of(...decode(String(receipt)), 1)),
+      receipt: marked(String(receipt), "new device"),
       url: String(url),
       udpBlocked: udpBlocked === true,
     };
@@ -43,6 +43,11 @@ export function isFor(resumption: Resumption, token: string): boolean {
   } catch {
     return false;
   }
+}
+
+/** A listener's receipt, with the byte that says how its bearer ranks among its participant's devices. */
+export function marked(receipt: string, as: "new device" | "same device"): string {
+  return encode(Uint8Array.of(...decode(receipt), Number(as === "new device")));
 }
 
 function parse(base64url: string): Record<string, unknown> {

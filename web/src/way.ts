@@ -2,7 +2,7 @@ import type { Admission } from "./admission.js";
 import { type Company, Doors } from "./doors.js";
 import { type Events, Keeper } from "./keeper.js";
 import type { Link } from "./link.js";
-import { watchPulse } from "./pulse.js";
+import { watchPulse, watchWebRtcPulse } from "./pulse.js";
 import type { RelayError } from "./relay-error.js";
 import { encodeMicrophone, requireEncoder } from "./socket-microphone.js";
 import type { Transport } from "./transports.js";
@@ -115,6 +115,7 @@ export class Way extends Keeper {
     if (this.transport === "webrtc") {
       const peer = peerConnection(link);
       peer.addTransceiver(track, { direction: "sendonly" });
+      watchWebRtcPulse(link);
       return negotiate(link, peer, new URL(`whip?${query}`, base), token);
     }
     requireEncoder();

@@ -43,6 +43,21 @@ for (const transport of ["webrtc", "websocket"] as const) {
     await reaches(first, "ended: replaced");
   });
 
+  test(`by ${transport}, a listener that is replaced while it moves leaves the seat to the newer device`, async (t) => {
+    const token = await tokenFor(await studio.room("--cells=cell-1"));
+    const [older, newer] = [await studio.page(t), await studio.page(t)];
+    await join(older, { token, transport });
+
+    await older.evaluate(() => {
+      Math.random = () => 10; // It waits with its move until its connection has ended.
+      Reflect.get(probe.listener ?? {}, "link").move();
+    });
+    await join(newer, { token, transport });
+
+    await reaches(older, "ended: replaced");
+    await reaches(newer, "connected");
+  });
+
   test(`by ${transport}, a listener changes to an older room, and again once that has ended`, async (t) => {
     const older = await studio.room();
     await studio.cluster.run("floor", "grant", older, "ben");

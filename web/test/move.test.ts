@@ -219,9 +219,9 @@ test("a listener that is closed in a move leaves both servers, and plays no more
 test("the old server's receipt does not displace the new one's", async (t) => {
   const { show, old, next } = await move(t, { lagMs: 20 }, { lagMs: 20 });
   await show.run(50);
-  next.socket.tell({ type: "receipt", receipt: "new" });
+  next.socket.tell({ type: "receipt", receipt: "new0" });
   old.socket.tell({ type: "receipt", receipt: "old" });
   next.askToMove();
 
-  assert.equal((await show.seatIn({ lagMs: 20 })).socket.said[0], "t~new");
+  assert.equal((await show.seatIn({ lagMs: 20 })).socket.said[0], "t~new0AA");
 });

@@ -65,24 +65,40 @@ if (HAS_OWN_NETWORK) {
     });
   }
 
-  test("a caster is heard again within a second", async (t) => {
-    const { cluster } = studio;
-    const room = await studio.room();
-    const ear = await Ear.at(t, studio, room, "cell-2-1");
+  test("a listener on webrtc notices within a second though nobody speaks", async (t) => {
+    const token = await studio.cluster.token(await studio.room(), "fan");
     const { page, leaveWifi } = await openPhone(t, studio);
-    const options = { url: await far(t, "cell-1-1"), token: await cluster.token(room, "ana", "speaker") };
-    await page.evaluate((given) => probe.speak(given), options);
-    const isSettled = () => page.evaluate(() => probe.speaker?.status?.standby && probe.speaker.transport === "webrtc");
-    await eventually("both ways", isSettled);
+    await page.evaluate((given) => probe.listen(given), { url: await far(t, "cell-2-1"), token });
+    await eventually("a standby", () => page.evaluate(() => probe.listener?.status?.standby));
 
-    const gapMs = await ear.longestGapMs(async () => {
-      leaveWifi();
-      await ear.hearsMore(100);
-      await eventually("both ways again", isSettled);
-    });
-    t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
-    assert.ok(gapMs < LONGEST_SILENCE_MS, `the gap was ${gapMs} ms`);
+    leaveWifi();
+
+    const hasNoticed = () => page.evaluate(() => probe.states.includes("reconnecting"));
+    await eventually("the listener to notice", hasNoticed, LONGEST_SILENCE_MS);
+    await eventually("a new seat", () => page.evaluate(() => probe.states.at(-1) === "connected"));
   });
+
+  for (const transport of [undefined, "webrtc"] as const) {
+    test(`a caster on ${transport ?? "both transports"} is heard again within a second`, async (t) => {
+      const { cluster } = studio;
+      const room = await studio.room();
+      const ear = await Ear.at(t, studio, room, "cell-2-1");
+      const { page, leaveWifi } = await openPhone(t, studio);
+      const options = { url: await far(t, "cell-1-1"), token: await cluster.token(room, "ana", "speaker"), transport };
+      await page.evaluate((given) => probe.speak(given), options);
+      const isSettled = () =>
+        page.evaluate(() => probe.speaker?.status?.standby && probe.speaker.transport === "webrtc");
+      await eventually("both ways", isSettled);
+
+      const gapMs = await ear.longestGapMs(async () => {
+        leaveWifi();
+        await ear.hearsMore(100);
+        await eventually("both ways again", isSettled);
+      });
+      t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
+      assert.ok(gapMs < LONGEST_SILENCE_MS, `the gap was ${gapMs} ms`);
+    });
+  }
 } else {
   test("listeners and casters carry on when Wi-Fi gives way to mobile", async () => {
     console.log(await runInOwnNetwork(fileURLToPath(import.meta.url)));

@@ -110,3 +110,14 @@ test("an operator sets a stage in the console, sees its sources, and is told of 
   await dialog.getByText("cell-1-2 live").waitFor();
   if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/stage-dialog.png` });
 });
+
+test("a voice is told who is talking, though its server has no listener of the room", async (t) => {
+  const room = await studio.room();
+  await cluster.run("stage", room, "ana", "ben");
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const page = await studio.page(t);
+  const options = { url: await cluster.url("cell-1-2"), token: await cluster.token(room, "ben", "speaker") };
+  await page.evaluate((given) => probe.speak(given), options);
+
+  await eventually("ana to be talking", () => page.evaluate(() => probe.speaker?.status?.stage?.[0]?.talking));
+});

@@ -2,11 +2,13 @@ package com.stagecast.relay.edge.socket;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Places;
+import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -22,6 +24,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,11 @@ final class BrowserSocket extends SocketHandler implements Client {
     /** While its audio arrives, a speaker is told so this often, and so soon notices a path that has died. */
     private static final long BEACON_EVERY_NS = 160 * Timing.MS;
 
+    /** From a WebRTC client that gets no audio, and so has no other sign that its path is alive. */
+    private static final String SEND_BEACONS = ORDER + "beacons";
+
+    private static final long BEACONS_PER_ORDER = 2 * Timing.SECOND / BEACON_EVERY_NS;
+
     private final Opener opener;
     private volatile @Nullable Channel channel;
     private volatile Statuses.@Nullable Question question;
@@ -57,9 +65,11 @@ final class BrowserSocket extends SocketHandler implements Client {
     private boolean hurried;
     private int received;
     private int seconds;
+    private long orderedBeacons;
 
     private String credential = "";
     private @Nullable Session session;
+    private LocalListeners.@Nullable Handle stageFeed;
     private List<String> namedMachines = List.of();
     private boolean gone;
     private long room;
@@ -112,6 +122,13 @@ final class BrowserSocket extends SocketHandler implements Client {
         }
     }
 
+    private void sendOrderedBeacons() {
+        Backlog.offer(channel(), text(message("beacon")));
+        if (--orderedBeacons > 0) {
+            channel().eventLoop().schedule(this::sendOrderedBeacons, BEACON_EVERY_NS, TimeUnit.NANOSECONDS);
+        }
+    }
+
     @Override
     void onPong(ByteBuf payload) {
         if (payload.readableBytes() == Long.BYTES) {
@@ -142,6 +159,12 @@ final class BrowserSocket extends SocketHandler implements Client {
             if (!hurried) {
                 hurried = true;
                 sockets.env.post(this::onHurried);
+            }
+        } else if (text.equals(SEND_BEACONS)) {
+            boolean isSending = orderedBeacons > 0;
+            orderedBeacons = BEACONS_PER_ORDER;
+            if (!isSending) {
+                sendOrderedBeacons();
             }
         } else if (text.startsWith(ORDER)) {
             String order = text.substring(ORDER.length());
@@ -181,6 +204,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     public void channelInactive(ChannelHandlerContext context) {
         sockets.env.post(() -> {
             gone = true;
+            followStage(false);
             sockets.statusQueue.remove(room, this);
             if (session != null) {
                 session.close();
@@ -242,7 +266,9 @@ final class BrowserSocket extends SocketHandler implements Client {
             session.renew(this::onRenewed);
         }
         List<String> machines = sockets.otherMachines.urls();
-        String report = Statuses.write(sockets, session.status(), last, !machines.equals(namedMachines));
+        Session.Status status = session.status();
+        followStage(status.speaks());
+        String report = Statuses.write(sockets, status, last, !machines.equals(namedMachines));
         namedMachines = machines;
         SocketListener listener = session instanceof SocketListener each ? each : null;
         standsBy = listener != null && listener.standsBy();
@@ -255,6 +281,18 @@ final class BrowserSocket extends SocketHandler implements Client {
         }
         if (listener != null) {
             listener.tend();
+        }
+    }
+
+    /** Only the room's frames say which voices are talking, and a speaker does not otherwise bring them to this server. */
+    private void followStage(boolean speaks) {
+        Room now = speaks ? sockets.voice.mesh().catalog().room(room) : null;
+        boolean follows = now != null && !now.stage().isEmpty() && now.allows(sockets.self.cell());
+        if (follows && stageFeed == null) {
+            stageFeed = sockets.voice.local().subscribe(room);
+        } else if (!follows && stageFeed != null) {
+            stageFeed.close();
+            stageFeed = null;
         }
     }
 

@@ -16,14 +16,23 @@ import com.stagecast.relay.protocol.wire.Writer;
  * while it stands in for that token in any cell, and it always raises the generation of the next join. The participant
  * is signed but not carried, since the token beside it names them.
  *
- * @param isRestored whether its bearer has {@linkplain #restored marked} it
+ * @param bearer what its bearer says of itself, in an optional last byte that is not signed
  */
-public record Receipt(
-        long room, long generation, Stamp stamp, Certificate signer, byte[] signature, boolean isRestored) {
+public record Receipt(long room, long generation, Stamp stamp, Certificate signer, byte[] signature, Bearer bearer) {
     /** Generations stay below this, so that they survive a JSON reader that has only doubles. */
     public static final long GENERATION_LIMIT = 1L << 53;
 
     private static final String PURPOSE = "receipt";
+
+    /** How the client that shows a receipt ranks among its participant's devices. */
+    public enum Bearer {
+        /** It keeps its rank, unless the receipt's session was replaced. */
+        UNSAID,
+        /** It keeps its rank in any case, since it connects again with no user asking for that. */
+        SAME_DEVICE,
+        /** See {@link Receipt#restored}. */
+        RESTORED
+    }
 
     /**
      * What a receipt stands in for, and since when.
@@ -52,7 +61,7 @@ public record Receipt(
 
     public static Receipt sign(Identity node, long room, String participant, long generation, Stamp stamp) {
         byte[] signature = node.key().sign(PURPOSE, body(room, participant, generation, stamp));
-        return new Receipt(room, generation, stamp, node.certificate(), signature, false);
+        return new Receipt(room, generation, stamp, node.certificate(), signature, Bearer.UNSAID);
     }
 
     /**
@@ -61,6 +70,10 @@ public record Receipt(
      */
     public static byte[] restored(byte[] saved) {
         return saved.length == 0 ? saved : new Writer().raw(saved).bool(true).toBytes();
+    }
+
+    public boolean isRestored() {
+        return bearer == Bearer.RESTORED;
     }
 
     public String cell() {
@@ -88,7 +101,7 @@ public record Receipt(
                 new Stamp(in.u64(), in.varint()),
                 Certificate.read(in),
                 in.raw(SigningKey.SIGNATURE_BYTES),
-                in.remaining() > 0 && in.bool());
+                in.remaining() == 0 ? Bearer.UNSAID : in.bool() ? Bearer.RESTORED : Bearer.SAME_DEVICE);
     }
 
     private static byte[] body(long room, String participant, long generation, Stamp stamp) {

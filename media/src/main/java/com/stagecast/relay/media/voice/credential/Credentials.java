@@ -83,7 +83,7 @@ public final class Credentials {
 
     /**
      * The generation under which a device goes on from its receipt, or 0 if it counts as a new device. It does with another token,
-     * with a restored or lapsed receipt, and after it was replaced: then its user has chosen to listen here again.
+     * with a restored or lapsed receipt, and when its user chooses to listen here again after it was replaced.
      */
     public long generationAfter(Receipt receipt, Pass joining) {
         Seat seat = joining.assignment().seat();
@@ -91,7 +91,8 @@ public final class Credentials {
                 || receipt.stamp().token() != joining.token()
                 || receipt.stamp().hasLapsed(clock.nowMs())
                 || replacements.isOutgrown(seat.at(receipt.generation()))
-                || replacements.contains(seat.at(receipt.generation()))) {
+                || (receipt.bearer() == Receipt.Bearer.UNSAID
+                        && replacements.contains(seat.at(receipt.generation())))) {
             return 0;
         }
         long next = receipt.generation() + 1;
