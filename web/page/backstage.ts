@@ -86,7 +86,8 @@ export class Backstage {
         calledOff.throwIfAborted();
         return await post(server, path, pass.token);
       } catch (error) {
-        if (!(error instanceof RelayError) || error.isFinal || calledOff.aborted) throw error;
+        const isFinal = !(error instanceof RelayError) || error.isFinal || error.reason === "stage_on_air";
+        if (isFinal || calledOff.aborted) throw error;
       }
       if (!known) await new Promise((resolve) => setTimeout(resolve, AGAIN_AFTER_MS));
     }

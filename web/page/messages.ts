@@ -17,6 +17,7 @@ const PROBLEMS: Record<string, string> = {
   unsupported_browser: "This network blocks WebRTC, and this browser has no other way. Try another browser or network.",
   unreachable: "No server answers. Check your network, and try again.",
   unavailable: "The cluster cannot do that right now. Try again in a moment.",
+  stage_on_air: "A stage has the floor, and you are not on it. Ask the host to add you.",
   long_name: "That name is too long. Shorten it, and try again.",
   bad_name: "That name has a character that cannot be shown. Type it again instead of pasting it.",
   no_microphone: "The microphone is not available. Plug it in, allow it for this page, and try again.",
@@ -48,3 +49,5 @@ export const PLAYS_ON =
 export const OUT_OF_TOUCH = "No server can tell this page who speaks. Keep this page open: it keeps trying.";
 
 export const PROMPTING = "Your browser is asking whether this page may use the microphone. Allow it to take the floor.";
+
+export const NO_MONITOR = `You cannot hear the other voices, since this link is no longer valid. ${ASK_FOR_A_LINK}`;

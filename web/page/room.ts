@@ -11,9 +11,16 @@ import { Backstage, type Pass } from "./backstage.js";
 import { rememberedName } from "./identity.js";
 import { readInvitation } from "./invitation.js";
 import { LevelMeter } from "./level.js";
-import { describeProblem, describeWait, OUT_OF_TOUCH, PLAYS_ON, PROMPTING } from "./messages.js";
+import { describeProblem, describeWait, NO_MONITOR, OUT_OF_TOUCH, PLAYS_ON, PROMPTING } from "./messages.js";
 import { RouteNews } from "./route-news.js";
-import { describeVoices, type Headline, listenersHeadline, speakersHeadline, speakersNotice } from "./stage.js";
+import {
+  describeVoices,
+  type Headline,
+  isMuted,
+  listenersHeadline,
+  speakersHeadline,
+  speakersNotice,
+} from "./stage.js";
 import { Toggle } from "./toggle.js";
 import { Turn } from "./turn.js";
 
@@ -42,6 +49,10 @@ let setback: RelayError | undefined;
 let hearsAudio = false;
 let isPrompting = false;
 let hasRoomEnded = false;
+/** From a press of Stop listening until the next of Listen. Not even the other voices of a stage are played then. */
+let wantsSilence = false;
+/** The grant that the problem on show is about, if it is about one. */
+let problemsGrant = Infinity;
 const news = { listen: new RouteNews(true), speak: new RouteNews(false) };
 
 const presses = { onPress: () => show("problem", ""), onChange: render, onProblem: showProblem };
@@ -65,7 +76,8 @@ function show(id: string, text: string): void {
   if (element(id).textContent !== text) element(id).textContent = text;
 }
 
-function showProblem(error: unknown): void {
+function showProblem(error: unknown, grant = Infinity): void {
+  problemsGrant = grant;
   hasRoomEnded ||= error instanceof RelayError && error.reason === "room_ended";
   show("problem", describeProblem(error));
 }
@@ -76,7 +88,8 @@ function render(): void {
   const onAir = status?.onAir === true;
   const state = stateOf(client);
   const { name, words } = headline(state, status);
-  document.body.classList.toggle("on-air", onAir);
+  if (status && status.grant > problemsGrant) show("problem", "");
+  document.body.classList.toggle("on-air", onAir && !isMuted(status));
   show("holder", name ? (backstage?.nameOf(name) ?? name) : "");
   show("doing", words);
   show("microphone", turn ? "Your microphone is open." : "");
@@ -97,12 +110,13 @@ function render(): void {
     describeVoices(listener?.status ?? status, (voice) => backstage?.nameOf(voice) ?? voice),
   );
   if (status || !client) tendMonitor(status);
-  if (listener) listener.audio.muted = onAir || monitor !== undefined; // or speakers would hear their own echo
+  // Speakers would hear their own echo. A voice whose monitor was refused, as with an expired link, has only the mix.
+  if (listener) listener.audio.muted = monitor ? monitor.state !== "ended" : onAir;
 }
 
 /** A voice of the stage hears the others, whether it speaks from this page or from an encoder. */
 function tendMonitor(status: Status | undefined): void {
-  if (speakersPass && status?.stage?.some(({ participant }) => participant === status.participant)) {
+  if (speakersPass && !wantsSilence && status?.stage?.some(({ participant }) => participant === status.participant)) {
     monitor ??= new Monitor(speakersPass);
   } else {
     monitor?.close();
@@ -125,6 +139,7 @@ function headline(state: ConnectionState, status: Status | undefined): Headline 
 function notice(state: ConnectionState, status: Status | undefined): string {
   if (isPrompting) return PROMPTING;
   if (state === "ended") return "";
+  if (monitor?.state === "ended" && !listener) return NO_MONITOR;
   if (status && turn) return status.onAir ? news.speak.text : speakersNotice(status);
   if (status) return news.listen.text;
   if (!turn && hearsAudio) return PLAYS_ON;
@@ -172,12 +187,14 @@ async function enter(through: Backstage): Promise<Pass> {
 
 async function listen(): Promise<void> {
   const pass = await enter(await findBackstage());
+  wantsSilence = false;
   news.listen = new RouteNews(true);
   const events = watch(listening, news.listen, () => listener);
   listener = new Listener({ ...pass, ...events, onStream: (stream) => heard.watch(stream) });
 }
 
 function stopListening(): void {
+  wantsSilence = listener?.state !== "ended";
   listener?.close();
   listener = undefined;
   hearsAudio = false;
@@ -205,8 +222,8 @@ async function speak(): Promise<void> {
     for (const track of stream.getTracks()) track.stop();
     return;
   }
-  const onLost = (why: unknown) => {
-    showProblem(why);
+  const onLost = (why: unknown, grant?: number) => {
+    showProblem(why, grant);
     speaking.interrupt();
   };
   news.speak = new RouteNews(false);

@@ -11,19 +11,42 @@ const CONNECTS_WITHIN_MS = 2000;
 
 let seen = { grant: 0, sinceMs: 0 };
 
-export function listenersHeadline({ speaker, speakerState, handOff, grant, stage }: Status): Headline {
+/** A status in a hand-off names only the next speaker. */
+let holder = { name: "", atMs: -Infinity };
+const HOLDER_KNOWN_MS = 2000;
+
+const cuesDueMs = new WeakMap<object, number>();
+
+/** Counts down between statuses too. It is 0 without a cue. */
+function secondsToCue({ handOff }: Status): number {
+  if (!handOff?.inMs) return 0;
+  const dueMs = cuesDueMs.get(handOff) ?? performance.now() + handOff.inMs;
+  cuesDueMs.set(handOff, dueMs);
+  return Math.max(1, Math.ceil((dueMs - performance.now()) / 1000));
+}
+
+export function listenersHeadline(status: Status): Headline {
+  const { speaker, speakerState, handOff, grant, stage } = status;
+  const seconds = secondsToCue(status);
+  const stillHolds = seconds && performance.now() - holder.atMs < HOLDER_KNOWN_MS;
+  holder = { name: stillHolds ? holder.name : speaker, atMs: performance.now() };
   if (grant !== seen.grant) seen = { grant, sinceMs: performance.now() };
+  if (seconds && handOff?.speaker === status.participant) return { words: `You get the floor in ${seconds} s` };
   if (stage) return { words: "The stage" };
+  if (seconds && holder.name) return { name: holder.name, words: `has the floor for ${seconds} s more` };
   if (handOff) return handOff.speaker ? { name: handOff.speaker, words: "is getting the floor" } : { words: "Nobody" };
   if (!speaker) return { words: "Nobody" };
   const isAway = speakerState === "lost" && performance.now() - seen.sinceMs > CONNECTS_WITHIN_MS;
   return { name: speaker, words: isAway ? "(not connected)" : "has the floor" };
 }
 
+export function isMuted(status: Status): boolean {
+  return status.stage?.some(({ participant, muted }) => muted && participant === status.participant) ?? false;
+}
+
 export function speakersHeadline(status: Status): Headline {
-  const isMuted = status.stage?.some(({ participant, muted }) => muted && participant === status.participant);
-  if (status.onAir && isMuted) return { words: "You are on the stage, and muted" };
-  const seconds = Math.ceil((status.handOff?.inMs ?? 0) / 1000);
+  if (status.onAir && isMuted(status)) return { words: "You are on the stage, and muted" };
+  const seconds = secondsToCue(status);
   if (status.onAir) return { words: seconds ? `You are on air for ${seconds} s more` : "You are on air" };
   if (seconds && status.handOff?.speaker === status.participant) return { words: `You go on air in ${seconds} s` };
   if (status.late) return { words: "You may be on air" };

@@ -7,9 +7,12 @@ const YIELDS_TO_ANOTHER_MS = 1500;
 /** A failover takes less. Somebody who has been cut off for longer may have stopped minding the microphone. */
 const CUT_OFF_MS = 15_000;
 
+/** A status comes each second, and with each change of the floor. */
+const IN_TOUCH_MS = 2000;
+
 export interface TurnEvents extends Pick<Options, "onState" | "onStatus"> {
-  /** The turn cannot go on, and should be closed. */
-  onLost(why: string): void;
+  /** The turn cannot go on, and should be closed. If a grant has ended it, `why` holds until the next. */
+  onLost(why: string, grant?: number): void;
 }
 
 /**
@@ -22,6 +25,8 @@ export class Turn {
   #grant = 0;
   /** Until then, a grant of ours may be that of the last turn. */
   #isAnswered = false;
+  /** The last status that showed our grant in force. */
+  #held: { atMs: number; inHandOff: boolean } | undefined;
   #yieldingSinceMs: number | undefined;
   /** On the wall clock, which goes on while the device sleeps. The wait for the first status counts too. */
   #toldAtMs = Date.now();
@@ -61,6 +66,18 @@ export class Turn {
     this.speaker.bindTo(grant);
   }
 
+  /** A hand-off can lead straight back to us under a new grant, as when a cue is called off. The turn then goes on. */
+  #followHandOffToUs(status: Status): void {
+    if (this.#grant === 0) return;
+    const { grant, speaker } = status.handOff ?? status;
+    if (status.handOff ? status.onAir : status.grant === this.#grant) {
+      this.#held = { atMs: Date.now(), inHandOff: status.handOff !== undefined };
+    }
+    const isStraight = this.#held && Date.now() - this.#held.atMs < IN_TOUCH_MS;
+    const isDue = status.handOff ? !status.onAir : this.#held?.inHandOff;
+    if (isStraight && isDue && speaker === status.participant) this.#onGranted(grant);
+  }
+
   #watch(): void {
     if (Date.now() - this.#toldAtMs > CUT_OFF_MS) {
       this.events.onLost("The connection was lost, so your microphone is off. To speak again, press Take the floor.");
@@ -75,15 +92,16 @@ export class Turn {
     const isOurs = status.speaker === status.participant;
     // A grant to the holder changes nothing, so a later one of ours means that the floor was lost in between.
     if (isOurs && (this.#grant === 0 || !this.#isAnswered)) this.#onGranted(status.grant);
-    // The holder talks on until a hand-off can finish.
-    const floor = status.onAir ? status : (status.handOff ?? status);
+    this.#followHandOffToUs(status);
+    // The holder talks on until a hand-off can finish. One that is cut off in a cue has yet to be told why.
+    const floor = status.onAir || status.handOff?.inMs ? status : (status.handOff ?? status);
     const isOursNext = floor !== status && floor.speaker === status.participant;
     if (this.#grant > 0 && floor.grant > this.#grant && !isOursNext) {
       const what =
         floor.speaker && !isOurs && floor.speaker !== "@stage"
           ? `“${this.backstage.nameOf(floor.speaker)}” has the floor now`
           : "The floor was taken from you";
-      this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`);
+      this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`, floor.grant);
     } else if (nowMs - (this.#yieldingSinceMs ?? nowMs) > YIELDS_TO_ANOTHER_MS) {
       this.events.onLost(
         `Another tab or device is on air as ${status.participant}, so this microphone is off. Leave the floor there first, or ask for a link of your own.`,

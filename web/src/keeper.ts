@@ -87,11 +87,6 @@ export abstract class Keeper {
     return true;
   }
 
-  /** Starts over with a new attempt. The current link plays on meanwhile. */
-  protected redial(): void {
-    this.#next?.move();
-  }
-
   protected company(): Company | undefined {
     return undefined;
   }

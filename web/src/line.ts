@@ -136,8 +136,8 @@ export class Line {
   }
 
   /** docs/protocol-web.md says what each order does. */
-  order(what: "cover" | "beacons" | `show ${string}` | `quality ${string}`): void {
-    this.#socket.send(`!${what}`);
+  order(what: "cover" | "beacons" | `grant ${number}` | `show ${string}` | `quality ${string}`): void {
+    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(`!${what}`);
   }
 
   /** Answers no status until then, since the first answer ends the listener's earlier seat in the cell. */

@@ -47,7 +47,8 @@ export class Speaker {
       admission: new Admission(options.token),
       urls: baseUrls(options.url),
       ways: () => this.#ways(),
-      declaration: () => ({ app, ...(this.#grant && { grant: String(this.#grant) }) }),
+      app,
+      grant: () => this.#grant,
     };
     this.#main = this.#open(options.transport ?? "webrtc", "main");
     this.#backup = this.#open(options.transport ?? "websocket", "backup");
@@ -81,9 +82,8 @@ export class Speaker {
 
   /** Confines the microphone to the grant of this number from now on, as the option `grant` does. */
   bindTo(grant: number): void {
-    const isChange = this.#grant !== grant && this.#grant !== "next";
     this.#grant = checked(grant);
-    if (isChange) for (const way of this.#ways()) way.redial();
+    for (const way of this.#ways()) way.rebind();
   }
 
   close(): void {
@@ -127,8 +127,7 @@ export class Speaker {
 
   #onStatus(way: Way, told: Status): void {
     // Each node settles for itself which grant is the next, so the first to say holds for all.
-    if (this.#grant === "next" && told.boundTo) this.#grant = told.boundTo;
-    if (told.boundTo && told.boundTo !== this.#grant) way.rebind();
+    if (this.#grant === "next" && told.boundTo) this.bindTo(told.boundTo);
     this.#tendStandIn();
     this.#keepApart();
     const [leading, status] = [this.#leading(), this.status];

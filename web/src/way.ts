@@ -1,6 +1,8 @@
 import type { Admission } from "./admission.js";
+import { type Grant, keepBound } from "./binding.js";
 import { type Company, Doors } from "./doors.js";
 import { type Events, Keeper } from "./keeper.js";
+import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { watchPulse, watchWebRtcPulse } from "./pulse.js";
 import type { RelayError } from "./relay-error.js";
@@ -17,8 +19,9 @@ export interface Caster {
   readonly admission: Admission;
   readonly urls: string[];
   ways(): Way[];
-  /** How each source describes itself to its node. */
-  declaration(): Record<string, string>;
+  /** Tells the nodes that its sources carry one microphone. */
+  readonly app: string;
+  grant(): Grant;
 }
 
 /** One of a speaker's ways in. It sends the microphone by one transport, and never gives that up. */
@@ -27,6 +30,8 @@ export class Way extends Keeper {
   setback: RelayError | undefined;
   /** Whether its UDP has been found blocked since it was last up. */
   #isBlocked = false;
+  /** One for each link that is open. */
+  readonly #bindings = new Set<() => void>();
   #move = { dueMs: 0, waitMs: FIRST_MOVE_WAIT_MS };
 
   constructor(
@@ -38,6 +43,13 @@ export class Way extends Keeper {
     super(caster.admission, new Doors(caster.urls), { spreadMs: 0, quietAttempts: Infinity }, events);
   }
 
+  /** A link that its node has bound to another grant is about to be off the air. */
+  override get status(): Status | undefined {
+    const [status, grant] = [super.status, this.caster.grant()];
+    const isMisbound = typeof grant === "number" && status?.boundTo && status.boundTo !== grant;
+    return isMisbound ? { ...status, onAir: false } : status;
+  }
+
   get isUp(): boolean {
     return this.state === "connected";
   }
@@ -47,14 +59,9 @@ export class Way extends Keeper {
     return this.link?.isClosed === false && !this.status;
   }
 
-  override redial(): void {
-    super.redial();
-  }
-
-  /** Replaces a link that is bound to the wrong grant, and does not let it be heard meanwhile. */
+  /** Call it when the caster's grant has changed. */
   rebind(): void {
-    this.link?.move();
-    if (this.status?.onAir) this.link?.close();
+    for (const check of this.#bindings) check();
   }
 
   /** Looks for another machine, less and less often, since there may be none within reach. */
@@ -110,11 +117,18 @@ export class Way extends Keeper {
   }
 
   protected override async dial(link: Link, base: URL, token: string): Promise<void> {
-    const { track } = this.caster;
-    const query = new URLSearchParams({ ...this.caster.declaration(), way: this.role });
+    const { track, app } = this.caster;
+    const grant = this.caster.grant();
+    const query = new URLSearchParams({ app, ...(grant && { grant: String(grant) }), way: this.role });
+    // A WebSocket need not stop sending, since its audio cannot overtake the order.
+    let sender: RTCRtpSender | undefined;
+    const setSending = (sends: boolean) => sender?.replaceTrack(sends ? track : null).catch(() => link.close());
+    const binding = keepBound(link, this.caster.grant, setSending);
+    this.#bindings.add(binding);
+    link.onClose(() => this.#bindings.delete(binding));
     if (this.transport === "webrtc") {
       const peer = peerConnection(link);
-      peer.addTransceiver(track, { direction: "sendonly" });
+      sender = peer.addTransceiver(track, { direction: "sendonly" }).sender;
       watchWebRtcPulse(link);
       return negotiate(link, peer, new URL(`whip?${query}`, base), token);
     }

@@ -40,10 +40,6 @@ function hosts(): string[] {
   return Socket.opened.map(({ url }) => new URL(url).host);
 }
 
-function grants(): (string | null)[] {
-  return Socket.opened.map(({ url }) => new URL(url).searchParams.get("grant"));
-}
-
 test("a caster opens a main and a backup source of one application, on two nodes, with one token", async (t) => {
   const token = t.mock.fn(() => "t");
   await cast(t, { token });
@@ -140,28 +136,42 @@ test("a caster has no standby in a way whose audio could not go on air", async (
   assert.equal(speaker.status?.standby, false);
 });
 
-test("a way that opens late, and takes a later grant for the next one, is closed and bound to the first", async (t) => {
+test("a way that opens late, and takes a later grant for the next one, is bound to the first", async (t) => {
   const speaker = await cast(t, { grant: "next" });
   await accept(0, "one", { grant: 5, boundTo: 5, onAir: true });
   await accept(0, "one", { grant: 9, boundTo: 5, onAir: false });
 
   const late = await accept(1, "two", { grant: 9, boundTo: 9, onAir: true });
 
-  assert.deepEqual([late.closed, speaker.status?.onAir], [true, false]);
-  await pass(t, PROMISED_GAP_MS);
-  assert.deepEqual(grants(), ["next", "next", "5"]);
+  assert.deepEqual([late.orders().at(-1), speaker.status?.onAir], ["!grant 5", false]);
 });
 
 test("a way that took the last turn's grant for the next one is bound to the caster's own", async (t) => {
   const speaker = await cast(t, { grant: "next" });
   speaker.bindTo(9);
-  await accept(0, "one", { grant: 9, boundTo: 5 });
+  const stale = await accept(0, "one", { grant: 9, boundTo: 5 });
   const heard = await accept(1, "two", { grant: 9, boundTo: 9, onAir: true });
 
-  await pass(t, 100);
-
-  assert.deepEqual([grants(), heard.closed], [["next", "next", "9"], false]);
+  assert.deepEqual([stale.said.at(-1), heard.said.at(-1) === "!grant 9", heard.closed], ["!grant 9", false, false]);
 });
+
+for (const grant of ["next", 3, undefined] as const) {
+  test(`a caster with grant ${grant} tells its nodes of a binding at once, and sends no RTP until they have it`, async (t) => {
+    offerWebRtc(t);
+    const speaker = await cast(t, { grant, transport: "webrtc" });
+    const boundTo = grant === 3 ? grant : 0;
+    const sockets = [await accept(0, "one", { boundTo }), await accept(1, "two", { boundTo })];
+    const sending = () => Peer.opened.map(({ track }) => track !== null);
+    assert.deepEqual(sending(), [true, true]);
+
+    speaker.bindTo(5);
+    for (const socket of sockets) assert.deepEqual(socket.orders(), ["!grant 5"]);
+    assert.deepEqual(sending(), [false, false]);
+
+    await accept(1, "two", { boundTo: 5 });
+    assert.deepEqual(sending(), [false, true]);
+  });
+}
 
 test("a browser that cannot encode for a WebSocket sends twice by WebRTC", async (t) => {
   offerWebRtc(t);

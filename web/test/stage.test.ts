@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
-import { type Cluster, eventually } from "./support/cluster.js";
+import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { openConsole, press } from "./support/operator.js";
 import { Studio } from "./support/studio.js";
 import { Visitor } from "./support/visitor.js";
@@ -16,8 +16,8 @@ before(async () => {
 after(() => studio.close());
 
 /** A visitor who listens, and whose loudspeaker can be told apart into a steady hum and speech. */
-async function arrive(t: TestContext, name: string) {
-  const visitor = await Visitor.open(t, studio.browser, cluster.pageUrl, name);
+async function arrive(t: TestContext, name: string, link = cluster.pageUrl) {
+  const visitor = await Visitor.open(t, studio.browser, link, name);
   const players = await visitor.page.evaluateHandle(() => {
     const all: HTMLAudioElement[] = [];
     window.Audio = class extends Audio {
@@ -120,4 +120,26 @@ test("a voice is told who is talking, though its server has no listener of the r
   await page.evaluate((given) => probe.speak(given), options);
 
   await eventually("ana to be talking", () => page.evaluate(() => probe.speaker?.status?.stage?.[0]?.talking));
+});
+
+test("a voice whose link has expired while it waited hears the others, until it stops listening", async (t) => {
+  const room = await studio.room();
+  const url = await cluster.url("cell-1-1");
+  const encoder = studio.ana.sendHum(url, await cluster.token(room, "ana", "speaker"));
+  t.after(() => encoder.kill("SIGKILL"));
+  const refusedAtMs = Date.now() + 10_000;
+  const ben = await arrive(
+    t,
+    "Ben",
+    `${url}/#token=${await cluster.tokenUntil(refusedAtMs, room, "guest", "speaker")}`,
+  );
+  const cy = await arrive(t, "Cy", `${url}/#token=${await cluster.token(room, "guest", "speaker")}`);
+  await sleep(refusedAtMs + 100 - Date.now());
+
+  await cluster.run("stage", room, "ana", ben.participant, cy.participant);
+
+  await ben.visitor.sees(/ana.*, Ben, Cy/);
+  await Promise.all([ben.hears("hum"), cy.hears("hum")]);
+  await cy.visitor.press("Stop listening");
+  await cy.hears("no hum");
 });

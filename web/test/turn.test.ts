@@ -3,6 +3,7 @@ import { type TestContext, test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import type { Backstage } from "../page/backstage.js";
 import { Turn } from "../page/turn.js";
+import type { Status } from "../src/index.js";
 import { AUDIO, MICROPHONE } from "./support/silent-audio.js";
 import { Socket } from "./support/socket.js";
 
@@ -36,11 +37,17 @@ async function runUntilLost(t: TestContext, seen: { nowMs: number; lost: string 
   }
 }
 
-async function tellOwnGrant(grant: number): Promise<void> {
+async function tell(status: Partial<Status>): Promise<void> {
   const clock = { asked: "0", heardMs: 0, sentMs: 0 };
-  Socket.opened[0]?.tell({ type: "status", ...clock, participant: "Zoë", speaker: "Zoë", grant });
+  Socket.opened[0]?.tell({ type: "status", ...clock, participant: "Zoë", speaker: "", grant: 0, ...status });
   await settle();
 }
+
+function tellOwnGrant(grant: number): Promise<void> {
+  return tell({ speaker: "Zoë", grant });
+}
+
+const CUE = { grant: 6, speaker: "Max", inMs: 3000 };
 
 test("a turn that never gets its first status is lost after 15 s", async (t) => {
   const seen = await open(t);
@@ -80,4 +87,41 @@ test("a turn's sources are bound to the next grant, and to its number once that 
   const grants = Socket.opened.map(({ url }) => new URL(url).searchParams.get("grant"));
   assert.deepEqual([...new Set(grants.slice(0, before))], ["next"]);
   assert.deepEqual([...new Set(grants.slice(before))], ["5"]);
+});
+
+for (const seesHandOff of [true, false]) {
+  test(`a turn goes on when a cue is called off, ${seesHandOff ? "with" : "without"} a status of the hand-off`, async (t) => {
+    const seen = await open(t);
+    await tellOwnGrant(5);
+    await tell({ onAir: true, handOff: CUE });
+
+    if (seesHandOff) await tell({ handOff: { grant: 7, speaker: "Zoë" } });
+    await tellOwnGrant(7);
+
+    assert.deepEqual([seen.lost, Socket.opened[0]?.orders().at(-1)], ["", "!grant 7"]);
+  });
+}
+
+test("a turn that loses touch in a cue does not go on when the floor comes back later", async (t) => {
+  const seen = await open(t);
+  await tellOwnGrant(5);
+  await tell({ onAir: true, handOff: CUE });
+  seen.nowMs += 10_000;
+
+  await tell({ handOff: { grant: 7, speaker: "Zoë" } });
+  await tellOwnGrant(7);
+
+  assert.match(seen.lost, /The floor was taken from you/);
+  assert.ok(!Socket.opened[0]?.orders().includes("!grant 7"));
+});
+
+test("a turn that is revoked in a cue does not name the cued speaker", async (t) => {
+  const seen = await open(t);
+  await tellOwnGrant(5);
+  await tell({ onAir: true, handOff: CUE });
+
+  await tell({ onAir: false, handOff: CUE });
+  await tell({ handOff: { grant: 7, speaker: "" } });
+
+  assert.match(seen.lost, /The floor was taken from you/);
 });

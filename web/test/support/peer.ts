@@ -5,6 +5,8 @@ export class Peer {
   static opened: Peer[] = [];
   readonly connectionState = "connected";
   closed = false;
+  /** What it sends. */
+  track: unknown;
 
   constructor() {
     Peer.opened.push(this);
@@ -14,7 +16,14 @@ export class Peer {
     listener();
   }
 
-  addTransceiver(): void {}
+  addTransceiver(track: unknown) {
+    this.track = track;
+    const replaceTrack = async (next: unknown) => {
+      this.track = next;
+    };
+    return { sender: { replaceTrack } };
+  }
+
   createOffer = async () => ({});
   async setLocalDescription(): Promise<void> {}
   async setRemoteDescription(): Promise<void> {}

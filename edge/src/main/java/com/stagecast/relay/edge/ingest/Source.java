@@ -210,6 +210,15 @@ public final class Source implements Session, SpeakerEvents {
     }
 
     @Override
+    public void bindTo(long grant) {
+        long before = speaker.boundGrant();
+        speaker.bindTo(grant);
+        if (speaker.boundGrant() != before) {
+            owner.client().onChanged();
+        }
+    }
+
+    @Override
     public void close() {
         end(null, 0);
     }

@@ -160,6 +160,11 @@ public final class Resources {
                     }
 
                     @Override
+                    public void bindTo(long grant) {
+                        resource.session.bindTo(grant);
+                    }
+
+                    @Override
                     public void close() {
                         resource.follower = null;
                     }

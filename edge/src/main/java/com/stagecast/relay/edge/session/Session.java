@@ -15,6 +15,9 @@ public interface Session {
         void accept(byte[] receipt, byte[] pass);
     }
 
+    /** Confines a speaker to the grant of this number. */
+    default void bindTo(long grant) {}
+
     /** The other servers that may ever take it over. */
     default List<String> standbys() {
         return List.of();

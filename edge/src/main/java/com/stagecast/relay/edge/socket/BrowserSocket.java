@@ -26,6 +26,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,8 @@ final class BrowserSocket extends SocketHandler implements Client {
     private static final String SEND_BEACONS = ORDER + "beacons";
 
     private static final long BEACONS_PER_ORDER = 2 * Timing.SECOND / BEACON_EVERY_NS;
+
+    private static final Pattern BIND = Pattern.compile("grant ([1-9]\\d{0,17})");
 
     private final Opener opener;
     private volatile @Nullable Channel channel;
@@ -169,12 +173,16 @@ final class BrowserSocket extends SocketHandler implements Client {
         } else if (text.startsWith(ORDER)) {
             String order = text.substring(ORDER.length());
             QualityReport report = QualityOrder.parse(order);
+            Matcher binding = BIND.matcher(order);
+            boolean isBinding = binding.matches();
             sockets.env.post(() -> {
                 if (report != null && session != null) {
                     Session.Status own = session.status();
                     sockets.voice.local().onReport(own.room(), own.participant(), report);
                 } else if (session instanceof SocketListener listener) {
                     listener.onOrder(order);
+                } else if (session != null && isBinding) {
+                    session.bindTo(Long.parseLong(binding.group(1)));
                 }
             });
         } else if (text.length() <= MAX_QUESTION_CHARS) {

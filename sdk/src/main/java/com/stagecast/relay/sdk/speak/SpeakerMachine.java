@@ -164,6 +164,14 @@ public final class SpeakerMachine implements Machine {
         return Math.max(0, boundGrant);
     }
 
+    /** From now on it speaks only under the grant of this number. A monitor stays one. */
+    public void bindTo(long onlyGrant) {
+        if (!isMonitor() && !ended) {
+            boundGrant = onlyGrant;
+            tellOfFloor();
+        }
+    }
+
     /** Whether the participant has the floor, and another of its sources is the one that is heard. */
     public boolean isYielding() {
         return place.isKeptOut() && grant != 0 && !isBoundElsewhere();
@@ -528,6 +536,10 @@ public final class SpeakerMachine implements Machine {
             boundGrant = boundGrant == SpeakerOptions.NEXT_GRANT && grant != 0 ? grant : boundGrant;
         }
         cues.onStatus(status, env.nowNs());
+        tellOfFloor();
+    }
+
+    private void tellOfFloor() {
         if (grant() != toldGrant) {
             toldGrant = grant();
             events.onFloor(toldGrant);

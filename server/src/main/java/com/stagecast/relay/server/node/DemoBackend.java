@@ -12,6 +12,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Claims;
@@ -98,11 +99,13 @@ final class DemoBackend implements AutoCloseable {
         }
         Claims visitor = new Claims(
                 name, invitation.room(), invitation.access(), invitation.issuedAtMs(), invitation.expiresAtMs());
-        Optional<Reason> refusal = whyBarred(visitor);
-        if (refusal.equals(Optional.of(Reason.NO_SUCH_ROOM))) {
-            refusal = openRoom(invitation);
-        }
-        return refusal.map(reason -> Refusals.of(reason, 0)).orElseGet(() -> Response.text(200, mint(visitor)));
+        return refusalOf(visitor).orElseGet(() -> Response.text(200, mint(visitor)));
+    }
+
+    private Optional<Response> refusalOf(Claims visitor) {
+        return whyBarred(visitor)
+                .flatMap(reason -> reason == Reason.NO_SUCH_ROOM ? openRoom(visitor) : Optional.of(reason))
+                .map(reason -> Refusals.of(reason, 0));
     }
 
     /** Goes by this node's catalog, as a join does, and so needs no registry. */
@@ -164,18 +167,28 @@ final class DemoBackend implements AutoCloseable {
         } else if (release != null) {
             return respond(release(visitor, Long.parseLong(release)));
         }
-        return whyBarred(visitor)
-                .map(reason -> Refusals.of(reason, 0))
-                .or(() -> grantOnStage(visitor))
+        return refusalOf(visitor)
+                .or(() -> answerWithoutGrant(visitor))
                 .orElseGet(() -> respond(grant(visitor, request.query("turn"))));
     }
 
-    /** A voice of the stage has the floor already, and must not take it from the others. */
-    private Optional<Response> grantOnStage(Claims visitor) {
+    private Optional<Response> answerWithoutGrant(Claims visitor) {
         return CompletableFuture.supplyAsync(() -> Optional.ofNullable(catalog.room(visitor.room())), loop::post)
                 .join()
-                .map(room -> room.stageWithFloor().voice(visitor.participant()))
-                .map(voice -> Response.text(200, Long.toString(voice.grant())));
+                .map(room -> answerWithoutGrant(room, visitor.participant()));
+    }
+
+    /** A grant would end a stage for all its voices, or cut short the cue of the very visitor who asks. */
+    private static @Nullable Response answerWithoutGrant(Room room, String participant) {
+        Stage stage = room.stageWithFloor();
+        Stage.Voice voice = stage.voice(participant);
+        if (voice != null) {
+            return Response.text(200, Long.toString(voice.grant()));
+        } else if (!stage.isEmpty()) {
+            return Response.text(409, "stage_on_air: a stage has the floor");
+        }
+        boolean isCued = room.notice().isCued() && room.floor().speaker().equals(participant);
+        return isCued ? Response.text(200, Long.toString(room.floor().grant())) : null;
     }
 
     private static Response respond(Answer<RoomInfo> answer) {

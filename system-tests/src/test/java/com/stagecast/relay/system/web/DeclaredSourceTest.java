@@ -52,6 +52,24 @@ class DeclaredSourceTest {
         assertThat(studio.sourcesSince(0)).isEmpty();
     }
 
+    @Test
+    void aSourceThatIsBoundLaterIsHeardOnlyUnderThatGrant() {
+        studio.cluster.ok(new Write.RevokeFloor("final"));
+        Studio.Page page = studio.new Page('A', 1, ONE_TURN);
+        studio.run(1000);
+        page.bindTo(1);
+        long grant =
+                studio.cluster.ok(new Write.GrantFloor("final", "cy")).floor().grant();
+        studio.run(2000);
+        assertThat(studio.sourcesSince(0)).isEmpty();
+
+        page.bindTo(grant);
+        studio.run(500);
+
+        assertThat(studio.sourcesSince(0)).isEqualTo("A");
+        assertThat(page.status().onAir()).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 13, 27})
     void aBackupCoversBeforeAStrangerAndGivesTheAirBack(int phaseMs) {

@@ -160,6 +160,10 @@ final class Studio {
             return source.status();
         }
 
+        void bindTo(long grant) {
+            cluster.node(node.name()).process().post(() -> source.bindTo(grant));
+        }
+
         private void send() {
             if (on && source != null) {
                 SimProcess process = cluster.node(node.name()).process();

@@ -1,0 +1,105 @@
+import assert from "node:assert/strict";
+import { after, before, type TestContext, test } from "node:test";
+import { type Cluster, eventually } from "./support/cluster.js";
+import { Ear } from "./support/ear.js";
+import { Studio } from "./support/studio.js";
+import { Visitor } from "./support/visitor.js";
+
+let studio: Studio;
+let cluster: Cluster;
+let admin: string;
+
+before(async () => {
+  studio = await Studio.open(2, "--cells=1");
+  cluster = studio.cluster;
+  admin = await cluster.run("token", "--role", "admin");
+});
+
+after(() => studio.close());
+
+/** Ann is on air, and Bo listens. The floor is changed by HTTP, since a command may take longer than a cue. */
+async function show(t: TestContext) {
+  const room = await studio.room();
+  const link = `${await cluster.url("cell-1-1")}/#token=${await cluster.token(room, "guest", "speaker")}`;
+  const arrive = async (name: string, button: string) => {
+    const visitor = await Visitor.open(t, studio.browser, link, name);
+    await visitor.press(button);
+    return Object.assign(visitor, {
+      id: await eventually("a name", () => visitor.page.locator("#identity").textContent()),
+    });
+  };
+  const [ann, bo] = [await arrive("Ann", "Take the floor"), await arrive("Bo", "Listen")];
+  await ann.sees(/You are on air/);
+  await bo.sees(/Ann\s+has the floor/);
+  const context = await studio.browser.newContext({ ignoreHTTPSErrors: true });
+  t.after(() => context.close());
+  const url = `https://127.0.0.1:${(await cluster.port("core-1")) + 2}/v1/rooms/${room}/floor`;
+  const headers = { Authorization: `Bearer ${admin}` };
+  const grant = (speaker: string, cue_ms = 0) =>
+    context.request.put(url, { headers, data: { speaker, cue_ms }, failOnStatusCode: true });
+  return { room, ann, bo, grant };
+}
+
+test("a holder whose cue is called off stays on air", async (t) => {
+  const { room, ann, bo, grant } = await show(t);
+  await grant(bo.id, 5000);
+  await ann.sees(/on air for \d s more/);
+
+  await grant(ann.id);
+
+  await (await Ear.at(t, studio, room, "cell-1-2")).hearsMore(100);
+  assert.ok(await ann.hasOpenMicrophone());
+});
+
+test("a listener who is cued sees a countdown, and Take the floor does not cut that short", async (t) => {
+  const { ann, bo, grant } = await show(t);
+  await grant(bo.id, 5000);
+  await bo.sees(/You get the floor in \d s/);
+
+  await bo.press("Take the floor");
+
+  await ann.sees(/on air for 1 s more/);
+  await bo.sees(/You are on air/);
+});
+
+test("during a cue, listeners are shown who is heard", async (t) => {
+  const { bo, grant } = await show(t);
+  await grant("cy", 5000);
+
+  await bo.sees(/Ann\s+has the floor for \d s more/);
+});
+
+test("the news of a lost floor goes when the floor changes again", async (t) => {
+  const { ann, grant } = await show(t);
+  await ann.press("Listen");
+  await grant("cy");
+  await ann.sees(/“cy” has the floor now/);
+
+  await grant("di");
+
+  await ann.sees(/di\s+(has the floor|\(not connected)/);
+  assert.doesNotMatch(await ann.text(), /has the floor now/);
+});
+
+test("Take the floor does not end a stage", async (t) => {
+  const { room, bo } = await show(t);
+  await cluster.run("stage", room, "cy", "di");
+
+  await bo.press("Take the floor");
+
+  await bo.sees(/A stage has the floor/);
+  await bo.sees(/cy, di/);
+});
+
+test("a room that ends while the microphone's prompt is open is said to have ended", async (t) => {
+  const { room, bo } = await show(t);
+  await bo.press("Stop listening");
+  const allow = await bo.holdPrompt();
+  await bo.press("Take the floor");
+  await bo.isPrompted();
+  await cluster.run("room", "end", room);
+
+  await allow();
+
+  await bo.sees(/The room has ended/);
+});
