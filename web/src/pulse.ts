@@ -40,12 +40,14 @@ export function watchPulse(link: Link, pulse: () => number | undefined, lines: (
 export function watchWebRtcPulse(link: Link, audio: () => number | undefined = () => undefined): void {
   let last: number | undefined;
   let quietTicks = 0;
+  let hasBegun = false;
   const pulse = () => {
     const beat = audio();
-    quietTicks = beat === last && link.status ? quietTicks + 1 : 0;
+    hasBegun ||= link.status !== undefined;
+    quietTicks = beat === last && hasBegun ? quietTicks + 1 : 0;
     last = beat;
     if (quietTicks % ORDER_EVERY_TICKS === TICKS_TO_ORDER) link.line?.order("beacons");
-    return (beat ?? 0) + (link.line?.heardMs ?? 0);
+    return Number(hasBegun) + (beat ?? 0) + (link.line?.heardMs ?? 0);
   };
   watchPulse(link, pulse, () => [link.line]);
 }
