@@ -58,12 +58,14 @@ export interface Room {
   recording: number;
   cells: string[];
   floor: { grant: number; speaker: string; pending: boolean };
+  cue_at_ms: number;
   stage: Voice[];
   stage_revision: number;
   recording_revision: number;
 }
 
 export interface Recording {
+  id: number;
   room: string;
   state: "recording" | "finishing" | "provisional" | "finished";
   started_at_ms: number;

@@ -40,7 +40,7 @@ async function refresh(): Promise<void> {
     ]);
     if (!session.isOpen()) return;
     const cluster = withoutStaleCanaries(told);
-    showTroubles(cluster, overview);
+    showTroubles(cluster, overview, recordings);
     showCluster(cluster);
     if (!outdated) showRooms(overview, cluster);
     showRecordings(recordings);

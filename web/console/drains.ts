@@ -80,8 +80,15 @@ function askToDrain(part: Cell | Node): void {
     dialog: "drain",
     title: `Drain ${part.name}?`,
     explanation: consequence(part),
-    change: (field) =>
-      call("PUT", drainOf(part), { within_ms: 1000 * Number(field("seconds")), force: field("force") !== "" }),
+    async change(field) {
+      const drain = { within_ms: 1000 * Number(field("seconds")), force: field("force") !== "" };
+      const [now, cluster] = await lookAgain(part);
+      if (now.drain_by_ms !== 0) throw new ApiError(409, `${part.name} is already ${progress(now, cluster)}.`);
+      await call("PUT", drainOf(part), drain).catch((error: Error) => {
+        error.message = error.message.replace(/force the drain \(.*?\)/, "tick the box to drain all the same");
+        throw error;
+      });
+    },
     isDone: async () => (await lookAgain(part))[0].drain_by_ms !== 0,
   });
 }

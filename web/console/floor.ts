@@ -1,9 +1,12 @@
 import { ApiError, call, path, type Room, type RoomNow, readAgain } from "./api.js";
 import { ask, type Question } from "./dialogs.js";
 import { legible } from "./names.js";
+import { holders, people } from "./stage.js";
 
-function holderOf({ floor }: Room): string {
-  return floor.speaker ? `${legible(floor.speaker)} has it now.` : "It is free.";
+function holderOf(room: Room): string {
+  if (room.cue_at_ms) return `A hand-off to ${holders(room)} is cued, and any holder is heard until then.`;
+  if (room.stage.length > 0) return `The stage of ${holders(room)} has it now.`;
+  return room.floor.speaker ? `${holders(room)} has it now.` : "It is free.";
 }
 
 /**
@@ -39,7 +42,9 @@ function askToMove(room: Room, dialog: string, title: string, explain: (room: Ro
   ask(question);
 }
 
-export function askToPassFloor({ room, speakers }: RoomNow): void {
+export function askToPassFloor(shown: RoomNow): void {
+  const { room } = shown;
+  const speakers = people(shown);
   document.querySelector("#connected")?.replaceChildren(...speakers.map((speaker) => new Option(speaker, speaker)));
   const connected =
     speakers.length > 0 ? `Connected: ${speakers.map(legible).join(", ")}.` : "No speaker is connected.";

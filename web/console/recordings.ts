@@ -4,10 +4,13 @@ import { legible } from "./names.js";
 import { find } from "./page.js";
 import { button, type Column, count, fill, toned } from "./table.js";
 
-const NEWEST = 10;
+const SHOWN = 10;
+const FETCHED = 100;
 
-function state({ state, file, awaited }: Recording): HTMLElement {
-  if (state === "recording" || state === "finishing") return toned("good", state);
+const search = find<HTMLInputElement>("#search");
+
+function state({ state, file, awaited, trouble }: Recording): HTMLElement {
+  if (state === "recording" || state === "finishing") return toned(trouble ? "warn" : "good", state);
   if (file.whole) return toned("good", "whole");
   const causes = [
     file.missing_frames > 0 && `lacks ${count(file.missing_frames, "frame")}`,
@@ -22,8 +25,16 @@ function length({ file }: Recording): string {
   return file.audio ? `${Math.floor(seconds / 60)} min ${seconds % 60} s` : "";
 }
 
+async function newestOf(room: string): Promise<Recording[]> {
+  return (await call<{ recordings: Recording[] }>("GET", path`/v1/recordings?room=${room}&limit=${FETCHED}`))
+    .recordings;
+}
+
+/** The newest, and those of the room whose whole name is searched for. A search need not be a valid name. */
 export async function fetchRecordings(): Promise<Recording[]> {
-  return (await call<{ recordings: Recording[] }>("GET", path`/v1/recordings?limit=${NEWEST}`)).recordings;
+  const room = search.value.trim();
+  const lists = await Promise.all([newestOf(""), room ? newestOf(room).catch(() => []) : []]);
+  return [...new Map(lists.flat().map((recording) => [recording.id, recording])).values()];
 }
 
 export function showRecordings(recordings: Recording[]): void {
@@ -35,8 +46,11 @@ export function showRecordings(recordings: Recording[]): void {
     ["File", ({ file }) => file.audio],
     ["Trouble", ({ trouble }) => toned("bad", trouble)],
   ];
-  find("#recorded").hidden = recordings.length === 0;
-  fill(find("#recordings"), columns, recordings);
+  const found = recordings
+    .filter(({ room }) => room.toLowerCase().includes(search.value.trim().normalize().toLowerCase()))
+    .sort((a, b) => Number(b.trouble !== "") - Number(a.trouble !== ""));
+  find("#recorded").hidden = found.length === 0;
+  fill(find("#recordings"), columns, found.slice(0, SHOWN));
 }
 
 function askToRecord(room: Room, title: string): void {

@@ -6,7 +6,7 @@ import { legible } from "./names.js";
 import { find, refreshNow, say } from "./page.js";
 import { recordButton } from "./recordings.js";
 import { canBeJoined } from "./seats.js";
-import { askForStage, holders } from "./stage.js";
+import { askForStage, holders, people } from "./stage.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
 
 const PAGE = 10;
@@ -94,8 +94,8 @@ export function showRooms({ rooms, next, silent_cells }: Overview, cluster: Clus
   const columns: Column<RoomNow>[] = [
     ["Room", ({ room }) => legible(room.name)],
     ["Air", (now) => reach(now, cluster)],
-    ["Floor", ({ room }) => holders(room) || "free"],
-    ["Connected speakers", ({ speakers }) => speakers.map(legible).join(", ")],
+    ["Floor", ({ room }) => (holders(room) || "free") + (room.cue_at_ms ? " (cued)" : "")],
+    ["Connected speakers", (now) => people(now).map(legible).join(", ")],
     ["Listeners", ({ listeners }) => (silent_cells.length === 0 ? listeners : atLeast(listeners))],
     ["Bitrate", bitrate],
     ["Audio out", (now) => egress(now, silent_cells.length === 0)],

@@ -7,15 +7,27 @@ import { type Column, element, fill, toned } from "./table.js";
 const STAGE = "@stage";
 const PLACES = [1, 2, 3, 4];
 
-const COLUMNS: Column<Speaker>[] = [
-  ["Connected", ({ participant }) => (participant === STAGE ? "the mixers" : legible(participant))],
-  [
-    "Air",
-    ({ air }) =>
-      air === "none" ? toned("faint", "off") : toned(air === "on_air" ? "good" : "warn", air.replace("_", " ")),
-  ],
-  ["Sources", ({ sources }) => sources.map(({ node, state }) => `${node || "app"} ${state}`).join(", ")],
-];
+function air({ participant, air }: Speaker, stage: Voice[]): HTMLElement {
+  if (air === "none") return toned("faint", "off");
+  const isMuted = stage.some((voice) => voice.muted && voice.participant === participant);
+  if (isMuted && air !== "lost") return toned("faint", "muted");
+  return toned(air === "on_air" ? "good" : "warn", air.replace("_", " "));
+}
+
+function showSpeakers(speakers: Speaker[], stage: Voice[], problem = ""): void {
+  const columns: Column<Speaker>[] = [
+    ["Connected", ({ participant }) => (participant === STAGE ? "the mixers" : legible(participant))],
+    ["Air", (speaker) => air(speaker, stage)],
+    ["Sources", ({ sources }) => sources.map(({ node, state }) => `${node || "app"} ${state}`).join(", ")],
+  ];
+  fill(find("#stage table"), columns, speakers);
+  find("#stage table").createCaption().replaceChildren(toned("bad", problem));
+}
+
+/** The connected speakers, without the mixers. */
+export function people({ speakers }: RoomNow): string[] {
+  return speakers.filter((name) => name !== STAGE);
+}
 
 /** Who has a room's floor. It is empty if nobody has. */
 export function holders({ floor, stage }: Room): string {
@@ -57,26 +69,27 @@ function isSame(one: unknown, other: unknown): boolean {
 function watchSpeakers(target: string): void {
   let isOpen = true;
   const look = async () => {
-    const { speakers } = await call<{ speakers: Speaker[] }>("GET", `${target}/speakers`).catch(() => ({
-      speakers: [],
-    }));
+    const seen = await Promise.all([
+      call<{ speakers: Speaker[] }>("GET", `${target}/speakers`),
+      call<Room>("GET", target),
+    ]).catch((error: Error) => error);
     if (!isOpen) return;
-    fill(find("#stage table"), COLUMNS, speakers);
+    if (seen instanceof Error) showSpeakers([], [], `The speakers are unknown: ${seen.message}`);
+    else showSpeakers(seen[0].speakers, seen[1].stage);
     setTimeout(look, 1000);
   };
-  fill(find("#stage table"), COLUMNS, []);
+  showSpeakers([], []);
   find<HTMLDialogElement>("#stage").onclose = () => {
     isOpen = false;
   };
   void look();
 }
 
-export function askForStage({ room, speakers }: RoomNow): void {
+export function askForStage(shown: RoomNow): void {
+  const { room } = shown;
   const target = path`/v1/rooms/${room.name}`;
   let voices: Voice[] = [];
-  find("#connected").replaceChildren(
-    ...speakers.filter((name) => name !== STAGE).map((name) => new Option(name, name)),
-  );
+  find("#connected").replaceChildren(...people(shown).map((name) => new Option(name, name)));
   find("#stage .voices").replaceChildren(...PLACES.map((place) => row(place, room.stage[place - 1])));
   ask({
     dialog: "stage",

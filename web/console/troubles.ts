@@ -1,4 +1,4 @@
-import type { Cluster, Overview } from "./api.js";
+import type { Cluster, Overview, Recording, RoomNow } from "./api.js";
 import { isOverBitrate, USUAL_KBIT } from "./bitrate.js";
 import { isCounted, isJoined, isStopped, progress } from "./drains.js";
 import { legible } from "./names.js";
@@ -22,14 +22,26 @@ function about<T extends { name: string }>(parts: T[], test: (part: T) => boolea
   return names.length === 0 ? [] : [line(some(names))];
 }
 
+function whyDead({ room: { floor, stage }, air }: RoomNow): string {
+  if (stage.length > 0 && stage.every(({ muted }) => muted)) return "every voice of its stage is muted";
+  const sound = air === "late" ? "sends audio that comes late" : "has sent only silence for over 10 s";
+  return `${stage.length > 0 ? "its stage" : legible(floor.speaker)} ${air === "lost" ? "is not connected" : sound}`;
+}
+
+function recordingFaults(recordings: Recording[]): string[] {
+  return about(
+    recordings.map((recording) => ({ ...recording, name: recording.room })),
+    ({ state, trouble }) => state !== "finished" && trouble !== "",
+    (names) => `Trouble with the recording of ${names}. The table of recordings says what.`,
+  );
+}
+
 /** What listeners notice, or will with the next failure. The worst comes first. */
 function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[] {
   const { cells, nodes, slots } = cluster;
-  const dead = dead_air.slice(0, NAMED).map(({ room, air, listeners }) => {
-    const sound = air === "late" ? "sends audio that comes late" : "has sent only silence for over 10 s";
-    const cause = air === "lost" ? "is not connected" : sound;
-    return `Dead air in ${legible(room.name)}, for ${count(listeners, "listener")}: ${legible(room.floor.speaker)} ${cause}.`;
-  });
+  const dead = dead_air
+    .slice(0, NAMED)
+    .map((now) => `Dead air in ${legible(now.room.name)}, for ${count(now.listeners, "listener")}: ${whyDead(now)}.`);
   const more = dead_air.slice(NAMED).map(({ room }) => legible(room.name));
   const noSeat = cells.some(({ seats }) => seats > 0) ? "every seat is taken" : "every voice server is drained or down";
   return [
@@ -106,8 +118,8 @@ function notes(cluster: Cluster, { unusual }: Overview): string[] {
   ];
 }
 
-export function showTroubles(cluster: Cluster, overview: Overview): void {
-  const bad = faults(cluster, overview).map((line) => toned("bad", line, "li"));
+export function showTroubles(cluster: Cluster, overview: Overview, recordings: Recording[]): void {
+  const bad = [...faults(cluster, overview), ...recordingFaults(recordings)].map((line) => toned("bad", line, "li"));
   const lines = [...bad, ...notes(cluster, overview).map((line) => toned("warn", line, "li"))];
   show(find("#troubles"), lines.length > 0 ? lines : [toned("good", "Nothing is wrong.", "li")]);
   document.title = `${bad.length > 0 ? `(${bad.length}) ` : ""}Stagecast console`;

@@ -155,3 +155,42 @@ test("a hand-off that is held up is not taken for somebody else's, and its failu
 
   await page.locator("#failed").waitFor({ state: "hidden" });
 });
+
+test("a recording in trouble is in the banner and the table, behind ten newer ones", async (t) => {
+  const page = await consoleWith(t);
+  const running = { state: "recording", started_at_ms: 1, file: { audio: "" }, awaited: [], trouble: "" };
+  const newer = Array.from({ length: 11 }, (_, i) => ({ ...running, id: 20 - i, room: `heat ${i}` }));
+  const recordings = [...newer, { ...running, id: 1, room: "gala", trouble: "the store is full" }];
+  await page.route("**/v1/recordings?*", (route) => route.fulfill({ json: { recordings } }));
+
+  await onScreen(page, "#troubles", "Trouble with the recording of gala");
+  await page.locator("#recordings").getByText("the store is full").waitFor();
+  await page.getByLabel("Search rooms").fill("heat 10");
+  await page.locator("#recordings").getByText("heat 10").waitFor();
+});
+
+test("a stage's dialog shows a muted voice as muted, and says when it gets no answer", async (t) => {
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  await cluster.run("stage", room, "ana", "ben", "--mute", "ana");
+  const page = await consoleWith(t);
+  await finds(page, room, room);
+  await press(page, `Set the stage of ${room}`);
+
+  await page.locator("#stage table").getByText("muted").waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /@stage/);
+  await page.route("**/speakers", (route) => route.abort());
+  await page.locator("#stage table").getByText("does not answer").waitFor();
+});
+
+test("a drain that began while the dialog was open keeps its deadline", async (t) => {
+  const page = await consoleWith(t);
+  const [cell = assert.fail("no cell")] = (await pretend(page)).cells;
+  await page.route("**/drain", (route) => route.abort());
+  await press(page, `Drain ${cell.name}`);
+  cell.drain_by_ms = Date.now() + 3_600_000;
+
+  await press(page, "Start the drain");
+
+  await page.locator("#drain .problem").getByText("is already drain").waitFor();
+});
