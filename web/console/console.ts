@@ -57,7 +57,8 @@ onSubmit(login, (field) => {
   const token = field("token");
   login.reset();
   // The browser would refuse to send it, which looks like a node that does not answer.
-  if (/[^!-~]/.test(token)) return showLogin("Not logged in: a token has no spaces or quotation marks. Paste it bare.");
+  if (!/^[!-~]+$/.test(token))
+    return showLogin("Not logged in: a token has no spaces or quotation marks. Paste it bare.");
   session.open(token);
   say("#refused", "");
   refreshNow();

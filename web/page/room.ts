@@ -51,8 +51,7 @@ let isPrompting = false;
 let hasRoomEnded = false;
 /** From a press of Stop listening until the next of Listen. Not even the other voices of a stage are played then. */
 let wantsSilence = false;
-/** The grant that the problem on show is about, if it is about one. */
-let problemsGrant = Infinity;
+let outdatesProblem: ((status: Status) => boolean) | undefined;
 const news = { listen: new RouteNews(true), speak: new RouteNews(false) };
 
 const presses = { onPress: () => show("problem", ""), onChange: render, onProblem: showProblem };
@@ -76,8 +75,8 @@ function show(id: string, text: string): void {
   if (element(id).textContent !== text) element(id).textContent = text;
 }
 
-function showProblem(error: unknown, grant = Infinity): void {
-  problemsGrant = grant;
+function showProblem(error: unknown, isOutdatedBy?: typeof outdatesProblem): void {
+  outdatesProblem = isOutdatedBy;
   hasRoomEnded ||= error instanceof RelayError && error.reason === "room_ended";
   show("problem", describeProblem(error));
 }
@@ -88,7 +87,7 @@ function render(): void {
   const onAir = status?.onAir === true;
   const state = stateOf(client);
   const { name, words } = headline(state, status);
-  if (status && status.grant > problemsGrant) show("problem", "");
+  if (status && outdatesProblem?.(status)) show("problem", "");
   document.body.classList.toggle("on-air", onAir && !isMuted(status));
   show("holder", name ? (backstage?.nameOf(name) ?? name) : "");
   show("doing", words);
@@ -222,8 +221,8 @@ async function speak(): Promise<void> {
     for (const track of stream.getTracks()) track.stop();
     return;
   }
-  const onLost = (why: unknown, grant?: number) => {
-    showProblem(why, grant);
+  const onLost = (why: unknown, isOutdatedBy?: typeof outdatesProblem) => {
+    showProblem(why, isOutdatedBy);
     speaking.interrupt();
   };
   news.speak = new RouteNews(false);

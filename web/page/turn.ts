@@ -11,8 +11,8 @@ const CUT_OFF_MS = 15_000;
 const IN_TOUCH_MS = 2000;
 
 export interface TurnEvents extends Pick<Options, "onState" | "onStatus"> {
-  /** The turn cannot go on, and should be closed. If a grant has ended it, `why` holds until the next. */
-  onLost(why: string, grant?: number): void;
+  /** The turn cannot go on, and should be closed. A later status may outdate `why`. */
+  onLost(why: string, isOutdatedBy?: (later: Status) => boolean): void;
 }
 
 /**
@@ -97,11 +97,15 @@ export class Turn {
     const floor = status.onAir || status.handOff?.inMs ? status : (status.handOff ?? status);
     const isOursNext = floor !== status && floor.speaker === status.participant;
     if (this.#grant > 0 && floor.grant > this.#grant && !isOursNext) {
-      const what =
-        floor.speaker && !isOurs && floor.speaker !== "@stage"
-          ? `“${this.backstage.nameOf(floor.speaker)}” has the floor now`
-          : "The floor was taken from you";
-      this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`, floor.grant);
+      const namesHolder = floor.speaker !== "" && !isOurs && floor.speaker !== "@stage";
+      const what = namesHolder
+        ? `“${this.backstage.nameOf(floor.speaker)}” has the floor now`
+        : "The floor was taken from you";
+      this.events.onLost(`${what}, and your microphone is off. To speak again, press Take the floor.`, (later) => {
+        // Another server may still show the floor as ours, and putting a voice back need not change the grant.
+        const isOursAgain = hasFloor(later) && performance.now() - nowMs > IN_TOUCH_MS;
+        return isOursAgain || (namesHolder && later.grant > floor.grant);
+      });
     } else if (nowMs - (this.#yieldingSinceMs ?? nowMs) > YIELDS_TO_ANOTHER_MS) {
       this.events.onLost(
         `Another tab or device is on air as ${status.participant}, so this microphone is off. Leave the floor there first, or ask for a link of your own.`,
@@ -109,4 +113,8 @@ export class Turn {
     }
     this.events.onStatus?.(status);
   }
+}
+
+function hasFloor({ participant, speaker, stage = [] }: Status): boolean {
+  return speaker === participant || stage.some((voice) => voice.participant === participant);
 }
