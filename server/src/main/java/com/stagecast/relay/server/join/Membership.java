@@ -274,7 +274,9 @@ public final class Membership implements KeySource, AutoCloseable {
         filedMembers.forEach(member -> urls.put(member.node().address(), member.url(NodeConfig.Service.API)));
         listedMembers.forEach(
                 member -> urls.putIfAbsent(member.address(), "https://" + NodeConfig.Service.API.at(member)));
-        client.setMembers(urls.values().stream().map(URI::create).toList());
+        List<URI> members = urls.values().stream().map(URI::create).toList();
+        client.setMembers(members);
+        List.of(clusterToml, jwks, authority).forEach(file -> file.keepOnly(members));
     }
 
     private Enrolment enrolment(Joiners.Phase now) {
