@@ -3,6 +3,7 @@ import { after, before, type TestContext, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { eventually, sleep } from "./support/cluster.js";
 import { Ear } from "./support/ear.js";
+import { knownIssue } from "./support/known-issue.js";
 import { HAS_OWN_NETWORK, openPhone, runInOwnNetwork } from "./support/phone.js";
 import { WINDOW_SAMPLES } from "./support/speech.js";
 import { Studio } from "./support/studio.js";
@@ -96,7 +97,9 @@ if (HAS_OWN_NETWORK) {
         await eventually("both ways again", isSettled);
       });
       t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
-      assert.ok(gapMs < LONGEST_SILENCE_MS, `the gap was ${gapMs} ms`);
+      const check = () => assert.ok(gapMs < LONGEST_SILENCE_MS, `the gap was ${gapMs} ms`);
+      // Its new offers are answered in time, but Chromium takes about 2 s to connect WebRTC on a new network.
+      await (transport ? knownIssue("the gap was", check) : check());
     });
   }
 } else {
