@@ -8,13 +8,13 @@ The aim: if any source reaches a working broker in time, every listener hears it
 
 ## Options
 
-Only the last two were built, and they are used together.
+The last two are used together.
 
 | Option | Why not |
 |---|---|
 | A mark goes back after a silence | Sequences must only rise, and old clients would not do it |
 | Sequences follow the clock while a broker is in doubt | Every loss of a broker would start a new take five times a second, for as long as the registry is down |
-| The survivor leaps over all that the other may have given out | Each side takes itself for the survivor. Once leases have settled that, listeners on the cut-off host have heard main, backup and main again |
+| The survivor leaps over all that the other may have given out | Each side takes itself for the survivor. Once leases have settled that, listeners on the cut-off host have heard main, backup and main again. It is used only where voters are too far to wait for |
 | The brokers ask each other | They cannot, just when it matters |
 | Cells carry sealed checkpoints across the lanes | It proves a mark, but not one that only a listener still has |
 | **A silent source is replaced only under a renewed lease** | Alone, it misses two brokers that both keep their leases |

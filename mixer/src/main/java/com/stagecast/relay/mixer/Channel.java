@@ -39,6 +39,7 @@ final class Channel {
     private long takenNs;
     private long ageOnArrivalNs;
     private long soundsUntilNs = Long.MIN_VALUE;
+    private long soundsSinceNs;
     private long nextCaptureNs;
     private int concealed;
     private long leastWaitNs = Long.MAX_VALUE;
@@ -62,6 +63,7 @@ final class Channel {
             waiting.put(frame.sequence(), new Waiting(frame, arrivedNs));
             takenNs = nowNs;
             ageOnArrivalNs = arrivedNs - frame.captureNs();
+            soundsSinceNs = nowNs < soundsUntilNs ? soundsSinceNs : nowNs;
             soundsUntilNs = arrivedNs + frame.durationUs() * 1000L + Pcm.nsOf(MOST_CONCEALED);
         }
     }
@@ -76,9 +78,9 @@ final class Channel {
         return isQuiet(nowNs) ? Timing.MAX_AGE_NS : ageOnArrivalNs;
     }
 
-    /** Whether its frames keep coming. */
-    boolean sounds(long nowNs) {
-        return nowNs < soundsUntilNs;
+    /** Whether its frames keep coming, and have for this long. */
+    boolean hasSounded(long forNs, long nowNs) {
+        return nowNs < soundsUntilNs && nowNs - soundsSinceNs >= forNs;
     }
 
     /** When the block that was read last was captured. */

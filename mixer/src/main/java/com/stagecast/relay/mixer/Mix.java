@@ -128,12 +128,12 @@ public final class Mix {
                 others());
     }
 
-    /** About how old each voice would be in a block now, without making one. */
-    LongSummaryStatistics agesNs(long nowNs) {
+    /** About how old each voice that has sounded for this long would be in a block now, without making one. */
+    LongSummaryStatistics agesNs(long soundedNs, long nowNs) {
         long oldestNs = oldestMixedNs(nowNs);
         return strips.values().stream()
-                .filter(strip ->
-                        strip.channel.sounds(nowNs) && strip.channel.ageOnArrivalNs(nowNs) <= strip.oldestNs(oldestNs))
+                .filter(strip -> strip.channel.hasSounded(soundedNs, nowNs)
+                        && strip.channel.ageOnArrivalNs(nowNs) <= strip.oldestNs(oldestNs))
                 .mapToLong(strip -> strip.channel.ageOnArrivalNs(nowNs) + BLOCK_NS)
                 .summaryStatistics();
     }

@@ -39,6 +39,9 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
      */
     private static final int LEAD_IN_BLOCKS = 2;
 
+    /** A waiting mixer claims a voice only after this long. One that begins beside it has yet to reach a live mixer that is far away. */
+    private static final long HEAD_START_NS = 150 * Timing.MS;
+
     private static final byte[] SILENCE = Talking.add(Encoder.silence(), List.of());
 
     private final Env env;
@@ -111,7 +114,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     }
 
     private void mixBlock() {
-        LongSummaryStatistics agesNs = mix.agesNs(env.nowNs());
+        LongSummaryStatistics agesNs = mix.agesNs(speaker().grant() == 0 ? HEAD_START_NS : 0, env.nowNs());
         speaker().describeMix((int) agesNs.getCount(), agesNs.getMax());
         long grant = speaker().grant();
         leadInLeft = grant != lastGrant || speaker().base() != lastBase ? LEAD_IN_BLOCKS : leadInLeft;

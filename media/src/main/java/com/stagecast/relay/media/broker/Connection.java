@@ -81,6 +81,10 @@ final class Connection {
     boolean offers;
 
     boolean alone;
+
+    /** Whether it was ready to take the air when it last pinged, and the live source has not been numbered past it since. */
+    boolean isContender;
+
     private final Allowance allowance = new Allowance(MESSAGE_COST_NS, Timing.SECOND);
     private final long deadAfterNs;
     private @Nullable Address onTrial;

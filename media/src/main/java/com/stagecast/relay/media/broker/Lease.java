@@ -26,6 +26,7 @@ final class Lease {
     private static final long ASK_INTERVAL_NS = Timing.BROKER_LEASE_NS / 5;
 
     private static final int MAX_WAITING_GRANTS = 8;
+    private static final long FAR_NS = 60 * Timing.MS;
 
     private final Env env;
     private final Mesh mesh;
@@ -72,6 +73,12 @@ final class Lease {
     /** Whether the lease was asked for after this moment, so that the catalog has all that its grantors had by then. */
     boolean isRenewedSince(long ns) {
         return askedNs() >= ns;
+    }
+
+    /** Whether a renewal may take too long for a takeover to wait for it. */
+    boolean hasFarVoters() {
+        return mesh.links(Role.BRIDGE).stream()
+                .anyMatch(link -> link.clock().isKnown() && link.clock().bestRttNs() > FAR_NS);
     }
 
     /** Asks the voters out of turn, unless they have been asked since this moment. */

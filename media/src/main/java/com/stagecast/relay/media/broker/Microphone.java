@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * new one numbers its frames from a base above everything before it, so a listener's mark never has to go back.
  */
 final class Microphone {
+    /** More sequences than a broker that is cut off gives out before its lease ends. */
+    private static final long FEW_TAKEOVERS = 16 * Checkpoint.STEP;
+
     final long room;
     final String speaker;
     final Numbering numbering;
@@ -158,13 +161,15 @@ final class Microphone {
         connection.compare(
                 beatsLiveSource(
                         connection,
-                        each -> !each.isAlive(nowNs) || connection.arrival.isBetterThan(each.arrival, inTimeUpToNs())),
+                        each -> !each.isAlive(nowNs)
+                                || connection.arrival.isBetterThan(each.arrival, inTimeUpToNs(each))),
                 nowNs);
 
         // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
         // one.
         boolean mayNumber = isLeased && !connection.mayBeReplaced;
         long shown = connection.shownBase;
+        connection.isContender = !isLive(connection) && connection.hello.yields() && connection.supply != Supply.IDLE;
         if (!isLive(connection)) {
             connection.hasWaited |= connection.hello.yields() && isAttended(nowNs);
             if (!connection.hello.yields() && isLeased) {
@@ -173,7 +178,7 @@ final class Microphone {
             boolean keepsBase = isAboveAllOthers(connection)
                     && !(connection.mayBeReplaced
                             && numbering.overrules(application().base(), shown));
-            if (connection.hello.yields() && connection.supply != Supply.IDLE) {
+            if (connection.isContender && !lease.hasFarVoters()) {
                 mayNumber &= isInTouchSinceLoss(lease, nowNs);
             }
             if ((connection.defers && !isNeededHere(connection, nowNs))
@@ -195,6 +200,10 @@ final class Microphone {
         } else if (shown == 0 && !knowsCount) {
             knowsCount = true;
             outranked = true;
+        }
+        connection.isContender = false;
+        if (connection.alone && connection.hello.yields() && lease.hasFarVoters()) {
+            passLostContenders(lease, nowNs);
         }
         outranked &= numbering.known().reaches(shown);
         base = Math.max(outranked && mayNumber ? numbering.nextBase(shown) : base, shown);
@@ -249,8 +258,30 @@ final class Microphone {
                 && connections.stream().filter(this::isLive).allMatch(each -> each.hello.yields() && beats.test(each));
     }
 
-    private long inTimeUpToNs() {
-        return isVoice ? Lateness.IN_TIME_FOR_MIX_NS : Lateness.IN_TIME_NS;
+    /**
+     * With far voters a takeover cannot wait for a lease, so a contender that has vanished with the other broker may be on air
+     * there. The broker whose lease is renewed has the listeners in the end, and so numbers its source past that one.
+     */
+    private void passLostContenders(Lease lease, long nowNs) {
+        for (Connection each : connections) {
+            if (each.isContender && !isLive(each) && !each.isAlive(nowNs)) {
+                lease.renewSince(each.overdueAtNs());
+                if (lease.isRenewedSince(each.overdueAtNs())) {
+                    each.isContender = false;
+                    raiseAbove(numbering.known().sequence() + FEW_TAKEOVERS);
+                }
+            }
+        }
+    }
+
+    private void raiseAbove(long sequence) {
+        recall();
+        numbering.add(new Checkpoint(sequence, source, base, Application.NONE));
+        outranked = true;
+    }
+
+    private long inTimeUpToNs(Connection from) {
+        return (isVoice ? Lateness.IN_TIME_FOR_MIX_NS : Lateness.IN_TIME_NS) + from.distanceNs();
     }
 
     /** Whether listeners' marks under this grant count its frames. */
@@ -273,9 +304,7 @@ final class Microphone {
                         isLive(each) && each.isAlive(nowNs) && (each.hello.yields() || (each.offers && !each.alone)));
         long mark = strayMarks.toPass(complaint, reached(), numbering.known().sequence(), mayGuess, nowNs);
         if (mark != 0) {
-            recall();
-            numbering.add(new Checkpoint(mark, source, base, Application.NONE));
-            outranked = true;
+            raiseAbove(mark);
         }
         return outranked;
     }
@@ -411,7 +440,7 @@ final class Microphone {
         if (holder.hello.yields() && claimant.hasProvedBetter(nowNs)) {
             return false;
         }
-        if (holder.arrival.isBetterThan(claimant.arrival, inTimeUpToNs())) {
+        if (holder.arrival.isBetterThan(claimant.arrival, inTimeUpToNs(claimant))) {
             return true;
         }
         if (holder.supply != claimant.supply) {

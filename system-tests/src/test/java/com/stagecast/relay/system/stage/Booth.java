@@ -41,6 +41,7 @@ final class Booth implements ListenerEvents {
 
     final SimCluster cluster;
     final Tape heard;
+    final List<Caster> casters = new ArrayList<>();
     List<String> talking = List.of();
     SpeakerState speakerState;
     private final Map<Address, LongSupplier> delaysNs = new HashMap<>();
@@ -56,10 +57,12 @@ final class Booth implements ListenerEvents {
         int level = 6000;
         long periodNs = 20 * MS;
         long ageNs;
+        boolean pauses;
         private final Encoder encoder = new Encoder();
         final SpeakerMachine machine;
         private final boolean hears;
         private long count;
+        private long blocks;
 
         Caster(String name, int tone) throws OpusException {
             this(name, tone, SpeakerOptions.DEFAULT, false);
@@ -67,6 +70,7 @@ final class Booth implements ListenerEvents {
 
         Caster(String name, int tone, SpeakerOptions options, boolean hears) throws OpusException {
             this.hears = hears;
+            casters.add(this);
             hz = () -> tone;
             machine = device.run(new SpeakerMachine(
                     device, cluster.relay(), cluster.token(name, ROOM, Claims.Access.SPEAKER), options, this));
@@ -91,8 +95,11 @@ final class Booth implements ListenerEvents {
                 block[i] = (short) (level * Math.sin(2 * Math.PI * tone * i / 48_000));
             }
             long captureNs = device.nowNs() - ageNs;
-            long number = ++count;
-            device.post(() -> machine.send(number, number * 20_000, encoder.encode(block), 20_000, captureNs));
+            long mediaUs = ++blocks * 20_000;
+            if (!pauses || blocks % 20 == 0) { // as an encoder does that stops sending in a silence
+                long number = ++count;
+                device.post(() -> machine.send(number, mediaUs, encoder.encode(block), 20_000, captureNs));
+            }
             cluster.world().after(periodNs, this::talk);
         }
 

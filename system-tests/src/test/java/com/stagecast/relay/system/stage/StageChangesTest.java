@@ -9,8 +9,10 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.testing.Slow;
 import io.github.jaredmdobson.concentus.OpusException;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** What a producer does to a stage that has no fault. */
@@ -67,6 +69,20 @@ class StageChangesTest {
             assertThat(booth.heard.longestWithoutMs(mutesAnn ? BO : ANN, sinceNs))
                     .isLessThan(50);
         }
+    }
+
+    @Test
+    @Slow
+    void voicesInTwoRegionsThatKeepPausingDoNotChangeTheMixer() throws OpusException {
+        Booth booth = inTwoRegions(180, 100);
+        Random random = new Random(1);
+        long sinceNs = booth.now();
+        for (int turn = 0; turn < 100; turn++) {
+            booth.casters.forEach(caster -> caster.pauses = random.nextBoolean());
+            booth.run(random.nextInt(100, 600));
+        }
+
+        assertThat(booth.heard.since(sinceNs)).noneMatch(piece -> piece.frame().startsTake());
     }
 
     private static Booth cuedStage(int cueMs) throws OpusException {

@@ -8,6 +8,7 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.rig.Scale;
@@ -238,5 +239,43 @@ class StageFaultsTest {
 
         assertThat(booth.heard.longestGapMs(sinceNs)).isLessThan(500);
         assertThat(booth.heard.hears(ANN, BO)).containsExactly(ANN, BO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "west"})
+    void aFarMixerDoesNotWaitForFarVotersBeforeItSounds(String region) throws OpusException {
+        Booth booth = stageWithAFarBroker(region);
+        Node near = booth.liveMixer().node();
+        booth.cluster
+                .nodes(Role.REGISTRY)
+                .forEach(member -> booth.cluster.fleet().kill(member.node()));
+        long sinceNs = booth.now();
+        booth.cluster.fleet().kill(near);
+        booth.run(2000);
+
+        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs)).isLessThan(500);
+    }
+
+    /** A browser beside it may have heard the waiting mixer, and cannot say so. */
+    @Test
+    void aMixerIsNumberedPastAFarOneThatMayHaveGoneLiveUnseen() throws OpusException {
+        Booth booth = stageWithAFarBroker("east");
+        long sequence = booth.heard.pieces.getLast().frame().sequence();
+        long sinceNs = booth.now();
+        booth.cluster.fleet().pause(booth.waitingMixer().node());
+        booth.run(900);
+
+        assertThat(booth.heard.pieces.getLast().frame().sequence()).isGreaterThan(sequence + 8 * Checkpoint.STEP);
+        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs)).isLessThan(150);
+    }
+
+    private static Booth stageWithAFarBroker(String region) throws OpusException {
+        Booth booth =
+                new Booth(new Scale(2, 2, 100, List.of("east", "west"), 180 * MS, 180 * MS, 0, Servers.DEFAULT), 1);
+        booth.placeClientsIn(region);
+        booth.new Caster("ann", ANN);
+        booth.stage("ann");
+        booth.run(6000);
+        return booth;
     }
 }
