@@ -8,8 +8,8 @@
 
 **Fix.** The seats that a capped room loses with a server's lease stay taken until every bridge, or the brokers, have missed that server.
 
-A new leader does not know those seats, so the bug remains if the leader is lost too. Refusing all newcomers until every server is accounted for would close that. It was rejected: one dead host with a broker that has no spare would then shut every capped room until it returns.
+The same test then cut off the host that led the directory, and the bug was back. So a new leader that cannot account for every server keeps the seats of all assignments that nobody has claimed. Refusing all newcomers until every server is accounted for was rejected: one dead host with a broker that has no spare would then shut every capped room until it returns.
 
-**Cost.** While such a host is down, the seats of its listeners who did not fail over stay taken.
+**Cost.** While such a host is down, the seats of its listeners who did not fail over stay taken. If it led the directory, so do those that were left in its last minute.
 
-**Test.** `RoomLimitsTest.theSeatsOfAHostThatIsCutOffAndMayBePlayingAreNotGivenAway`, and the expected failure after it.
+**Test.** `RoomLimitsTest.theSeatsOfAHostThatIsCutOffAndMayBePlayingAreNotGivenAway`, and the test after it.

@@ -6,7 +6,7 @@
 
 **Cause.** Any pace from half of real time upward passed for an encoder that had paused. So the stream was dated afresh each time that it fell 100 ms behind.
 
-**Fix.** A stream that has fallen behind gradually is dated afresh only once its lag has stood still, within 1%, for 150 ms or more. The first fix never forgave such a stream, and a model-run test of it showed that twelve breaks of 80 ms then silenced a healthy encoder for a minute. A budget of time to forgive was rejected, since an encoder may pause as often as it likes.
+**Fix.** A stream that has fallen behind gradually is dated afresh only once its lag has stood still, within 1%, for 150 ms or more, with no packet lost. The first fix never forgave such a stream, and a model-run test of it showed that twelve breaks of 80 ms then silenced a healthy encoder for a minute. The second allowed losses, and so forgave a queue once it was full. A budget of time to forgive was rejected, since an encoder may pause as often as it likes.
 
 A route that gains a fixed delay still looks exactly like a pause. Telling them apart needs RTCP's sender reports or the round trip of ICE, and has not been tried.
 

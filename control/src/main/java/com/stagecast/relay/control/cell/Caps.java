@@ -2,6 +2,7 @@ package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.counts.CountCopy;
 import com.stagecast.relay.control.counts.CountMessage;
+import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.seating.CellSeats;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
@@ -22,6 +23,7 @@ final class Caps {
 
     private final Mesh mesh;
     private final String cell;
+    private final Directory directory;
     private final Lookout lookout;
     private final CellSeats table;
     private final CountCopy inAllCells;
@@ -34,10 +36,15 @@ final class Caps {
     private long periodBegunNs;
     private boolean wasSettled = true;
     private boolean knowsAllSeats;
+    private boolean hasBeenCurrent;
 
-    Caps(Mesh mesh, String cell, Lookout lookout, CellSeats table, long nowNs) {
+    /** Those of servers that are down count too, so that a failover never finds the cell sold out to others. */
+    private long cellSeats;
+
+    Caps(Mesh mesh, String cell, Lookout lookout, Directory directory, CellSeats table, long nowNs) {
         this.mesh = mesh;
         this.cell = cell;
+        this.directory = directory;
         this.lookout = lookout;
         this.table = table;
         inAllCells = CountCopy.lasting(mesh.catalog(), nowNs);
@@ -50,7 +57,7 @@ final class Caps {
      */
     boolean refuses(Seat.Report report, long nowNs) {
         long room = report.seat().room();
-        if (report.hears() && table.hasLapsed(report.seat()) && isSoldOut()) {
+        if (isSoldOutTo(report)) {
             return true;
         } else if (report.cap().listeners() == 0 || report.highest() == 0 || table.listed(report.seat()) != null) {
             return false;
@@ -61,12 +68,11 @@ final class Caps {
         return !report.hears() && (!knowsAllSeats || (!report.rejoins() && !takeShare(room, report.cap(), nowNs)));
     }
 
-    /** The seats of servers that are down count too, so that a failover never finds the cell sold out to others. */
-    private boolean isSoldOut() {
-        return table.listedCount()
-                >= mesh.catalog().nodes(Role.VOICE, cell).stream()
-                        .mapToLong(Node::seats)
-                        .sum();
+    private boolean isSoldOutTo(Seat.Report report) {
+        return cellSeats > 0
+                && table.listedCount() >= cellSeats
+                && report.highest() != 0
+                && (report.hears() ? table.hasLapsed(report.seat()) : table.listed(report.seat()) == null);
     }
 
     private boolean takeShare(long id, Seat.Cap cap, long nowNs) {
@@ -106,6 +112,15 @@ final class Caps {
 
     void onRound(boolean isCurrent) {
         knowsAllSeats = isCurrent;
+        cellSeats = mesh.catalog().nodes(Role.VOICE, cell).stream()
+                .mapToLong(Node::seats)
+                .sum();
+        if (isCurrent && !hasBeenCurrent && !lookout.accountsForAll()) {
+            // A server may have been cut off with the last leader. Any assignment that nobody has claimed may be its
+            // listener's.
+            directory.seats().stream().filter(seat -> !table.isSeated(seat)).forEach(this::onDropped);
+        }
+        hasBeenCurrent |= isCurrent;
         if (inDoubt.isEmpty() || lookout.accountsForAll()) {
             inDoubt.clear();
         } else {

@@ -54,7 +54,12 @@ final class Era implements CellSeats.Watcher {
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
         caps = new Caps(
-                mesh, context.self().cell(), lookout, table, context.env().nowNs());
+                mesh,
+                context.self().cell(),
+                lookout,
+                directory,
+                table,
+                context.env().nowNs());
         desk = new Desk(
                 context.env(),
                 directory,

@@ -175,6 +175,10 @@ public final class CellSeats {
         return !departures.isEmpty() && departures.contains(rows.find(seat));
     }
 
+    public boolean isSeated(Seat seat) {
+        return seats.claims(rows.find(seat)).highestSeated() != 0;
+    }
+
     public boolean isSeated(Seat.At session) {
         return seats.claims(rows.find(session.seat())).highestSeated() == session.generation();
     }

@@ -52,7 +52,10 @@ final class Stragglers {
             return List.of();
         }
         long leewayNs = onset == Onset.GRADUAL ? Timing.MS + elapsedNs / 100 : elapsedNs / 3;
-        if (Math.abs(packet.afterNs(first) - elapsedNs) < leewayNs) {
+        // A queue that has filled keeps the pace, by losing packets.
+        boolean isOverflow = onset == Onset.GRADUAL
+                && ((packet.header().sequence() - run.getFirst().header().sequence()) & 0xffff) >= run.size();
+        if (Math.abs(packet.afterNs(first) - elapsedNs) < leewayNs && !isOverflow) {
             List<RtpPacket> watched = List.copyOf(run);
             clear();
             return watched;

@@ -133,6 +133,17 @@ class RtpStreamTest {
     }
 
     @Test
+    void audioKeepsItsAgeOnceItsQueueIsFullAndLosesPackets() {
+        for (int i = 0; i < 1000; i++) {
+            if (i < 333 || i % 7 != 0) {
+                send(i, i + 1, n -> 20L * n + Math.min(1000, 3L * n));
+            }
+        }
+
+        assertThat(stale()).isEmpty();
+    }
+
+    @Test
     void shortBreaksThatAddUpCostNoAudio() {
         send(0, 1000, i -> 20L * i + 80L * Math.min(12, i / 12));
 

@@ -203,7 +203,6 @@ class RoomLimitsTest {
     }
 
     @Test
-    @KnownIssue("those who hear during the cut")
     void norAreTheyIfTheDirectoryLosesItsLeaderToo() {
         assertKeepsTheSeatsOfACutOffHost(true);
     }
