@@ -29,6 +29,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A C library by translation](decisions/a-c-library-by-translation.md)
 - [The C library uses libopus](decisions/the-c-library-uses-libopus.md)
 - [The player waits less](decisions/the-player-waits-less.md)
+- [One clock for all live sound](decisions/one-clock-for-live-sound.md)
 
 ## The floor and the records
 
@@ -57,6 +58,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Mixing several voices before the floor](decisions/mixing-before-the-floor.md)
 - [Two recorders whose copies meet in the store](decisions/recording.md)
 - [Timeouts, caps and totals from one feed of changed counts](decisions/rooms-that-clean-up.md)
+- [Members compare their state](decisions/comparing-members.md)
+- [Marks that are stuck are reported, and brokers judge sources by arrival](decisions/healing-the-numbering.md)
 
 ## Finding and keeping a server
 
@@ -134,6 +137,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [SIGTERM drains a voice server without the registry](decisions/drain-on-sigterm.md)
 - [DNS names are recorded, and a missing hairpin is emulated](decisions/names-and-hairpins.md)
 - [Quality by survey](decisions/quality-by-survey.md)
+- [The registry's members keep the cluster key](decisions/enrolling-without-the-cluster-key.md)
 
 ## Testing it
 
@@ -183,6 +187,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [How far a voice server's core is from the roofline](measurements/how-far-the-roofline-is.md)
 - [What recording and the timers of empty rooms cost](measurements/recording-and-empty-rooms.md)
 - [The released players, and first audio on each kind of network](measurements/released-players.md)
+- [Side by side, after cheaper joins and hand-offs](measurements/side-by-side-after-cheaper-joins.md)
 
 ## Bugs
 

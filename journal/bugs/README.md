@@ -1,6 +1,6 @@
 # Bugs
 
-Each note says how a bug showed, its cause, the fix, what the fix costs, and the test. [The known issues](../../docs/known-issues.md) are those that are open today.
+Each note says how a bug showed, its cause, the fix, what the fix costs, and the test. [The known issues](../../README.md#known-issues) are those that are open today.
 
 ## The API and webhooks
 
@@ -18,6 +18,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Unfinished requests with no token filled a node's memory](api/unfinished-requests-fill-memory.md)
 - [One odd answer stopped a webhook for good](api/webhook-stops-for-good.md)
 - [A webhook is posted only to the first address of its name](api/webhook-tries-one-address.md)
+- [A write that arrived late unmuted a voice, or started a recording again](api/late-write-unmutes.md)
+- [One slow or lying cell had every read of lists and presence refused](api/one-cell-holds-up-all-pages.md)
+- [One room's flood used up the keys, or the reads of quality, of all](api/one-room-spends-a-shared-rate.md)
+- [Listeners who changed cells counted twice in a room's peak](api/peak-doubles-in-a-move.md)
+- [`empty_timeout_s` ended a room just after a grant, or up to 3 s late](api/timeout-too-soon-or-late.md)
 
 ## Browsers and WebRTC
 
@@ -52,6 +57,14 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A WebRTC listener was left without a standby, sometimes unawares](browsers/webrtc-without-standby.md)
 - [After a takeover, a WHEP session could not be deleted](browsers/whep-delete-after-takeover.md)
 - [A drain cost a WebSocket listener frames](browsers/frames-lost-in-a-move.md)
+- [A speaker was heard under another grant than the one it was bound to](browsers/binding-never-reached-the-nodes.md)
+- [A WebRTC browser that got no audio took seconds to notice a new network](browsers/new-network-in-a-pause.md)
+- [A browser that was moving took its seat back from a newer device](browsers/older-device-unseats-newer.md)
+- [A sold-out cell refused a browser its own seat](browsers/refused-its-own-seat.md)
+- [Browsers were given servers that they could not reach](browsers/servers-without-a-url.md)
+- [Browsers dialled dead servers, or gave up beside live ones](browsers/three-rules-for-the-next-server.md)
+- [One unanswered token request left a browser connecting for good](browsers/token-request-never-answered.md)
+- [A voice's browser was told that nobody on the stage was talking](browsers/voices-see-nobody-talking.md)
 
 ## The floor and fencing
 
@@ -77,10 +90,12 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A planned move took away a cell's or a room's only lane](floor/slot-move-takes-the-only-lane.md)
 - [A lease woke from a suspend as young as it had fallen asleep](floor/suspend-stops-the-clock.md)
 - [While a cell's directory was down, the only broker that fed it could be removed](floor/unfed-lane-passes-for-a-broker.md)
+- [A speaker who had just come was carried into the next room of that name](floor/new-speaker-follows-the-name.md)
+- [Removals and reads took no heed of a cue](floor/removals-and-reads-under-a-cue.md)
 
 ## Joins, lists and presence
 
-- [A listener is listed for some seconds in a cell that it gave up joining (open)](joins/called-off-move-is-listed.md)
+- [A listener is listed for some seconds in a cell that it gave up joining](joins/called-off-move-is-listed.md)
 - [A wrong clock put two joins in the wrong order](joins/clocks-order-joins-wrongly.md)
 - [The listeners of a host that was cut from its cell were missing, and no cell was named silent](joins/cut-off-host-taken-for-dead.md)
 - [Listeners of a server that was cut from its directory lost their assignments](joins/cut-off-server-loses-assignments.md)
@@ -119,6 +134,15 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [One participant heard in two cells, and was counted twice](joins/two-devices-in-two-cells.md)
 - [The SDK said that a room had ended when it was merely unknown](joins/unknown-room-said-to-have-ended.md)
 - [A server stayed full for a crowd that had left](joins/a-crowd-that-has-left.md)
+- [Listeners who came back from a dropout took a room past its cap](joins/cap-exceeded-after-a-dropout.md)
+- [A new leader let listeners with receipts into a full room](joins/cap-exceeded-under-a-new-leader.md)
+- [A directory that was cut off from the registry ignored the cap of a newer room](joins/cap-of-an-unknown-room.md)
+- [A room of one cell stayed full while the registry was away](joins/emptied-room-stays-full.md)
+- [A cut inside a cell doubled a capped room, and its healing put listeners out](joins/healed-cut-puts-listeners-out.md)
+- [After a change of network, clients waited for a token on the old one](joins/new-network-waits-for-old-token-request.md)
+- [A server that restarted in a sold-out cell gave away the seats that it owed](joins/returning-server-overbooks.md)
+- [A rush took the seats of listeners whose pings were lost](joins/rush-takes-overdue-seats.md)
+- [A player that waited for a seat renewed its token only once](joins/waiting-player-renews-only-once.md)
 
 ## Keys and tokens
 
@@ -143,12 +167,21 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A token's distant dates overflowed](keys/token-dates-overflow.md)
 - [A token for another service was accepted](keys/token-for-another-service.md)
 - [A WHEP redirect showed the token in its URL](keys/token-in-a-redirect.md)
+- [An admin's token got a cell's keys](keys/admin-enrols-a-server.md)
+- [A broken key set locked the commands out](keys/broken-key-set-locks-commands-out.md)
+- [Backups, join tokens and data were readable by every user](keys/files-readable-by-everybody.md)
+- [Clients trusted a stolen joined server until the cluster key was replaced](keys/joined-identity-not-revocable.md)
+- [A joined server went back to old token keys](keys/joined-server-takes-old-files.md)
+- [Joined servers never learned of a new certificate authority](keys/new-authority-strands-joined-servers.md)
+- [A player that resumed after a change of the token key ended for good](keys/player-ends-after-a-key-is-retired.md)
+- [A joined server's renewal could hang for good](keys/renewal-hangs.md)
+- [A new cluster key cut off every joined server](keys/rotation-skips-joined-servers.md)
 
 ## Listening and failover
 
 - [In a lone cell with a dead bridge, a restore stops every floor (open)](listening/dead-bridge-after-a-moved-slot.md)
 - [A wait for audio that never ended was in no histogram](listening/endless-gap-uncounted.md)
-- [A lane with a true delay of 220 ms carries nothing (open)](listening/far-lane-carries-nothing.md)
+- [A lane with a true delay of 220 ms carries nothing](listening/far-lane-carries-nothing.md)
 - [A few listeners' reports thinned everybody's audio](listening/few-listeners-thin-everybody.md)
 - [A server's panel was whoever had joined first](listening/panel-of-the-first-to-join.md)
 - [A standby left out frames that were still in time](listening/first-burst-not-made-up.md)
@@ -179,6 +212,20 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [In a cell that was being left, listeners redialled a standby without a pause](listening/standby-redial-storm.md)
 - [Wrong wall clocks, and the dating of frames](listening/wrong-wall-clocks.md)
 - [A burst of loss outlasted a join](listening/join-outlasted-by-a-burst.md)
+- [On Android, no tunnel opened to a gateway named by an IPv6 address](listening/android-tls-refuses-ipv6-addresses.md)
+- [A C app that had used OpenSSL crashed as it exited](listening/c-crashes-at-exit.md)
+- [The C library's queue of events could give a frame late](listening/c-event-queue-gives-late-frames.md)
+- [The C library ended its app when its heap was full](listening/c-heap-ends-the-app.md)
+- [A quiet speaker with DTX aborted its listeners' C apps](listening/c-player-aborts-on-dtx.md)
+- [A refused `stagecast_join` left the room](listening/c-refused-join-leaves.md)
+- [A change of Opus mode overwrote sound that was waiting](listening/change-of-mode-overwrites-sound.md)
+- [A Java client found a new network's NAT64 ten seconds late](listening/nat64-found-ten-seconds-late.md)
+- [A newcomer on a congested host got no standby, and heard nothing](listening/no-standby-on-a-congested-host.md)
+- [A listener that lost its own network first said `NO_FEED`](listening/offline-listener-blames-the-feed.md)
+- [After its device had slept, a player played what it had waiting](listening/player-plays-on-after-sleep.md)
+- [A listener that resumed while offline sometimes died](listening/resuming-offline-kills-the-listener.md)
+- [`stats()` deadlocked with a player's `frameUse()`](listening/stats-deadlocks-with-frame-use.md)
+- [A stage's voices missed the next speaker's first words](listening/voice-misses-first-words-after-stage.md)
 
 ## Operations
 
@@ -210,6 +257,16 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The unit allowed fewer descriptors than the node allows connections](operations/unit-has-too-few-descriptors.md)
 - [Two `up` at once left nodes that `down` could not find](operations/up-twice-orphans-nodes.md)
 - [The first recorder cut some frames, and kept some time twice](operations/recordings-cut-or-doubled.md)
+- [Turning on the chart's autoscaler cut a cell to one pod](operations/autoscaler-cuts-the-pods.md)
+- [`cluster check` passed while a member was out of its group](operations/check-passes-a-broken-member.md)
+- [Three commands misled by what they printed](operations/commands-that-misled.md)
+- [An unforced drain counted seats that a room could not use](operations/drain-counts-unusable-seats.md)
+- [An interrupted replacement of a member led only to a recovery](operations/interrupted-replacement.md)
+- [Joining and leaving were misreported](operations/joining-and-leaving-misreported.md)
+- [A question to an ended loop was never answered](operations/question-to-an-ended-loop.md)
+- [Bridges that were added again stayed refused](operations/readded-bridges-stay-refused.md)
+- [`records status` succeeded with members dead that the file no longer listed](operations/status-hides-a-dead-member.md)
+- [A member that did not hear a recorder let it be removed in mid-recording](operations/working-recorder-removed.md)
 
 ## The room page and the console
 
@@ -226,6 +283,12 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The room page stayed on air when the floor left and came back unseen](pages/page-misses-a-lost-floor.md)
 - [The room page could wait for ever with an open microphone](pages/page-waits-with-open-microphone.md)
 - [A removed visitor could silence the room](pages/removed-visitor-takes-the-floor.md)
+- [Calling off a cue closed the holder's microphone](pages/called-off-cue-closes-the-microphone.md)
+- [The console was green about recordings and voices that were not](pages/console-hides-troubles.md)
+- [The console took a room that existed for one that it had created](pages/existing-room-shown-as-created.md)
+- [A voice with an expired link heard nothing, under "Connected"](pages/expired-link-deaf-on-stage.md)
+- [A console's late write unmuted a voice, or recorded a room again](pages/late-write-undoes-a-mute.md)
+- [The room page misled in cues and on stages](pages/room-page-in-cues-and-stages.md)
 
 ## Restores and recovery
 
@@ -272,6 +335,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Upgraded nodes passed for new ones](recovery/upgraded-nodes-passed-for-new.md)
 - [A registry that had lost every disk began a new catalog beside running nodes](recovery/wiped-registry-seeds-afresh.md)
 - [Restoring the wrong backup, and then the right one, let removed participants back in](recovery/wrong-backup-drops-removals.md)
+- [A registry that heard no broker gave a backup of old records](recovery/backup-with-no-witness.md)
+- [After a recovery, a room full of listeners ended as empty](recovery/full-room-timed-out.md)
+- [Joined servers never found a registry that had moved](recovery/moved-registry-strands-joined-servers.md)
+- [A full registry could not restore its own backup](recovery/restore-runs-out-of-heap.md)
+- [A wiped cluster of one cell was founded anew](recovery/wiped-cluster-of-one-cell.md)
 
 ## Speakers and encoders
 
@@ -313,6 +381,30 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A repeated DTLS flight stopped ffmpeg's audio](speakers/whip-repeat-stops-ffmpeg.md)
 - [A WHIP encoder that kept restarting evicted a waiting RTP registration](speakers/whip-restarts-evict-rtp.md)
 - [A sound that ends a broker](speakers/a-sound-that-ends-a-broker.md)
+- [An abandoned microphone took the air from its successor](speakers/abandoned-microphone-takes-the-air.md)
+- [A backup began with sound that the main had just played](speakers/backup-repeats-the-main.md)
+- [A C speaker that muted between words lost the next ones](speakers/c-mute-loses-the-next-words.md)
+- [The C library's speaker sent no in-band FEC](speakers/c-speaker-sends-no-fec.md)
+- [Calling off a cue in its last second silenced the stage](speakers/called-off-cue-silences-a-stage.md)
+- [A voice in the other region was left out, and reported on air](speakers/far-voice-left-out.md)
+- [An RTP encoder behind a full link was played seconds late](speakers/full-link-dated-afresh.md)
+- [An RTP backlog that drained with jitter was played up to 3 s late](speakers/jittery-backlog-dated-afresh.md)
+- [Listeners stayed deaf after hearing a source that only one broker knew](speakers/marks-left-by-a-lost-source.md)
+- [A microphone never called `onOtherVoices`](speakers/microphone-never-gives-other-voices.md)
+- [A mixer that failed to start was never tried again](speakers/mixer-not-tried-again.md)
+- [Across regions, muting one voice cut a hole in the others](speakers/mute-changes-the-mixer.md)
+- [One cut link took a voice out of the mix](speakers/one-cut-link-loses-a-voice.md)
+- [A server with one lane heard nothing while a backup waited](speakers/one-lane-without-the-source.md)
+- [A phone lost its sound device, and its app was not told](speakers/phone-loses-its-microphone-unnoticed.md)
+- [A replay of a stage said that its voices were talking](speakers/replayed-stage-names-its-voices.md)
+- [A source kept the air while nothing usable came from it](speakers/source-kept-the-air-on-its-word.md)
+- [After a pause, `speak --live` sent its first packets 200 ms old](speakers/speak-live-is-late-after-a-pause.md)
+- [A speaker that lost UDP to both brokers never tunnelled](speakers/speaker-never-tunnels-once-connected.md)
+- [During a cue, one late frame made listeners show nobody talking](speakers/talkers-vanish-in-a-cue.md)
+- [One frame used up a speaker's sequences, and a node then threw](speakers/top-sequence.md)
+- [A tunnelled speaker whose address changed was silent for 5 s](speakers/tunnel-kept-after-a-new-address.md)
+- [A voice whose token had expired heard nobody on the stage](speakers/voice-deaf-after-its-token-expired.md)
+- [A microphone that had stood still sent old speech as fresh](speakers/woken-microphone-airs-old-speech.md)
 
 ## Raft and storage
 
@@ -339,6 +431,8 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A follower left its group for 2 s over a snapshot that it did not need](storage/unneeded-snapshot.md)
 - [A node that had refused to start still wrote to its folder](storage/write-after-refused-start.md)
 - [Recordings that lost frames, or were wrong about them](storage/recordings-that-lost-frames.md)
+- [After a restore, a member that restarted skipped acknowledged writes](storage/members-differ-after-a-restore.md)
+- [After a power cut, rot in the last entries passed for a torn write](storage/rot-after-a-power-cut.md)
 
 ## Tests and drills
 
@@ -354,3 +448,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A test could wait for ever, and the build with it](testing/test-waits-for-ever.md)
 - [Two tests of joins passed by their seeds' luck](testing/two-tests-of-luck.md)
 - [The torture test copied a member that was still running](testing/copy-of-a-running-member.md)
+- [A node could crash, or a suite skip its tests, and CI stayed green](testing/crashes-left-ci-green.md)

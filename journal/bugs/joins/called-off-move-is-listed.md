@@ -1,4 +1,4 @@
-# A listener is listed for some seconds in a cell that it gave up joining (open)
+# A listener is listed for some seconds in a cell that it gave up joining
 
 **Found by** a model-written checker of a record of clients' requests, on real processes, in one run of two.
 
@@ -10,3 +10,5 @@ The simulation shows the same with the goodbye lost, and nothing with it deliver
 **Fix.** None, and no code was tried, for lack of time. A first join to a cell is [settled at once](refused-join-ends-a-session.md), so its directory does not know whether it was taken up. To know would add a commit to every join.
 
 **Tests.** `CalledOffMoveTest.andMeanwhile` is expected to fail. Its other test holds the error to 5 s.
+
+**Closed** by the changes of 0.4.0. `CalledOffMoveTest.theyAreListedWhereTheyHearWhileTheOtherCellStillHoldsTheirJoins` passes, and is no longer marked.

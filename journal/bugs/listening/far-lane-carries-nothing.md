@@ -1,4 +1,4 @@
-# A lane with a true delay of 220 ms carries nothing (open)
+# A lane with a true delay of 220 ms carries nothing
 
 **Found by** a model-run test that judged clients' records.
 
@@ -11,3 +11,5 @@ hops is charged 220 ms, less at most 50 between regions, and the frame looks too
 most likely to be lopsided. Behind an uplink with a queue of 220 ms, a simulated listener then played 190 frames that were 420 ms old, where it plays none now. No exchange of messages can tell the two cases apart.
 
 **Test.** `KnownLaneGapsTest.aLaneWithATrueDelayOf220MsCarriesTheRoom`, which is expected to fail.
+
+**Closed** by the changes of 0.4.0. That test passes, and is no longer marked.

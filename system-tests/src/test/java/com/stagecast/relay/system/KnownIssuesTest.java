@@ -19,7 +19,8 @@ class KnownIssuesTest {
 
     @Test
     void theManualNamesExactlyTheTestsThatAreExpectedToFail() throws IOException {
-        String pages = Files.readString(ROOT.resolve("docs/known-issues.md"))
+        String pages = Files.readString(ROOT.resolve("README.md"))
+                + Files.readString(ROOT.resolve("docs/known-issues.md"))
                 + Files.readString(ROOT.resolve("docs/promises.md"));
         List<String> named =
                 NAMED.matcher(pages).results().map(found -> found.group(1)).toList();

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows an open bug, which docs/known-issues.md lists. The test asserts the right behaviour, and runs as any other.
+ * Marks a test that shows an open bug, which the manual lists. The test asserts the right behaviour, and runs as any other.
  * It is reported as skipped while it fails for the bug's own reason. It fails the build if it passes, or fails otherwise.
  */
 @Target(ElementType.METHOD)
