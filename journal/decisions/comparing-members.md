@@ -23,4 +23,6 @@ The hash leaves out what may rightly depend on the release that applied an entry
 
 A member that starts serves at once, and is compared within about a second. Making it wait would slow every restart, so only records of earlier releases wait. A recovery prefers a member that is not known to differ.
 
+**Two wrong guesses,** both found by a model-run test of the upgrade. The majority is not always right: if both followers had restarted under 0.4.0, they outvoted the one member that had the acknowledged writes, and the advice was to discard it. The brokers' catalog version shows that case, so `records status` then says to recover from that member, which needs `--accept-loss`. If no broker is ahead of the majority, nothing shows it. And an empty folder of 0.4.0 waited for a comparison, so it could never be founded.
+
 **Test.** `ComparisonsTest`, and `EnrolmentTest.aMemberWhoseStateIsInDoubtServesNeitherCallersNorNodes`.

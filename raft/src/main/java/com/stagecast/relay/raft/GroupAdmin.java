@@ -193,7 +193,7 @@ public final class GroupAdmin implements AutoCloseable {
         return backup(false);
     }
 
-    /** @param unconfirmed whether to take records for which no other node vouches */
+    /** With {@code unconfirmed}, it also takes records for which no other node vouches. */
     public Archive backup(boolean unconfirmed) throws IOException {
         Archive.Origin origin = new Archive.Origin(0, clusterKey, System.currentTimeMillis());
         long startNs = System.nanoTime();

@@ -17,6 +17,7 @@ import com.stagecast.relay.raft.net.Group;
 import com.stagecast.relay.raft.net.GrpcLog;
 import com.stagecast.relay.raft.net.Impairment;
 import com.stagecast.relay.raft.net.Member;
+import com.stagecast.relay.raft.store.Agreement;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
@@ -227,6 +228,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
         if (contents.last().equals(Standing.NOTHING)) {
             directory.markRefilling();
+            directory.note(Agreement.AGREES);
         }
         if (directory.isDamaged() && setup.seeds().size() == 1 && !new Reseed(directory).isPending()) {
             throw new UnusableDataException(

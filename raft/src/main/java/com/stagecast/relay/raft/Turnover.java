@@ -232,7 +232,9 @@ final class Turnover {
     /** The records that are replaced and those that replace them are never in memory together. */
     private void makeDraft(Reseed.Order given, CheckedSupplier<Archive, IOException> backup, Census census, long nowMs)
             throws IOException, InterruptedException {
-        Standing holder = census.longestSound();
+        // An order to recover is left with a member that differs only if the operator wants its records.
+        boolean keepsOwn = !given.restores() && census.self().disk() == Standing.Disk.DIFFERENT;
+        Standing holder = keepsOwn ? census.self() : census.longestSound();
         if (!given.restores() && holder.last().equals(Standing.NOTHING)) {
             withdraw("no member has any records");
             return;

@@ -1,11 +1,19 @@
 package com.stagecast.relay.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.raft.gate.Standing;
+import com.stagecast.relay.raft.store.Agreement;
+import com.stagecast.relay.raft.store.Archive;
+import com.stagecast.relay.raft.store.DataDirectory;
+import com.stagecast.relay.raft.store.Internals;
 import com.stagecast.relay.raft.store.Reseed;
+import com.stagecast.relay.raft.store.Snapshots;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -61,6 +69,50 @@ class ComparisonsTest {
             group.stopAll();
             Reseed.recover(group.disk("m0"), TestMember.GROUP, false);
             assertThat(group.startAll().settledLines()).contains("first");
+        }
+    }
+
+    @Test
+    void aRecoveryKeepsTheRecordsOfAMemberThatDiffersOnlyIfToldTo() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+            group.writeUntilCompacted();
+            group.settledLines();
+            group.stopAll();
+            try (DataDirectory directory = DataDirectory.open(group.disk("m0"), TestMember.GROUP)) {
+                var newest = directory.snapshots().newestFirst().getFirst();
+                Archive was = Snapshots.read(newest);
+                directory
+                        .snapshots()
+                        .write(
+                                newest.getTermIndex(),
+                                new Archive(
+                                        was.group(),
+                                        was.origin(),
+                                        was.configuration(),
+                                        "only-here".getBytes(UTF_8),
+                                        was.entries()));
+                directory.note(Agreement.OUTVOTED);
+            }
+
+            assertThatThrownBy(() -> Reseed.recover(group.disk("m0"), TestMember.GROUP, false))
+                    .hasMessageContaining("differs from the majority");
+            Reseed.recover(group.disk("m0"), TestMember.GROUP, true);
+
+            assertThat(group.startAll().settledLines()).contains("only-here");
+        }
+    }
+
+    /** Or it could never be founded, since comparing takes a leader. */
+    @Test
+    void anEmptyFolderOfAnEarlierReleaseIsInNoDoubt() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            DataDirectory.open(group.disk("m0"), TestMember.GROUP).close();
+            Files.writeString(group.disk("m0").resolve("format"), Internals.label(3, TestMember.GROUP.name()));
+
+            TestMember member = group.start("m0");
+            TestGroup.await("it to answer", () -> !group.status().isEmpty());
+
+            assertThat(member.isInDoubt()).isFalse();
         }
     }
 }

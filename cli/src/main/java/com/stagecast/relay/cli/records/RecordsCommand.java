@@ -2,6 +2,7 @@ package com.stagecast.relay.cli.records;
 
 import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.GroupAdmin;
 import com.stagecast.relay.raft.gate.Standing;
@@ -63,9 +64,7 @@ public final class RecordsCommand {
             answers.stream()
                     .filter(answer -> !answer.news().isEmpty())
                     .forEach(answer -> err().println(answer.name() + ": " + answer.news()));
-            answers.stream()
-                    .filter(answer -> !answer.trouble().isEmpty())
-                    .forEach(answer -> err().println(answer.name() + " " + answer.trouble()));
+            troublesOf(answers).forEach(err()::println);
             GroupAdmin.splitAmong(answers).ifPresent(err()::println);
             adviseOnSilentMembers(all, answers);
             boolean isAsListed = Set.copyOf(group).equals(Set.copyOf(listed));
@@ -83,6 +82,22 @@ public final class RecordsCommand {
                     ? 0
                     : 1;
         }
+    }
+
+    /** A majority that is behind the other nodes is the wrong side of a difference, which no one member can tell. */
+    static List<String> troublesOf(List<Standing> answers) {
+        boolean majorityIsBehind =
+                answers.stream().anyMatch(answer -> answer.trouble().startsWith(ReplicatedLog.LACKS_RECORDS));
+        return answers.stream()
+                .filter(answer -> majorityIsBehind && answer.disk() == Standing.Disk.DIFFERENT)
+                .findFirst()
+                .map(odd -> List.of(odd.name() + " differs from a majority that " + ReplicatedLog.LACKS_RECORDS
+                        + ". To keep its records, stop every member, run `stagecast records recover --accept-loss --node "
+                        + odd.name() + "`, and start them"))
+                .orElseGet(() -> answers.stream()
+                        .filter(answer -> !answer.trouble().isEmpty())
+                        .map(answer -> answer.name() + " " + answer.trouble())
+                        .toList());
     }
 
     private void adviseOnSilentMembers(List<String> members, List<Standing> answers) {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedLog {
     long NO_HISTORY = -1;
 
+    /** Begins the {@link #report} of a member that is behind the running cluster. */
+    String LACKS_RECORDS = "lacks records that other nodes have had";
+
     /** Starts this node's member of a group, around the state that it replicates. */
     interface Opener {
         ReplicatedLog open(ReplicatedState state);

@@ -85,6 +85,11 @@ public final class Reseed {
                         + (directory.isDamaged() ? "is damaged (see its set-aside)" : "was still being filled")
                         + ". Use another survivor, restore a backup, or add --accept-loss to go on with what is left");
             }
+            if (!acceptLoss && directory.agreement() == Agreement.OUTVOTED) {
+                throw new UnusableDataException(
+                        path
+                                + " differs from the majority's records. Use another member, or add --accept-loss to give up theirs and go on from these");
+            }
             reseed.give(null, fenced);
         }
     }

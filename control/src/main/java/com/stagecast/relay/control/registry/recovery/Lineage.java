@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.recovery;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
@@ -80,7 +81,8 @@ public final class Lineage {
     /** What an operator must do about this member's records, to follow its name in a sentence; or the empty text. */
     public String trouble() {
         if (awaitsRestore()) {
-            return "lacks records that other nodes have had: use `stagecast records restore` or `recover`, or stop it if that has been done on other hosts";
+            return ReplicatedLog.LACKS_RECORDS
+                    + ": use `stagecast records restore` or `recover`, or stop it if that has been done on other hosts";
         }
         return catalog.version() == 0
                 ? "has no records. For a new cluster, run `stagecast cluster found`. Otherwise it must reach the other members, or you must restore a backup"
