@@ -1,0 +1,16 @@
+# Each tape has its own clock
+
+**The problem.** Frames were dated by the cluster's clock. That follows steps of the hosts' clocks, and at a recorder it also lags by the delay of its link. Steps of -2 s and +10 s, and a queue of 550 ms, each spoilt files.
+
+| Option | Why, or why not |
+|---|---|
+| Note each step, and move the later frames | It needs a threshold, and the 550 ms were under the old one of 1 s. After a step back, a time names two moments |
+| Have the registry log steps | It misses those while it is down, and a wrong cut drops audio |
+| Set a tape's clock once, and align tapes by their common frames | Chosen |
+
+The file goes by the tape that has its first frame. Each later tape is shifted by the median difference over the frames that it shares with an earlier one, anew for each piece.
+A tape that shares none is placed by how far the cluster's clock was from the last tape's. Each tape dates the stop on its own clock, and within 3 s of a step it takes the time at which it heard of it.
+
+In the simulation every frame, and the end, stay within 25 ms of the truth through steps of -1 h, -2 s and +10 s, with and without restarts.
+
+A step while no recorder runs is seen by nobody. One forward then becomes unwatched silence. One back is noticed only if something is said after it.
