@@ -13,4 +13,4 @@ A tape that shares none is placed by how far the cluster's clock was from the la
 
 In the simulation every frame, and the end, stay within 25 ms of the truth through steps of -1 h, -2 s and +10 s, with and without restarts.
 
-A step while no recorder runs is seen by nobody. One forward then becomes unwatched silence. One back is noticed only if something is said after it.
+A step while no recorder runs is seen by nobody. One forward then becomes unwatched silence. One back shows in frames, or a stop, that are dated seconds before the end of an earlier tape.

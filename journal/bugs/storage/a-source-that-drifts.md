@@ -6,7 +6,7 @@
 
 **Cause.** Within a take the file went by the source's timeline alone, and a pause made up for 400 ms at most.
 
-**Fix.** Once the file is 100 ms off, the next pause makes up for all of it. In unbroken speech a slow source gets a concealed frame, at most one a second.
+**Fix.** A file that is 100 ms behind the clock catches up at once, and one that is as far ahead makes up for all of it in the next pause. The first try caught up by one frame a second. A model-run test showed that this turned an RTP encoder's pauses of 250 ms into stutter.
 
 A fast source that never pauses still makes the file longer. It has sent more audio than there is time for, and packets are not encoded again, so only dropping heard frames could fit it in. Keeping every frame is the stronger promise.
 

@@ -3,16 +3,18 @@ package com.stagecast.relay.recorder;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.spool.Spool;
+import org.jspecify.annotations.Nullable;
 
 /** Notes one room's frames in the spool, with who has the floor and for how long the feed has been alive. */
 final class Tape {
-    private static final long NOTE_CLOCK_EVERY_MS = 1000;
     /** The most by which two paths may date one moment differently. */
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
@@ -20,6 +22,7 @@ final class Tape {
     private final long id;
     private final Writer note = new Writer();
     private final Writer clockNote = new Writer();
+    private final StuckMark stuck = new StuckMark();
     final TapeClock clock;
     final Watches watches = new Watches(this::add);
     /** What was captured earlier is not of this recording. */
@@ -37,7 +40,6 @@ final class Tape {
     private long takeCapturedNs;
     private long grant;
     private long highest;
-    private long highestCapturedNs;
     /** Bit n is set if the frame n before the highest is noted. */
     private long seen;
 
@@ -58,13 +60,19 @@ final class Tape {
 
     /** Frames are noted as they come, late ones too. Only the assembly puts them in order, so none is given up for lost. */
     void onFrame(FrameBuffer frame) {
-        if (isOfReplacedSource(frame)) {
-            if (frame.captureNs() > highestCapturedNs + DATING_ERROR_NS) {
-                watches.end(); // the later source has stopped, and listeners who never got it hear this one
-            }
-        } else if (!isSecondCopy(frame)) {
+        if (!isOfReplacedSource(frame) && !isSecondCopy(frame)) {
             noteAudio(frame);
         }
+    }
+
+    /** Null unless a source that has stopped keeps this timely frame out. Listeners who never got that source hear it. */
+    @Nullable
+    Complaint complaintOf(FrameBuffer frame, long nowNs) {
+        if (frame.isAfter(take.grant(), take.sequence()) || !stuck.isToBeTold(new Mark(grant, highest), frame, nowNs)) {
+            return null;
+        }
+        watches.end();
+        return new Complaint(room.id(), new Mark(grant, highest), false);
     }
 
     /** It is noted even as a second copy, so that it also shows what the spool has lost before it. */
@@ -112,7 +120,7 @@ final class Tape {
     /** Each segment of the spool becomes a piece, and so must name the tape. */
     private boolean add(Writer written) {
         long nowMs = clock.nowMs();
-        if ((clockNotedIn != spool.head() || nowMs - clockNotedAtMs >= NOTE_CLOCK_EVERY_MS)
+        if ((clockNotedIn != spool.head() || nowMs - clockNotedAtMs >= Note.Clock.EVERY_MS)
                 && spool.add(recording, Note.writeClock(clockNote.clear(), id, nowMs, clock.aheadMs()))) {
             clockNotedIn = spool.head();
             clockNotedAtMs = nowMs;
@@ -143,7 +151,6 @@ final class Tape {
             seen = (ahead < Long.SIZE ? seen << ahead : 0) | 1;
             grant = frame.grant();
             highest = frame.sequence();
-            highestCapturedNs = frame.captureNs();
             return false;
         }
         long behind = highest - frame.sequence();

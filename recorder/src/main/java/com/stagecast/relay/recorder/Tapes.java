@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.CellFeed;
+import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -81,12 +82,16 @@ final class Tapes implements FrameSink {
         List<Tape> tapes = tapesOf(room);
         for (int i = 0; i < tapes.size(); i++) {
             tapes.get(i).onFrame(frame);
+            Complaint complaint = tapes.get(i).complaintOf(frame, env.nowNs());
+            if (complaint != null) {
+                feed.complain(complaint);
+            }
         }
     }
 
     @Override
     public void onLateFrame(long room, FrameBuffer frame) {
-        onFrame(room, frame);
+        tapesOf(room).forEach(tape -> tape.onFrame(frame));
     }
 
     @Override

@@ -28,6 +28,9 @@ final class Timeline {
     /** Tapes whose clocks kept this close to the cluster's have seen no step of it. */
     private static final long STEP_MS = 1000;
 
+    /** A tape hears of the stop well within this. */
+    private static final long STOP_IS_HEARD_MS = 3000;
+
     private final Recording recording;
     private final Map<Long, Tape> tapes = new LinkedHashMap<>();
     /** Those that have frames, in the order of their first. */
@@ -45,6 +48,8 @@ final class Timeline {
         long shiftNs;
         /** 0 unless it ran until the stop. */
         long stopMs;
+        /** Whether it ran until any stop, such as one that a restore has undone. */
+        boolean hasStopped;
     }
 
     Timeline(Recording recording) {
@@ -68,9 +73,11 @@ final class Timeline {
                     frames.computeIfAbsent(tape, _ -> new ArrayList<>()).add(frame);
                 case Note.Watch(Note.Lanes lanes, long fromMs, long toMs) ->
                     tape.watched.computeIfAbsent(lanes, _ -> new Spans()).add(fromMs, toMs);
-                case Note.Stop(long stoppedAtMs, long atMs)
-                when stoppedAtMs == recording.stoppedAtMs() -> tape.stopMs = atMs;
-                case Note.Stop _, Note.Holder _, Note.Setback _ -> {}
+                case Note.Stop(long stoppedAtMs, long atMs) -> {
+                    tape.hasStopped = true;
+                    tape.stopMs = stoppedAtMs == recording.stoppedAtMs() ? atMs : 0;
+                }
+                case Note.Holder _, Note.Setback _ -> {}
             }
         }
         frames.forEach(this::place);
@@ -89,7 +96,18 @@ final class Timeline {
         return (placed.isEmpty()
                         ? stopsOf(tapes.values()).max()
                         : stopsOf(placed).min())
-                .orElseGet(() -> recording.stoppedAtMs() + shiftOfClusterNs() / Timing.MS);
+                .orElseGet(this::stopByCatalogMs);
+    }
+
+    /** If a tape ran on long after it, the clock has since gone back while no recorder was there to see it. */
+    private long stopByCatalogMs() {
+        long stopMs = recording.stoppedAtMs() + shiftOfClusterNs() / Timing.MS;
+        return placed.stream()
+                .filter(tape -> !tape.hasStopped)
+                .mapToLong(tape -> tape.clock.atMs() + Note.Clock.EVERY_MS + tape.shiftNs / Timing.MS)
+                .filter(endMs -> endMs > stopMs + STOP_IS_HEARD_MS)
+                .max()
+                .orElse(stopMs);
     }
 
     /** The Unix times, in milliseconds, for which some tape has watched these lanes. */

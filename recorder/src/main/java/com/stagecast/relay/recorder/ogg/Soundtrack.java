@@ -15,16 +15,12 @@ public final class Soundtrack {
     /** A file that is further from the clock has drifted, and is brought back. Less is jitter in the frames' dates. */
     private static final long DRIFT_US = 100_000;
 
-    /** In unbroken speech, a source that is too slow gets one frame of filling at most this often. */
-    private static final long FILL_EVERY_US = 1_000_000;
-
     private final OpusWriter out;
     private @Nullable Frame last;
     private long lastStartUs;
     /** By how much the takes so far have outrun the clock. The pauses that follow make up for it. */
     private long aheadUs;
 
-    private long filledAtUs;
     private long stalledUs; // not yet taken out of the silence
     private long missedUntilNs;
     private long packets;
@@ -51,22 +47,17 @@ public final class Soundtrack {
                     && byMediaUs >= 0
                     && (goesOn || Math.abs(byMediaUs - byClockUs) < Timing.MAX_AGE_NS / 1000);
             long lastUs = out.endUs() - lastStartUs;
-            boolean keepsTime =
-                    sameTake && (byMediaUs - last.durationUs() <= MAX_CONCEALED_US || Math.abs(aheadUs) <= DRIFT_US);
+            long aheadByMediaUs = aheadUs + byMediaUs - byClockUs;
+            boolean isPause = byMediaUs - last.durationUs() > MAX_CONCEALED_US;
+            boolean keepsTime = sameTake && aheadByMediaUs >= -DRIFT_US && (!isPause || aheadByMediaUs <= DRIFT_US);
             long stepUs = keepsTime ? byMediaUs : Math.max(byClockUs - aheadUs, lastUs);
-            boolean fills = keepsTime && aheadUs < -DRIFT_US && lastStartUs - filledAtUs >= FILL_EVERY_US;
-            if (fills) {
-                stepUs += last.durationUs();
-                filledAtUs = lastStartUs;
-            }
             lastStartUs += stepUs;
             // Only a step of the clock takes it back that far, and it must not swallow the pauses after it.
             aheadUs += sameTake || byClockUs > -Timing.SECOND / 1000 ? stepUs - byClockUs : 0;
             shortenSilenceBefore(0);
-            if (fills
-                    || (sameTake
-                            && frame.sequence() > last.sequence() + 1
-                            && lastStartUs - out.endUs() <= MAX_CONCEALED_US)) {
+            if (sameTake
+                    && (frame.sequence() > last.sequence() + 1 || !keepsTime)
+                    && lastStartUs - out.endUs() <= MAX_CONCEALED_US) {
                 out.concealUntil(lastStartUs);
             }
             out.silenceUntil(lastStartUs);

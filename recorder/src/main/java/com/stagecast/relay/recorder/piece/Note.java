@@ -34,7 +34,10 @@ public sealed interface Note {
      *
      * @param aheadMs by how much the cluster's clock has since got ahead of it
      */
-    record Clock(long tape, long atMs, long aheadMs) implements Note {}
+    record Clock(long tape, long atMs, long aheadMs) implements Note {
+        /** No other note comes later than this after its tape's last. */
+        public static final long EVERY_MS = 1000;
+    }
 
     /** When, by the tape's clock, came the stop that the catalog dates {@code stoppedAtMs}. */
     record Stop(long stoppedAtMs, long atMs) implements Note {}

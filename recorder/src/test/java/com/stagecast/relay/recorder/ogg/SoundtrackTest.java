@@ -117,6 +117,15 @@ class SoundtrackTest {
     }
 
     @Test
+    void keepsAPauseThatTheSourcesTimelineLeavesOutInOnePiece() throws IOException {
+        for (int i = 0; i < 300; i++) {
+            recording.add(frame(1, i, 20L * i, 20L * i + (i < 100 ? 0 : 250)));
+        }
+
+        assertThat(startsMs(SPEECH.length)).containsSequence(1980L, 2250L).endsWith(6230L);
+    }
+
+    @Test
     void makesUpInTheNextPauseForAllThatCameFasterThanRealTime() throws IOException {
         for (int i = 0; i < 250; i++) {
             recording.add(frame(1, i, 20L * i, 4L * i));

@@ -48,6 +48,24 @@ class RecordedTimeTest {
     }
 
     @Test
+    void aStepBackWhileNoRecorderRunsCostsNoFrame() throws IOException {
+        Taping.Caster ann = taping.open();
+        taping.run(10 * SECOND);
+        ann.talking = false;
+        taping.run(SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        taping.cluster.layout().nodes().stream()
+                .filter(node -> !node.has(Role.RECORDER))
+                .forEach(node -> taping.cluster.node(node.name()).process().stepWallClock(-15_000));
+        taping.run(3 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+        taping.run(3 * SECOND);
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+
+        assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
+    }
+
+    @Test
     void aRecorderBehindASlowLossyLinkMovesNothing() throws IOException {
         long startNs = taping.cluster.world().nowNs();
         taping.open();

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,22 @@ class RestoredRecordingTest {
         assertThat(taping.announced()).endsWith(first, sequel);
         taping.run(5 * SECOND);
         assertThat(taping.keysButForMarkers()).hasSize(4);
+    }
+
+    @Test
+    @KnownIssue("some file is not whole")
+    void aTurnInItsReopenedRoomThatNoRecorderSawIsReported() throws IOException {
+        finishAndRestore(Backup.WHILE_IT_RUNS);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        Taping.Caster bob = taping.giveFloor(ROOM, "bob");
+        taping.run(3 * SECOND);
+        taping.end(bob);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+        taping.await(State.FINISHED);
+
+        assertThat(taping.announced())
+                .as("some file is not whole")
+                .anyMatch(info -> !info.file().whole());
     }
 
     /** One recorder sleeps through the end, so its part of the old copy reaches the store after the restore. */

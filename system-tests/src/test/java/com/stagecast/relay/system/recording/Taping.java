@@ -53,12 +53,12 @@ final class Taping {
         boolean isStalled;
 
         Caster(String room, String name) {
+            this(room, name, SpeakerOptions.DEFAULT);
+        }
+
+        Caster(String room, String name, SpeakerOptions options) {
             machine = device.run(new SpeakerMachine(
-                    device,
-                    cluster.relay(),
-                    cluster.token(name, room, Claims.Access.SPEAKER),
-                    SpeakerOptions.DEFAULT,
-                    this));
+                    device, cluster.relay(), cluster.token(name, room, Claims.Access.SPEAKER), options, this));
             talk();
         }
 

@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.within;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +79,36 @@ class WholeNeedsProofTest {
         taping.end(bo);
 
         assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThan(500);
+    }
+
+    @Test
+    void aSecondSourceThatReachedOneBrokerAndDiedKeepsTheFirstOutOnlyBriefly() throws IOException {
+        taping.cluster.ok(new Write.CreateRoom(ROOM).withRecording(true));
+        taping.cluster.ok(new Write.GrantFloor(ROOM, "ann"));
+        Taping.Caster first = taping.new Caster(ROOM, "ann", new SpeakerOptions(1, true));
+        taping.run(2 * SECOND);
+        List<Node> registry = taping.cluster.layout().nodes(Role.REGISTRY, "");
+        registry.forEach(taping.cluster.fleet()::kill); // or it would tell each broker of the other's source
+        Taping.Caster second = taping.new Caster(ROOM, "ann", new SpeakerOptions(2, true));
+        Address brokerA = taping.cluster.node("broker-a1").node().addressOf(Role.BROKER);
+        Address brokerB = taping.cluster.node("broker-b1").node().addressOf(Role.BROKER);
+        Map<Address, Address> lost = Map.of(first.device.address(), brokerB, second.device.address(), brokerA);
+        cut((from, to) -> to.equals(lost.get(from)));
+        taping.run(5 * SECOND);
+        second.talking = false;
+        second.device.kill();
+        taping.run(SECOND / 2);
+        taping.sent.clear();
+        taping.run(3 * SECOND);
+        first.talking = false;
+        registry.forEach(taping.cluster.fleet()::start);
+        taping.run(3 * SECOND);
+        taping.end(first);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(taping.sent).isNotEmpty().isSubsetOf(taping.captures(info));
+        assertThat(info.file().whole()).isFalse();
     }
 
     @Test

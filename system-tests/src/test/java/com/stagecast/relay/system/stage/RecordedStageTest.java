@@ -8,10 +8,17 @@ import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.rig.sim.SimStorage;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordedStageTest {
     @Test
@@ -78,6 +85,41 @@ class RecordedStageTest {
 
         assertThat(info.file().whole()).isTrue();
         assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aHostThatIsCutOffWithARecorderAndTheWaitingMixerLeavesTheFileAsItWasHeard(int recorder) throws Exception {
+        Booth booth = new Booth(1);
+        SimCluster cluster = booth.cluster;
+        SimStorage storage = record(booth);
+        booth.new Caster("ann", 400);
+        booth.stage("ann");
+        booth.run(3000);
+        SimNode broker = booth.waitingMixer();
+        Set<Address> host = new HashSet<>(List.of(
+                broker.node().addressOf(Role.BROKER),
+                broker.mixers().getFirst().address(),
+                cluster.nodes(Role.RECORDER).get(recorder).node().addressOf(Role.RECORDER)));
+        cluster.layout().nodes(Role.BRIDGE, "cell-1").stream()
+                .filter(bridge -> bridge.lane() == broker.node().lane())
+                .forEach(bridge -> host.add(bridge.addressOf(Role.BRIDGE)));
+        long healsAtNs = booth.now() + 10_000_000_000L;
+        cluster.world().setNetwork((from, to, _, arrive) -> {
+            if (host.contains(from) == host.contains(to) || booth.now() >= healsAtNs) {
+                arrive.accept(100_000);
+            }
+        });
+        booth.run(15_000);
+        cluster.ok(new Write.EndRoom(Booth.ROOM));
+        booth.run(5000);
+
+        RecordingInfo info =
+                cluster.ok(new Read.ListRecordings("", 0, 1)).recordings().getFirst();
+
+        assertThat(RecordingIndex.parse(storage.objects().get(info.file().index())))
+                .matches(index -> index.file().whole());
+        assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(50L));
     }
 
     private static SimStorage record(Booth booth) {
