@@ -24,10 +24,12 @@ const PROBLEMS: Record<string, string> = {
   microphone_lost: "Your microphone was disconnected, and you are off air. Plug it in, and take the floor again.",
 };
 
+export const OUT_OF_TOUCH = "No server can tell this page who speaks. Keep this page open: it keeps trying.";
+
 /** What the page is waiting for, by the cause of the last failed attempt. */
 const WAITS: Record<string, string> = {
   overloaded: "The room is full for now. Keep this page open: you get in as soon as there is a seat.",
-  no_answer: "Your connection was interrupted. Keep this page open: it is connecting again.",
+  no_answer: OUT_OF_TOUCH, // It may be the servers or the visitor's own network.
   udp_blocked: "Your network blocks WebRTC. Keep this page open: it is trying another way.",
   no_such_room: "Looking for the room…",
 };
@@ -45,8 +47,6 @@ export function describeWait(cause: RelayError): string {
 
 export const PLAYS_ON =
   "You still hear the room, but no server can tell this page who speaks. Keep it open: it keeps trying.";
-
-export const OUT_OF_TOUCH = "No server can tell this page who speaks. Keep this page open: it keeps trying.";
 
 export const PROMPTING = "Your browser is asking whether this page may use the microphone. Allow it to take the floor.";
 
