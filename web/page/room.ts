@@ -163,8 +163,8 @@ function watch(
       render();
     },
     onStatus() {
-      const { status, udpBlocked = false } = client() ?? {};
-      if (status) route.onStatus(status, udpBlocked);
+      const { status, udpBlocked = false, transport } = client() ?? {};
+      if (status) route.onStatus(status, udpBlocked, transport);
       render();
     },
   };

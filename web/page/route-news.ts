@@ -1,4 +1,4 @@
-import type { RelayError, Status } from "../src/index.js";
+import type { RelayError, Status, Transport } from "../src/index.js";
 
 const SHOWN_MS = 15_000;
 const NOTHING_TO_DO = "There is nothing that you need to do.";
@@ -6,6 +6,9 @@ const NOTHING_TO_DO = "There is nothing that you need to do.";
 /** Tells the visitor, for a while, that the audio has taken another route, and why. */
 export class RouteNews {
   #server: string | undefined;
+  #transport: Transport | undefined;
+  /** The server that it last had to leave. */
+  #left = "";
   #wasBlocked = false;
   #cause: RelayError | undefined;
   #news = { text: "", untilMs: 0 };
@@ -21,15 +24,19 @@ export class RouteNews {
     this.#cause ??= cause;
   }
 
-  onStatus({ server }: Status, udpBlocked: boolean): void {
+  onStatus({ server }: Status, udpBlocked: boolean, transport: Transport | undefined): void {
     if (udpBlocked && !this.#wasBlocked) {
       this.#tell("Your network blocks WebRTC, so the audio now takes another way.");
     } else if (this.tellsOfMoves && this.#server && this.#server !== server) {
-      const why =
-        this.#cause?.reason === "no_answer" ? "Your connection was interrupted" : "Your server went out of reach";
-      this.#tell(`${why}, so you were moved from ${this.#server} to ${server}.`);
+      // A listener that has come back by WebSocket goes on to WebRTC, which is still the same move.
+      const isSameMove = !this.#cause && this.#transport === "websocket" && transport === "webrtc";
+      if (!isSameMove) this.#left = this.#server;
+      const isElsewhere = this.#left !== "" && this.#left !== server;
+      if (isElsewhere) this.#tell(`Your server went out of reach, so you were moved from ${this.#left} to ${server}.`);
+      else this.#news.untilMs = 0;
     }
     this.#server = server;
+    this.#transport = transport;
     this.#wasBlocked = udpBlocked;
     this.#cause = undefined;
   }
