@@ -105,9 +105,9 @@ public final class Producer {
                 .filter(name -> !recording.handedIn().contains(name))
                 .toList();
         RecordingInfo last = state.recordings().files().get(recording.id());
-        return last != null && !last.awaited().isEmpty()
+        return (last != null && !last.awaited().isEmpty())
                 ? !owing.containsAll(last.awaited())
-                : owing.stream().noneMatch(recorders::isUp) || clock.nowMs() >= recording.stoppedAtMs() + PATIENCE_MS;
+                : (owing.stream().noneMatch(recorders::isUp) || clock.nowMs() >= recording.stoppedAtMs() + PATIENCE_MS);
     }
 
     private Stream<String> listed(Recording recording) {
