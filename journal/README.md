@@ -151,6 +151,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A crowd whose audio is dropped](decisions/a-deaf-crowd.md)
 - [Simulated listeners on a core that is stolen](decisions/listeners-on-a-stolen-core.md)
 - [A large simulation runs on islands](decisions/simulation-on-islands.md)
+- [A review of the tests that were eased for 0.4.0](decisions/review-of-eased-tests.md)
 
 ## Measurements
 
@@ -188,6 +189,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What recording and the timers of empty rooms cost](measurements/recording-and-empty-rooms.md)
 - [The released players, and first audio on each kind of network](measurements/released-players.md)
 - [Side by side, after cheaper joins and hand-offs](measurements/side-by-side-after-cheaper-joins.md)
+- [What the first fixes of 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 
 ## Bugs
 

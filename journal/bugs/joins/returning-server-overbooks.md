@@ -6,8 +6,10 @@
 
 **Cause.** A server works out what it owes from its peers' reports. Just after a start it had few or none, and could already commit joins.
 
-**Fix.** Each report says how many servers its sender hears. A new server owes all its seats until it hears as many as any of its peers does, or for 3 s. Waiting for every server of the catalog was rejected, since new servers often come in place of dead ones, when a crowd is waiting.
+**Fix.** The directory refuses a join once the cell has as many listeners as seats, whatever the server believes.
 
-**Cost.** A new server that hears no peer admits newcomers 3 s later.
+The first fix had a new server owe all its seats until it heard as many servers as its peers did. It worked, but kept a restarted server from the doors for one report, which failed `FlakyPathTest`. The directory's rule was needed [anyway](rush-takes-overdue-seats.md), so that one was deleted.
 
-**Test.** `OverbookingTest.aServerThatReturnsToASoldOutCellKeepsItsSeatsUntilItHasHeardItsPeers`.
+**Cost.** None.
+
+**Test.** `OverbookingTest.aServerThatReturnsToASoldOutCellDoesNotOverbookItBeforeItHasHeardItsPeers`.

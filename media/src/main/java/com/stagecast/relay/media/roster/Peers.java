@@ -38,9 +38,6 @@ public final class Peers {
 
     private static final long REPORT_NS = Timing.SECOND / REPORTS_A_SECOND;
     private static final long SILENT_AFTER_NS = 3 * REPORT_NS + 100 * Timing.MS;
-    /** A server that has just started, and could commit joins, waits this long for peers that it does not hear. */
-    private static final long PEERS_AWAITED_NS = 3 * Timing.SECOND;
-
     /** For a server of up to 8,000 seats. A larger one is taken to have more cores. */
     private static final int JOINS_A_SECOND = 2000;
 
@@ -66,7 +63,6 @@ public final class Peers {
     private boolean overworked;
     private int inheritance;
     private long reportAtNs;
-    private long newUntilNs = Long.MAX_VALUE; // until then it may not know what seats it owes
     private boolean stale = true;
     private boolean keepsSeats;
     private boolean isNearlyFull;
@@ -77,11 +73,8 @@ public final class Peers {
     private Placement forJoins = Placement.NONE;
     private Placement forTickets = Placement.NONE;
 
-    /**
-     * @param standingBy for how many of that server's listeners this one is the standby
-     * @param hears how many servers it hears, itself included, other than this one
-     */
-    private record Report(Load load, byte[] voucherKey, int standingBy, int hears, long atNs) {}
+    /** @param standingBy for how many of that server's listeners this one is the standby */
+    private record Report(Load load, byte[] voucherKey, int standingBy, long atNs) {}
 
     Peers(NodeContext context, Mesh mesh) {
         this.env = context.env();
@@ -322,17 +315,10 @@ public final class Peers {
     }
 
     void onReport(Link from, Reader in) {
-        note(from.node(), new Report(Load.read(in), in.raw(Keys.BYTES), in.count(), in.count(), env.nowNs()));
-        if (env.nowNs() < newUntilNs && hasHeardTheCell()) {
-            newUntilNs = Long.MIN_VALUE;
-            takeStock();
-        }
+        note(from.node(), new Report(Load.read(in), in.raw(Keys.BYTES), in.count(), env.nowNs()));
     }
 
     long onTick(long now, boolean feedAlive, boolean committing, Standbys standbys) {
-        if (committing) {
-            newUntilNs = Math.min(newUntilNs, now + PEERS_AWAITED_NS);
-        }
         if (reportAtNs != 0 && now - reportAtNs >= SILENT_AFTER_NS) {
             reportAtNs = now + REPORT_NS; // After a stall there is a full socket to read, before any newcomer.
             stale = true;
@@ -348,13 +334,12 @@ public final class Peers {
                     room > 0 || inUse() < seatsWithReserve ? 1 : 0);
             Load load = new Load(
                     feedAlive, committing, busy, inUse(), joins, tickets, unseated.recent(now), queue, crowds());
-            note(self.name(), new Report(load, mesh.voucherKey(), 0, 0, now));
+            note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
             int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
                 if (peer.isDialed()) {
                     out.truncate(length);
-                    int hears = reports.size() - (reports.containsKey(peer.node()) ? 1 : 0);
-                    peer.send(out.varint(standbys.listenersOn(peer.node())).varint(hears));
+                    peer.send(out.varint(standbys.listenersOn(peer.node())));
                 }
             }
             stale = true;
@@ -416,9 +401,7 @@ public final class Peers {
                 stray += load.seatsTaken() > 0 && !load.committing() ? 1 : 0;
             }
         }
-        boolean isNew = env.nowNs() < newUntilNs
-                && mesh.catalog().nodes(Role.VOICE, self.cell()).size() > 1;
-        seatsOwed = (int) (isNew || owed >= free ? freeHere : Math.ceilDiv(owed * freeHere, free));
+        seatsOwed = (int) (owed >= free ? freeHere : Math.ceilDiv(owed * freeHere, free));
         keepsSeats = wanted > 0 && wanted >= free;
         isNearlyFull =
                 10 * free <= cellSeats; // Anybody can say that it is displaced, but keeps no more than this empty.
@@ -426,12 +409,6 @@ public final class Peers {
         inheritance = machines.worstLoss(standingBy);
         env.counters().get("inheritance").set(inheritance);
         env.counters().get(Vitals.STRAY_PEERS_GAUGE).set(stray);
-    }
-
-    /** Whether it hears some peer, and as many as any of them does. Those that the cell has lost are not waited for. */
-    private boolean hasHeardTheCell() {
-        int heard = reports.size() - (reports.containsKey(self.name()) ? 1 : 0);
-        return reports.values().stream().allMatch(report -> report.hears() <= heard);
     }
 
     private void note(String node, Report report) {

@@ -34,7 +34,7 @@ class OverbookingTest {
     }
 
     @Test
-    void aServerThatReturnsToASoldOutCellKeepsItsSeatsUntilItHasHeardItsPeers() {
+    void aServerThatReturnsToASoldOutCellDoesNotOverbookItBeforeItHasHeardItsPeers() {
         for (int n = 0; n < 3 * SEATS; n++) {
             show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
         }

@@ -1,0 +1,16 @@
+# What the first fixes of 0.5.0 cost
+
+20d58d71 and 5b05398a took turns, three times each, on a rented machine with 32 virtual cores of an AMD EPYC. The four benchmarks ran side by side, on 10, 10, 6 and 6 cores.
+The host was busy: the cores waited for it for 123, 72 and 34 s in the old build's runs, and 108, 133 and 2 s in the new one's. So only a large cost would show, and none does.
+
+| `./stagecast bench` | Figure | 20d58d71 | 5b05398a |
+|---|---|---|---|
+| `directory` | 200,000 rejoin, s | 7.30, 5.26, 4.02 | 4.45, 6.84, 3.30 |
+| | The same by receipt, s | 2.41, 3.47, 2.14 | 2.43, 2.00, 2.51 |
+| `handoffs --seconds 10` | Median, ms | 456, 484, 439 | 486, 464, 461 |
+| | p99, ms | 641, 866, 481 | 819, 650, 581 |
+| `fanout --seconds 8` | CPU for a delivery, µs | 6.8, 6.3, 8.6 | 6.3, 6.5, 9.0 |
+| | Frames in a datagram | 2.24, 2.00, 1.03 | 1.67, 2.25, 1.00 |
+| `joins --rates 1000,1700 --seconds 4` | CPU for a join in the last step, µs | 1,314, 1,200, 853 | 1,082, 1,203, 607 |
+
+In the quietest pair a hand-off took 22 ms longer, and 100 ms longer at p99. The log now syncs twice for each batch, which may be why. The fixes were not timed one by one, and `fanout --crowd` was not run.
