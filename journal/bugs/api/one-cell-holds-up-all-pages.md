@@ -11,3 +11,5 @@
 **Cost.** In a real overload of one cell, readers may get pages that lack it in place of a 503.
 
 **Test.** `CellSurveyTest.aCellThatSaysItIsBehindForGoodCostsReadersOnlyItsOwnPart`.
+
+**Left.** A cell that claims a newer seat of a listener's own device still hides the true one from lists. Showing both would list every honest mover twice, and the old cell cannot tell the two cases apart until it misses the listener, which may take longer than a read has. Only this was reasoned; no change was built.

@@ -32,6 +32,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
@@ -437,6 +438,18 @@ class CellSurveyTest {
         assertThat(pages)
                 .hasSizeGreaterThan(90)
                 .allSatisfy(page -> assertThat(page).asString().contains("ann", "silentCells=[west]"));
+    }
+
+    /** It looks just like a device that has moved, and whose old server has yet to miss it. */
+    @Test
+    @KnownIssue("east-1")
+    void aCellThatInventsADevicesMoveHidesNoTrueSeat() {
+        east.seat("ann", 5001, "east-1");
+        west.seat("ann", 5002, "invented");
+
+        assertThat(ok(new Read.ListListeners("final", "", 10)).listeners())
+                .extracting(Read.Listener::server)
+                .contains("east-1");
     }
 
     private <A> A ok(Request<A> request) {
