@@ -289,6 +289,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A voice with an expired link heard nothing, under "Connected"](pages/expired-link-deaf-on-stage.md)
 - [A console's late write unmuted a voice, or recorded a room again](pages/late-write-undoes-a-mute.md)
 - [The room page misled in cues and on stages](pages/room-page-in-cues-and-stages.md)
+- [The room page blamed a healthy server for a move](pages/notice-blames-a-healthy-server.md)
 
 ## Restores and recovery
 
@@ -433,6 +434,26 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Recordings that lost frames, or were wrong about them](storage/recordings-that-lost-frames.md)
 - [After a restore, a member that restarted skipped acknowledged writes](storage/members-differ-after-a-restore.md)
 - [After a power cut, rot in the last entries passed for a torn write](storage/rot-after-a-power-cut.md)
+- [A file drifted with a source that ran fast or slow](storage/a-source-that-drifts.md)
+- [One broken packet ended a file for players](storage/broken-packet-ends-a-file.md)
+- [Changing the store lost what running recordings had shipped](storage/changed-store-loses-pieces.md)
+- [Steps of the cluster's clock moved a file's audio and its end](storage/clock-steps-move-a-file.md)
+- [A cluster took another's file for its own](storage/clusters-swap-files.md)
+- [Frames that were lost at an edge left no hole](storage/edges-hide-losses.md)
+- [The first recorder back from a partition got every recording](storage/first-recorder-back-gets-all.md)
+- [A hole across a hand-off counted as one frame](storage/hole-across-a-hand-off.md)
+- [A store that hung showed no trouble](storage/hung-store-is-silent.md)
+- [Recorders that could keep nothing got no stand-in](storage/no-stand-in-for-a-useless-recorder.md)
+- [A recorder went on dropping a source whose rival had died](storage/recorder-stuck-on-a-dead-source.md)
+- [Every user of a host could read recordings and spools](storage/recordings-readable-by-all.md)
+- [One refused piece stopped the shipping of all rooms](storage/refused-piece-stops-shipping.md)
+- [A room that was restored while its pieces were deleted went unrecorded](storage/restore-while-clearing.md)
+- [Four wrong assumptions about S3 and its client](storage/s3-assumptions.md)
+- [What was recorded between two restores was deleted](storage/second-restore-deletes-speech.md)
+- [A recorder that got SIGTERM shipped nothing](storage/sigterm-ships-nothing.md)
+- [A file began with speech from before its start](storage/speech-before-the-start.md)
+- [A cut-off mixer's stray frames spoilt a stage's file](storage/stray-frames-of-a-mixer.md)
+- [A file that lacked heard words was called whole](storage/whole-on-one-lane.md)
 
 ## Tests and drills
 
