@@ -60,6 +60,9 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Timeouts, caps and totals from one feed of changed counts](decisions/rooms-that-clean-up.md)
 - [Members compare their state](decisions/comparing-members.md)
 - [Marks that are stuck are reported, and brokers judge sources by arrival](decisions/healing-the-numbering.md)
+- [Each tape has its own clock](decisions/a-tapes-own-clock.md)
+- [Pieces are deleted only by proof](decisions/deleting-by-proof.md)
+- [What proves that a recording is whole](decisions/proof-of-a-whole-recording.md)
 
 ## Finding and keeping a server
 
