@@ -6,8 +6,8 @@
 
 **Cause.** The server believed only the bridge beside it, which missed both other servers. So it took them for gone, and named no standby.
 
-**Fix.** A server that suspects every other, while they still report that they serve, names them as standbys all the same.
+**Fix.** A server that suspects every other, while none of their reports is overdue, names them as standbys all the same. Allowing three missed reports, as elsewhere, failed `NearCapacityTest`: in a cell of two, listeners were sent to dial the dead one.
 
-**Cost.** In a cell of two servers, a dead one can be named for another half second.
+**Cost.** None.
 
 **Test.** `CongestedHostTest`.

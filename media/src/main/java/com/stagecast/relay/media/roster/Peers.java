@@ -95,6 +95,12 @@ public final class Peers {
         return report != null && report.load().serving() && env.nowNs() - report.atNs() < SILENT_AFTER_NS;
     }
 
+    /** Whether it serves, and its next report is not overdue. */
+    boolean hasMissedNoReport(String node) {
+        Report report = reports.get(node);
+        return report != null && report.load().serving() && env.nowNs() - report.atNs() <= REPORT_NS + REPORT_NS / 10;
+    }
+
     /** How many more listeners this server would have if the machine that is worst for it were lost now. */
     public int inheritance() {
         return inheritance;

@@ -248,7 +248,7 @@ public final class Standbys {
 
     /** If all others are suspected, and yet report that they serve, the trouble is here. Its listeners then need them most. */
     private boolean isAlive(Link link) {
-        return link.isUp() && (!isSuspect.test(link.node()) || (suspectsAll && peers.isLive(link.node())));
+        return link.isUp() && (!isSuspect.test(link.node()) || (suspectsAll && peers.hasMissedNoReport(link.node())));
     }
 
     private boolean isDraining(@Nullable Node server) {
