@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -394,15 +395,18 @@ class RecordingFaultsTest {
         assertThat(taping.assertWhole().recorders()).hasSize(3);
     }
 
-    @Test
-    void aMemberThatIsCutFromARecorderDoesNotRemoveIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatIsCutFromARecorderDoesNotRemoveIt(boolean fromItsWholeCell) {
         Taping taping = new Taping(8, 2);
         taping.open();
         Node recorder = taping.recorders.getFirst();
         SimNode member = taping.cluster.nodes(Role.REGISTRY).getLast();
-        taping.cluster
-                .fleet()
-                .impose(member.node(), new Conditions(0, 0, 0, false, false, false, Set.of(recorder.name()), 0, 0));
+        Set<String> beyond = taping.cluster.layout().nodes().stream()
+                .filter(node -> fromItsWholeCell ? node.cell().equals(recorder.cell()) : node.equals(recorder))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        taping.cluster.fleet().impose(member.node(), new Conditions(0, 0, 0, false, false, false, beyond, 0, 0));
         taping.run(8 * SECOND);
         List<Object> answers = new ArrayList<>();
 
