@@ -6,8 +6,8 @@
 
 **Cause.** They took the default mode, and the manual had the shell write the token.
 
-**Fix.** A new backup has mode 0600. A node closes its data folder to others at each start, and so does whatever opens a group's records. `keys join-token --out` writes the token with mode 0600, and the manual uses it.
+**Fix.** A new backup has mode 0600. A node closes its data folder to others at each start, and a new folder of records is made private. At first an existing one was closed too, which would have stopped a member whose volume belongs to another user. `keys join-token --out` writes the token with mode 0600, and the manual uses it.
 
 **Cost.** Another user's backup job must be given access.
 
-**Test.** `RunbooksTest.onlyTheOwnerCanReadATokenABackupOrANodesData`.
+**Test.** `RunbooksTest.onlyTheOwnerCanReadATokenABackupOrANodesData` and `DurableTest`.

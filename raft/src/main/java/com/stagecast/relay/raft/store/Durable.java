@@ -62,10 +62,14 @@ public final class Durable {
         }
     }
 
-    /** The same for a folder that only its owner may enter, even if it is there already. */
-    public static void createPrivateDirectory(Path directory) throws IOException {
-        createDirectories(directory);
-        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    /** The same, but only the owner may enter it. One that is there already may be another user's mount, and keeps its mode. */
+    static void createPrivateDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(parentOf(directory));
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            sync(parentOf(directory));
+        }
     }
 
     public static void sync(Path fileOrDirectory) throws IOException {

@@ -46,7 +46,9 @@ import com.stagecast.relay.server.join.Membership;
 import com.stagecast.relay.server.join.PublicFiles;
 import com.stagecast.relay.server.keys.KeySource;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -107,7 +109,8 @@ public final class RunningNode implements AutoCloseable {
         cluster.refusal().ifPresent(why -> LOG.warn("this cluster cannot keep its promises: {}", why));
 
         try {
-            Durable.createPrivateDirectory(dir.data(name));
+            Durable.createDirectories(dir.data(name));
+            Files.setPosixFilePermissions(dir.data(name), PosixFilePermissions.fromString("rwx------"));
         } catch (IOException e) { // Most roles work on without a disk.
             LOG.warn("cannot keep {} from other users: {}", dir.data(name), e.toString());
         }
