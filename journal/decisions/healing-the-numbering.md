@@ -33,7 +33,15 @@ A complaint proves nothing, and one that is believed starts a new take for the w
 
 - An application and an encoder that each reach only one broker, with the registry down, are not healed: fencing wins.
 - A browser that alone has a stuck mark is healed only when the other lane's broker is replaced. That takes two faults.
-- An application keeps the air however late it is, as the manual says.
+- An application keeps the air however late it is, as the manual says. A broker can only end an application, and has no way to make it wait.
+- A planned change of mixer still costs about 0.1 s, since the next one begins with silence.
+
+## Random schedules
+
+`drill fuzz --sources` plays these cases on three hosts. With only the two rules above, 6 of its first 100 seeds failed, in three further ways:
+[a lost voice](../bugs/speakers/one-cut-link-loses-a-voice.md), [a starved lane](../bugs/speakers/one-lane-without-the-source.md) and [a repeat](../bugs/speakers/backup-repeats-the-main.md).
+Five of those six seeds fail on 0.4.0 too, one of them by a deaf mixer. With those mended, seeds 1001 to 1200 passed, and the longest gap in 800 faults was 405 ms.
+It has one region and no recorder, and its encoders are SDK machines on the hosts.
 
 ## The model
 

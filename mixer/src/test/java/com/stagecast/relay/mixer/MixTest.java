@@ -2,10 +2,14 @@ package com.stagecast.relay.mixer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.player.sound.Decoder;
+import com.stagecast.relay.player.sound.Encoder;
+import com.stagecast.relay.player.sound.Pcm;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -34,6 +38,40 @@ class MixTest {
                 nowNs);
 
         assertThat(mix.next(grant, nowNs + Mix.BLOCK_NS) != null).isEqualTo(isMixed);
+    }
+
+    /** The codec keeps only the energy of high notes, so their decoded peaks are far above those that were encoded. */
+    @Test
+    @KnownIssue("the decoded peak")
+    void aLoudShrillVoiceDoesNotClip() {
+        for (int hz : new int[] {2100, 3700, 5300, 7100, 9100, 11_900}) {
+            assertThat(decodedPeak(hz)).as("the decoded peak at %d Hz", hz).isLessThan(32_000);
+        }
+    }
+
+    private static int decodedPeak(int hz) {
+        Limiter limiter = new Limiter();
+        Encoder encoder = new Encoder();
+        Pcm pcm = new Pcm();
+        Decoder decoder = new Decoder(pcm);
+        float[] sum = new float[Mix.BLOCK];
+        short[] limited = Encoder.newBlock();
+        short[] heard = new short[Mix.BLOCK * Pcm.CHANNELS];
+        int peak = 0;
+        for (int block = 0; block < 100; block++) {
+            for (int i = 0; i < sum.length; i++) {
+                double wave = Math.signum(Math.sin(2 * Math.PI * hz * (block * Mix.BLOCK + i) / 48_000));
+                sum[i] = block % 25 < 20 ? (float) (100_000 * wave) : 0;
+            }
+            limiter.limit(sum, limited);
+            decoder.decode(encoder.encode(limited));
+            pcm.takeInto(heard);
+            for (short sample : heard) {
+                peak = Math.max(peak, Math.abs(sample));
+            }
+        }
+
+        return peak;
     }
 
     /** After 3 s, this noise overflows a sum in the encoder. */

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import io.github.jaredmdobson.concentus.OpusException;
 import java.util.List;
@@ -83,6 +84,23 @@ class StageChangesTest {
         }
 
         assertThat(booth.heard.since(sinceNs)).noneMatch(piece -> piece.frame().startsTake());
+    }
+
+    @Test
+    @KnownIssue("the gap at a planned change of mixer")
+    void drainingTheLiveMixersBrokerLosesNoSound() throws OpusException {
+        Booth booth = new Booth(1);
+        booth.new Caster("ann", ANN);
+        booth.stage("ann");
+        booth.run(3000);
+        long sinceNs = booth.now();
+        booth.cluster.ok(
+                new Write.Drain(Write.Target.NODE, booth.liveMixer().node().name(), 10_000));
+        booth.run(3000);
+
+        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs))
+                .as("the gap at a planned change of mixer")
+                .isLessThan(50);
     }
 
     private static Booth cuedStage(int cueMs) throws OpusException {

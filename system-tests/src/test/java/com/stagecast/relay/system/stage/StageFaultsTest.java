@@ -253,7 +253,7 @@ class StageFaultsTest {
         booth.cluster.fleet().kill(near);
         booth.run(2000);
 
-        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs)).isLessThan(500);
+        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs)).isLessThan(420);
     }
 
     /** A browser beside it may have heard the waiting mixer, and cannot say so. */

@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import io.github.jaredmdobson.concentus.OpusException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,21 @@ class StageLinksTest {
         assertThat(booth.heard.hears(BO, BOS_BACKUP)).containsExactly(BOS_BACKUP);
         booth.run(1000);
         assertThat(first.machine.isLate()).isTrue();
+    }
+
+    @Test
+    @KnownIssue("the backup of a late application")
+    void anApplicationWhoseAudioHasExpiredMakesWayForItsBackup() throws OpusException {
+        Booth.Caster app = booth.new Caster("bo", BO);
+        booth
+        .new Caster("bo", BOS_BACKUP, new SpeakerOptions(0, true, 0, Origin.DIRECT, SpeakerOptions.ANY_GRANT), false);
+        booth.run(2000);
+        app.ageNs = 450 * MS;
+        booth.run(2000);
+
+        assertThat(booth.heard.hears(BOS_BACKUP))
+                .as("the backup of a late application")
+                .isNotEmpty();
     }
 
     private void assertHeardOnceWithoutALongGap(long sinceNs) {
