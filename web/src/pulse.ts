@@ -37,7 +37,7 @@ export function watchPulse(link: Link, pulse: () => number | undefined, lines: (
 }
 
 /** RTP has no beacons. So while `audio` does not change, the socket that follows the session is asked for them. */
-export function watchWebRtcPulse(link: Link, audio: () => number | undefined = () => undefined): void {
+export function watchWebRtcPulse(link: Link, audio: () => number | undefined): void {
   let last: number | undefined;
   let quietTicks = 0;
   let hasBegun = false;

@@ -4,7 +4,7 @@ import { type Company, Doors } from "./doors.js";
 import { type Events, Keeper } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
-import { watchPulse, watchWebRtcPulse } from "./pulse.js";
+import { watchPulse } from "./pulse.js";
 import type { RelayError } from "./relay-error.js";
 import { encodeMicrophone, requireEncoder } from "./socket-microphone.js";
 import type { Transport } from "./transports.js";
@@ -129,7 +129,6 @@ export class Way extends Keeper {
     if (this.transport === "webrtc") {
       const peer = peerConnection(link);
       sender = peer.addTransceiver(track, { direction: "sendonly" }).sender;
-      watchWebRtcPulse(link);
       return negotiate(link, peer, new URL(`whip?${query}`, base), token);
     }
     requireEncoder();

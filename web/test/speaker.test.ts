@@ -204,14 +204,14 @@ test("a caster with one URL and no UDP turns to another cell by WebSocket when i
   assert.ok(hosts().includes("far"));
 });
 
-test("a caster on WebRTC alone orders beacons, and says within a second when they stop", async (t) => {
+test("a short stall of TCP does not cost a caster its WebRTC connections", async (t) => {
   offerWebRtc(t);
   const speaker = await cast(t, { transport: "webrtc" });
-  const sockets = [await accept(0, "one"), await accept(1, "two")];
-  await pass(t, 1000);
-  assert.deepEqual([speaker.state, ...sockets.flatMap((each) => each.orders())], ["connected", "!beacons", "!beacons"]);
+  await accept(0, "one");
+  await accept(1, "two");
+  await pass(t, 500);
 
   await passSilently(t, 1000);
 
-  assert.equal(speaker.state, "reconnecting");
+  assert.deepEqual([speaker.state, Peer.opened.length], ["connected", 2]);
 });

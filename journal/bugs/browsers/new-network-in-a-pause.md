@@ -6,9 +6,9 @@
 
 **Cause.** RTP has no beacons. A listener asked its server only once, as the audio stopped, and a WebRTC caster never did. After that only the watchdog of 2.5 s was left.
 
-**Fix.** While it gets no audio, the client orders beacons on the socket that follows its session. Asking for a status again and again was too slow, since a server answers that only once a second.
-It failed for the caster. That now notices and has its new offers answered within half a second, but is still silent for 2.1 to 2.5 s. The rest is spent in Chromium's WebRTC, probably until it learns of the new interface.
+**Fix.** While it gets no audio, a listener orders beacons on the socket that follows its session. Asking for a status again and again was too slow, since a server answers that only once a second.
+The same was tried for the caster, and undone. It noticed and had its new offers answered within half a second, but was still silent for 2.1 to 2.5 s, probably until Chromium's WebRTC learnt of the new interface. And a TCP stall of 0.4 s made it replace a connection whose RTP was fine.
 
-**Cost.** Six small writes a second on the HTTP thread for each WebRTC caster, and for each WebRTC listener while its room is silent. If a server dies in a silence, its WebRTC listeners now connect again at once, and not over 3 s. Neither was measured with a crowd.
+**Cost.** Six small writes a second on the HTTP thread for each WebRTC listener while its room is silent. If a server dies in a silence, its WebRTC listeners now connect again at once, and not over 3 s. Neither was measured with a crowd.
 
-**Test.** `roaming.test.ts`, "though nobody speaks" and, as a known issue, "a caster on webrtc". `speaker.test.ts`, "orders beacons".
+**Test.** `roaming.test.ts`, "though nobody speaks" and, as a known issue, "a caster on webrtc". `speaker.test.ts`, "a short stall of TCP".
