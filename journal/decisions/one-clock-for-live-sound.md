@@ -13,11 +13,12 @@ With short pauses they guessed a bursty device, and lost up to 19% of a gated sp
 The first three were reasoned through, and not built.
 
 **The rules.** `LiveClock` dates sound by the least delay seen, so sound that is up to 100 ms behind goes out at once, at its full age. Later sound is held.
-If the source catches up, it was a backlog or a burst. If the reader twice has to wait and the source gains nothing, a new timeline begins. A source that has gained over 100 ms must keep that up for 200 ms.
-One that then gets 60 ms ahead of real time was misjudged, and goes back to its first timeline.
+If the source catches up, it was a backlog or a burst. If the reader twice has to wait and the source gains nothing, a new timeline begins. An uneven source must keep that up for ten times its unevenness, and for 200 ms at most.
+A first version asked that only of a source that had gained 100 ms, and so took a backlog that drained at 1.25 times real time for live sound.
+A source that later gets 60 ms ahead of real time was misjudged, and goes back to its first timeline.
 
 A device whose buffer overflowed first gives sound from before the stall, and then fresh sound. So what a microphone had ready is dated by the old timeline, as is any backlog.
 The C library knows more: if its own thread ran through the gap, the app has muted. It then sends what it holds 10 ms after the last write, unless that is over 400 ms of sound.
 
-**What it cannot see.** A backlog that comes at nearly the pace of real time passes for live sound until it has gained 60 ms.
+**What it cannot see.** A backlog whose first 60 ms come evenly, at the pace of real time, passes for live sound until it has gained 60 ms.
 If only a C app's capture thread stalls, and it then writes under 400 ms of old sound, that is taken for a pause. Such an app can give true times to `stagecast_send`.

@@ -15,7 +15,7 @@
 typedef struct sc_stream sc_stream;
 typedef struct sc_queued sc_queued;
 
-/* The lock guards all of it. Only the client's thread reads, replaces or closes its sockets. */
+/* The lock guards all of it. Until the exit, only the client's thread reads, replaces or closes its sockets. */
 struct stagecast_client {
     stagecast_client *next;
     int32_t id;

@@ -30,7 +30,10 @@ void sc_unlock(void) {
 bool sc_has_lock(void) { return has_lock; }
 
 void sc_leave_all(void) {
-    for (stagecast_client *each = clients; each; each = each->next) sc_call(each, (sc_request){.call = SC_CALL_LEAVE});
+    for (stagecast_client *each = clients; each; each = each->next) {
+        sc_call(each, (sc_request){.call = SC_CALL_LEAVE});
+        sc_flush_streams(each);
+    }
 }
 
 void sc_enlist(stagecast_client *client) {

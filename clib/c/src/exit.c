@@ -1,6 +1,7 @@
 /* A process may exit while its clients run, and OpenSSL then frees its state. So the library stops using it first. */
 #include "client.h"
 
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdlib.h>
 #include <unistd.h>
@@ -29,6 +30,10 @@ static void stop_clients(void) {
     if (getpid() != owner) return; /* a forked child has none of the threads, and may have a lock that one held */
     bool may_lock = !sc_has_lock(); /* a signal's handler may exit from inside a call */
     if (may_lock) {
+        sigset_t broken_pipe; /* a goodbye through a dead tunnel must not change how the process ends */
+        sigemptyset(&broken_pipe);
+        sigaddset(&broken_pipe, SIGPIPE);
+        pthread_sigmask(SIG_BLOCK, &broken_pipe, NULL);
         sc_lock();
         sc_leave_all();
     }

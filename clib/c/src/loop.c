@@ -56,8 +56,10 @@ static void await_input(stagecast_client *client, int64_t due_ns) {
 /* A thread that ends gives its state back to OpenSSL, so none may end unasked while the process exits. */
 static void await_close(stagecast_client *client) {
     while (!client->closed) {
+        sc_deliver_events(client); /* a later exit handler may wait for the end */
+        int wait_ms = client->first_event ? 0 : -1;
         sc_unlock();
-        poll(&(struct pollfd){.fd = client->wake[0], .events = POLLIN}, 1, -1);
+        poll(&(struct pollfd){.fd = client->wake[0], .events = POLLIN}, 1, wait_ms);
         take_wakes(client);
         sc_lock();
     }

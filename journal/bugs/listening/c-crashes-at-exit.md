@@ -6,7 +6,7 @@
 
 **Cause.** The library asked OpenSSL not to clean up at exit, which counts only in a process's first initialisation. Its threads went on using what OpenSSL had freed.
 
-**Fix.** An exit handler, which runs before OpenSSL's, leaves each room and stops all use of OpenSSL. Keeping the lock for good was simpler, but would hang an app that closes its client from a later handler. Such calls are now refused, and `stagecast_close` still works.
+**Fix.** An exit handler, which runs before OpenSSL's, leaves each room and stops all use of OpenSSL. Keeping the lock for good was simpler, but would hang an app that closes its client from a later handler. Such calls are now refused, but `ENDED` still comes, and `stagecast_close` still works.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Cause.** It watched the source for 200 ms before it believed in a pause.
 
-**Fix.** Unless the source shows a backlog, [two waits for it are enough](../../decisions/one-clock-for-live-sound.md).
+**Fix.** If the source gives its packets evenly, [two waits for it are enough](../../decisions/one-clock-for-live-sound.md).
 
-**Cost.** The first packet is still 40 ms old. One or two packets between two long pauses are still skipped.
+**Cost.** The first packet is still 40 ms old, and up to 200 ms from a source that gives clumps. One or two packets between two long pauses are still skipped.
 
 **Test.** `PacingTest.shortBurstsBetweenPausesAreSentWithin40Ms`.

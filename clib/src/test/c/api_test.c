@@ -209,6 +209,11 @@ static void a_full_heap_refuses_newcomers_until_some_have_left(void) {
     }
     sc_unlock();
     CHECK(count > 1010 && admitted_late < 3);
+    stagecast_client *last[10]; /* the running player may have freed room for a few that are in no room */
+    int opened = 0;
+    while ((last[opened] = stagecast_open(&(stagecast_options){.relay_url = url}))) CHECK(++opened < 10);
+    CHECK(strstr(stagecast_error(), "memory is full"));
+    while (opened--) stagecast_close(last[opened]);
     CHECK(stagecast_read(shared, sound));
     sc_lock();
     while (count--) {
@@ -220,10 +225,16 @@ static void a_full_heap_refuses_newcomers_until_some_have_left(void) {
     stagecast_close(shared);
 }
 
+static void post_at_the_end(void *context, const stagecast_event *event) {
+    if (event->state == STAGECAST_ENDED) sem_post(&told);
+}
+
 /* It runs after OpenSSL's exit handler, and for long enough that a client would ask its door again. */
 static void linger_and_close(void) {
     sleep(2);
     REFUSED(stagecast_join(shared, token, NULL), "exiting");
+    stagecast_leave(shared);
+    sem_wait(&told);
     stagecast_close(shared);
     puts("ok");
     fflush(stdout);
@@ -233,7 +244,7 @@ static void linger_and_close(void) {
 static void a_process_that_used_openssl_first_may_exit_with_a_client_open(void) {
     atexit(linger_and_close);
     CHECK(RAND_bytes((uint8_t[1]){0}, 1) == 1);
-    shared = open_as(STAGECAST_PLAYER, NULL);
+    shared = open_as(STAGECAST_PLAYER, post_at_the_end);
     CHECK(stagecast_join(shared, token, NULL));
     exit(0);
 }

@@ -10,6 +10,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ten seconds of a live source, in packets of 20 ms. */
@@ -29,6 +30,20 @@ class PacingTest {
         play(i -> 20L * i, i -> i < 100 ? 20L * i : Math.max(20L * i, 2000 + stallMs));
 
         assertTrueToTheEnd(PACKETS - 10 - Math.max(0, stallMs - 380) / 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 0", "10, 40"})
+    void aBacklogThatDrainsSlowlyOrUnevenlyKeepsItsAge(int everyMs, int jitterMs) {
+        long[] readMs = new long[PACKETS];
+        for (int i = 1; i < PACKETS; i++) {
+            long drainedMs = i < 100 ? 0 : 3000 + (i - 100L) * everyMs + (i - 100) % 3 * jitterMs / 2;
+            readMs[i] = Math.max(readMs[i - 1], Math.max(20L * i, drainedMs));
+        }
+
+        play(i -> 20L * i, i -> readMs[i]);
+
+        assertTrueToTheEnd(250);
     }
 
     @Test

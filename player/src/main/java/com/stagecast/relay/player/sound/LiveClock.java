@@ -22,7 +22,7 @@ public final class LiveClock<T> {
     /** A source that gets this far ahead of real time was still working off a backlog. */
     private static final long RUSH_NS = 3 * JITTER_NS;
 
-    /** A backlog may come in fits and starts, so a source that has shown one must keep to real time for this long. */
+    /** A backlog may come in fits and starts, so an uneven source must keep to real time for this long. */
     private static final long STEADY_NS = 200 * Timing.MS;
 
     /** A source's crystal may be off by one part in this many with no effect. */
@@ -54,6 +54,7 @@ public final class LiveClock<T> {
         final long firstNs;
         final boolean followsRush;
         long leastNs;
+        long mostNs;
 
         // The last sound that gained on real time, when it came, and how often the reader has had to wait since.
         Held<?> gainer;
@@ -64,12 +65,14 @@ public final class LiveClock<T> {
             this.followsRush = followsRush;
             firstNs = first.delayNs;
             leastNs = firstNs;
+            mostNs = firstNs;
             gainer = first;
             gainedNs = nowNs;
         }
 
         void add(Held<?> next, boolean wasAwaited, long nowNs) {
             leastNs = Math.min(leastNs, next.delayNs);
+            mostNs = Math.max(mostNs, next.delayNs);
             if (next.delayNs < gainer.delayNs - JITTER_NS / 2) {
                 gainer = next;
                 gainedNs = nowNs;
@@ -77,6 +80,11 @@ public final class LiveClock<T> {
             } else if (wasAwaited) {
                 waits++;
             }
+        }
+
+        /** For how long it must gain nothing. The less even it has been, the more of a backlog could hide in that. */
+        long proofNs() {
+            return followsRush ? STEADY_NS : STEADY_NS * Math.min(mostNs - leastNs, JITTER_NS) / JITTER_NS;
         }
 
         boolean showsBacklogOver(long lengthNs) {
@@ -106,12 +114,9 @@ public final class LiveClock<T> {
         }
         held.removeIf(each -> startNs - each.startNs >= Timing.MAX_AGE_NS);
         held.add(next);
-        if (lag != null && lag.waits >= 2) {
-            boolean hadBacklog = lag.showsBacklogOver(NEAR_NS);
-            if ((isFar && !hadBacklog) || nowNs - lag.gainedNs >= STEADY_NS) {
-                long lastOldNs = !mayHavePaused ? lag.gainer.startNs : hadBacklog ? lag.gainer.startNs - 1 : NONE;
-                return startTimeline(lag, lastOldNs, nowNs);
-            }
+        if (lag != null && lag.waits >= 2 && nowNs - lag.gainedNs >= (isFar ? lag.proofNs() : STEADY_NS)) {
+            long lastOldNs = lag.showsBacklogOver(NEAR_NS) ? lag.gainer.startNs - 1 : NONE;
+            return startTimeline(lag, mayHavePaused ? lastOldNs : lag.gainer.startNs, nowNs);
         }
         return release(new ArrayList<>(), nowNs);
     }

@@ -3,6 +3,7 @@ package com.stagecast.relay.sdk.run;
 import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
@@ -30,7 +31,10 @@ final class Fallback {
 
     private static final long TRY_UDP_EVERY_NS = Timing.SECOND;
     private static final long REOPEN_AFTER_NS = 500 * Timing.MS;
-    private static final long IN_DOUBT_NS = Timing.SECOND;
+
+    /** A crowded broker answers a speaker only once in each rest. */
+    private static final long IN_DOUBT_NS = SpeakMessage.Ping.REST_NS + 500 * Timing.MS;
+
     private static final long UNANSWERED_NS = 5 * Timing.SECOND;
     private static final long SPREAD_EVERY_NS = Timing.SECOND;
     private static final int MAX_TUNNELS = 12;

@@ -17,7 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A tunnel has worked, and then gets no answer for over a second. */
+/** A tunnel has worked, and then gets no answer for over 1.5 s. */
 class SilentTunnelTest {
     private static final Address SERVER = Address.ipv4(0x7f000001, 1);
     private static final byte[] DATAGRAM = {Datagram.SEALED};
@@ -40,8 +40,8 @@ class SilentTunnelTest {
         askFor(100);
         tunnels.get(0).greet();
         answerThrough(tunnels.get(0));
-        askFor(900);
-        assertThat(tunnels).hasSize(1);
+        askFor(1400);
+        assertThat(tunnels).as("between a crowded broker's answers").hasSize(1);
         askFor(300);
         assertThat(tunnels).hasSize(2).noneMatch(Tunnel::isClosed);
     }
@@ -62,7 +62,7 @@ class SilentTunnelTest {
         askFor(100);
 
         assertThat(tunnels).map(Tunnel::isClosed).containsExactly(false, true);
-        assertThat(tunnels.get(0).sent).isEqualTo(14);
+        assertThat(tunnels.get(0).sent).isEqualTo(19);
     }
 
     private void askFor(int ms) {
