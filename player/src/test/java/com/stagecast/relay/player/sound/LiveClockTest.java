@@ -3,6 +3,7 @@ package com.stagecast.relay.player.sound;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,22 @@ class LiveClockTest {
         }
 
         assertThat(play(i -> 20L * i, i -> readMs[i])).isEqualTo(BLOCKS - 1);
+    }
+
+    @Test
+    @KnownIssue("blocks after the loss")
+    void aDeviceThatGivesBurstsAndLosesSoundHasAllLaterSoundSent() {
+        LiveClock<Integer> clock = new LiveClock<>();
+        long sent = 0;
+
+        for (int i = 0; i < BLOCKS; i++) {
+            long readMs = 200L * (i / 10) + (i < 100 ? 0 : 140);
+            for (LiveClock.Dated<Integer> each : clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, false)) {
+                sent += each.sound() >= 100 ? 1 : 0;
+            }
+        }
+
+        assertThat(sent).as("blocks after the loss").isEqualTo(BLOCKS - 100);
     }
 
     /** Returns how many blocks are sent, none of which may be dated later than it was captured. */
