@@ -111,6 +111,10 @@ inline harm(n) {
 
 active proctype world() {
   d_step { shown[0] = 2; base[0] = 2; base[1] = 2 };
+  if
+  :: at = 0
+  :: at = 1
+  fi;
   /* A listener who cannot complain, such as a browser, is promised less. A liar is promised nothing, and meets one fault. */
   if
   :: canComplain = 1
