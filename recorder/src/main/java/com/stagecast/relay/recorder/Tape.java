@@ -19,11 +19,10 @@ final class Tape {
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
     private final Spool spool;
-    private final long id;
     private final Writer note = new Writer();
     private final Writer clockNote = new Writer();
     private final StuckMark stuck = new StuckMark();
-    final TapeClock clock;
+    TapeClock clock;
     final Watches watches = new Watches(this::add);
     /** What was captured earlier is not of this recording. */
     private final long startsAtUs;
@@ -43,14 +42,23 @@ final class Tape {
     /** Bit n is set if the frame n before the highest is noted. */
     private long seen;
 
-    Tape(long id, Spool spool, TapeClock clock, Recording recording, Room room) {
-        this.id = id;
+    Tape(Spool spool, TapeClock clock, Recording recording, Room room) {
         this.spool = spool;
         this.clock = clock;
         this.recording = recording;
         this.room = room;
         startsAtUs = recording.fromCreation() ? 0 : 1000 * clock.of(recording.startedAtMs(), clock.nowMs());
         onRoom(room);
+    }
+
+    /** If the cluster's clock leaps ahead, this machine may have been suspended. Later notes then go by a new clock, which the assembly aligns anew. */
+    void lookAtClock() {
+        if (clock.look() && !recording.isStopped()) {
+            watches.end();
+            noteClock();
+            clock = clock.successor();
+            clockNotedIn = -1;
+        }
     }
 
     void onListed(Recording now) {
@@ -119,17 +127,22 @@ final class Tape {
 
     /** Each segment of the spool becomes a piece, and so must name the tape. */
     private boolean add(Writer written) {
-        long nowMs = clock.nowMs();
-        if ((clockNotedIn != spool.head() || nowMs - clockNotedAtMs >= Note.Clock.EVERY_MS)
-                && spool.add(recording, Note.writeClock(clockNote.clear(), id, nowMs, clock.aheadMs()))) {
-            clockNotedIn = spool.head();
-            clockNotedAtMs = nowMs;
+        if (clockNotedIn != spool.head() || clock.nowMs() - clockNotedAtMs >= Note.Clock.EVERY_MS) {
+            noteClock();
         }
         boolean isKept = spool.add(recording, written);
         if (!isKept) {
             watches.onLoss();
         }
         return isKept;
+    }
+
+    private void noteClock() {
+        long nowMs = clock.nowMs();
+        if (spool.add(recording, Note.writeClock(clockNote.clear(), clock.id, nowMs, clock.aheadMs()))) {
+            clockNotedIn = spool.head();
+            clockNotedAtMs = nowMs;
+        }
     }
 
     /** Two sources that each reach one broker are both on the lanes. Listeners hear the later, and the file must not have that time twice. */

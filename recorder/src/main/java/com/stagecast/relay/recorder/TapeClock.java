@@ -12,6 +12,7 @@ final class TapeClock {
     /** The registry and a recorder see one step within this time of each other. */
     private static final long STEP_SPREADS_MS = 3000;
 
+    final long id;
     private final Env env;
     private final ClusterClock cluster;
     private final long offsetMs;
@@ -19,6 +20,7 @@ final class TapeClock {
     private long steppedAtMs;
 
     TapeClock(Env env, ClusterClock cluster) {
+        id = env.random().nextLong();
         this.env = env;
         this.cluster = cluster;
         offsetMs = cluster.nowMs() - env.nowNs() / Timing.MS;
@@ -37,10 +39,19 @@ final class TapeClock {
         return aheadMs;
     }
 
-    void look() {
+    /** Says whether the cluster's clock has just leapt ahead. */
+    boolean look() {
         long beforeMs = aheadMs;
         aheadMs = cluster.nowMs() - nowMs();
         steppedAtMs = Math.abs(aheadMs - beforeMs) > STEP_MS ? nowMs() : steppedAtMs;
+        return aheadMs - beforeMs > STEP_MS;
+    }
+
+    /** A clock that is set now. */
+    TapeClock successor() {
+        TapeClock next = new TapeClock(env, cluster);
+        next.steppedAtMs = next.nowMs();
+        return next;
     }
 
     /** Converts a date of the catalog. Close to a step it is not known on which side that lies, so the time of hearing stands in. */

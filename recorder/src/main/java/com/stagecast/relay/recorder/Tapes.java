@@ -47,7 +47,7 @@ final class Tapes implements FrameSink {
         if (byRoom.putIfAbsent(room.id(), new ArrayList<>()) == null) {
             feed.want(room.id());
         }
-        Tape tape = new Tape(env.random().nextLong(), spool, new TapeClock(env, mesh.clock()), recording, room);
+        Tape tape = new Tape(spool, new TapeClock(env, mesh.clock()), recording, room);
         tapesOf(room.id()).add(tape);
         return tape;
     }
@@ -120,7 +120,7 @@ final class Tapes implements FrameSink {
     }
 
     private void look(Tape tape) {
-        tape.clock.look();
+        tape.lookAtClock();
         Room room = mesh.catalog().room(tape.room.id());
         if (room == null) {
             tape.onRoomEnded();

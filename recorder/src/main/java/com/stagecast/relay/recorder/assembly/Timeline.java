@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -39,13 +40,19 @@ final class Timeline {
     private final NavigableMap<Mark, Copy> waiting = new TreeMap<>(Pieces.IN_ORDER);
     private long latestNs;
 
-    private record Copy(Frame frame, int rank) {}
+    private record Copy(Frame frame, Tape tape) {
+        long atNs() {
+            return frame.captureNs() + tape.shiftNs;
+        }
+    }
 
     private static final class Tape {
         final Map<Note.Lanes, Spans> watched = new EnumMap<>(Note.Lanes.class);
         Note.Clock clock = new Note.Clock(0, 0, 0);
         /** What is added to its times. */
         long shiftNs;
+        /** Whether common frames link it to the first tape. Until then its shift is a guess. */
+        boolean isLinked;
         /** 0 unless it ran until the stop. */
         long stopMs;
         /** Whether it ran until any stop, such as one that a restore has undone. */
@@ -86,16 +93,20 @@ final class Timeline {
     /** Removes the frames before a mark, and returns them in their order. */
     List<Frame> takeBefore(Mark mark) {
         Map<Mark, Copy> due = waiting.headMap(mark);
-        List<Frame> frames = due.values().stream().map(Copy::frame).toList();
+        List<Frame> frames = due.values().stream()
+                .map(copy -> shifted(copy.frame(), copy.tape().shiftNs))
+                .toList();
         due.clear();
         return frames;
     }
 
-    /** When the recording stopped. A slow link can only make a tape date that too late, so the earliest counts. */
+    /** When the recording stopped. A slow link makes a tape date that a little late, and a tape that slept through it is far too early. */
     long stopMs() {
-        return (placed.isEmpty()
-                        ? stopsOf(tapes.values()).max()
-                        : stopsOf(placed).min())
+        Collection<Tape> witnesses = placed.isEmpty() ? tapes.values() : placed;
+        long latestMs = stopsOf(witnesses).max().orElse(0);
+        return stopsOf(witnesses)
+                .filter(atMs -> atMs >= latestMs - STEP_MS)
+                .min()
                 .orElseGet(this::stopByCatalogMs);
     }
 
@@ -141,27 +152,43 @@ final class Timeline {
             long earlyNs = latestNs - (frames.getFirst().captureNs() + tape.shiftNs);
             boolean comesLast = waiting.isEmpty() || Mark.of(frames.getFirst()).isAfter(waiting.lastKey());
             tape.shiftNs += comesLast && earlyNs > STEP_MS * Timing.MS ? earlyNs : 0; // a step back that no tape saw
+            tape.isLinked = placed.isEmpty();
             placed.add(tape);
         }
-        int rank = placed.indexOf(tape);
+        List<Tape> earlier = placed.subList(0, placed.indexOf(tape));
+        tape.isLinked |= follow(tape, frames, other -> other.isLinked && earlier.contains(other));
+        if (!tape.isLinked) {
+            follow(tape, frames, earlier::contains);
+        }
+        for (Frame frame : frames) {
+            Copy copy = new Copy(frame, tape);
+            Copy other = waiting.get(Mark.of(frame));
+            if (other != null && tape.isLinked && !other.tape().isLinked) {
+                other.tape().shiftNs += copy.atNs() - other.atNs();
+                other.tape().isLinked = true;
+            }
+            if (other == null || placed.indexOf(other.tape()) > earlier.size()) {
+                waiting.put(Mark.of(frame), copy);
+            }
+            latestNs = Math.max(latestNs, frame.captureNs() + tape.shiftNs);
+        }
+    }
+
+    /** Shifts a tape by the frames that it has in common with some others, and says whether there were any. */
+    private boolean follow(Tape tape, List<Frame> frames, Predicate<Tape> leads) {
         LongList apartNs = new LongArrayList();
         for (Frame frame : frames) {
             Copy other = waiting.get(Mark.of(frame));
-            if (other != null && other.rank() < rank) {
-                apartNs.add(other.frame().captureNs() - frame.captureNs());
+            if (other != null && leads.test(other.tape())) {
+                apartNs.add(other.atNs() - frame.captureNs());
             }
         }
-        if (!apartNs.isEmpty()) {
-            apartNs.sort(null);
-            tape.shiftNs = apartNs.getLong(apartNs.size() / 2);
+        if (apartNs.isEmpty()) {
+            return false;
         }
-        for (Frame frame : frames) {
-            waiting.merge(
-                    Mark.of(frame),
-                    new Copy(shifted(frame, tape.shiftNs), rank),
-                    (one, other) -> other.rank() < one.rank() ? other : one);
-            latestNs = Math.max(latestNs, frame.captureNs() + tape.shiftNs);
-        }
+        apartNs.sort(null);
+        tape.shiftNs = apartNs.getLong(apartNs.size() / 2);
+        return true;
     }
 
     /** What is added to a time of the cluster's clock, as that was when a placed tape last looked. */

@@ -65,6 +65,26 @@ class RecordedTimeTest {
         assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 13", "1, 13", "0, 8", "1, 8"})
+    void aRecorderWhoseMachineIsSuspendedForTenSecondsMovesNothing(int sleeper, int stopAfterS) throws IOException {
+        long startNs = taping.cluster.world().nowNs();
+        taping.open();
+        taping.run(15 * SECOND);
+        Node node = taping.recorders.get(sleeper);
+        long wakesAtNs = taping.cluster.world().nowNs() + 10 * SECOND;
+        taping.cluster.world().setNetwork((_, to, _, arrive) -> {
+            if (!to.equals(node.addressOf(Role.RECORDER))
+                    || taping.cluster.world().nowNs() >= wakesAtNs) {
+                arrive.accept(MS / 10);
+            }
+        });
+        taping.cluster.node(node.name()).process().sleep(10 * SECOND);
+        taping.run(stopAfterS * SECOND);
+
+        assertThatItStopsInTime(startNs);
+    }
+
     @Test
     void aRecorderBehindASlowLossyLinkMovesNothing() throws IOException {
         long startNs = taping.cluster.world().nowNs();

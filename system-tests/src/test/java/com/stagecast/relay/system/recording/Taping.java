@@ -164,7 +164,11 @@ final class Taping {
         List<String> keys = new ArrayList<>(storage.objects().keySet());
         List<String> markers =
                 keys.stream().filter(key -> key.startsWith(".finished/")).toList();
-        assertThat(markers).filteredOn(key -> key.endsWith(".ending")).hasSize(1);
+        assertThat(markers)
+                .filteredOn(key -> !key.endsWith(".contents"))
+                .singleElement()
+                .asString()
+                .endsWith(".ending");
         keys.removeAll(markers);
         return keys;
     }
