@@ -23,6 +23,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [One room's flood used up the keys, or the reads of quality, of all](api/one-room-spends-a-shared-rate.md)
 - [Listeners who changed cells counted twice in a room's peak](api/peak-doubles-in-a-move.md)
 - [`empty_timeout_s` ended a room just after a grant, or up to 3 s late](api/timeout-too-soon-or-late.md)
+- [A removal's answer said that a cued speaker had the floor already](api/removal-says-a-cue-is-over.md)
 
 ## Browsers and WebRTC
 
@@ -454,6 +455,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A file began with speech from before its start](storage/speech-before-the-start.md)
 - [A cut-off mixer's stray frames spoilt a stage's file](storage/stray-frames-of-a-mixer.md)
 - [A file that lacked heard words was called whole](storage/whole-on-one-lane.md)
+- [A file is often called not whole after one fault (open)](storage/not-whole-after-one-fault.md)
 
 ## Tests and drills
 

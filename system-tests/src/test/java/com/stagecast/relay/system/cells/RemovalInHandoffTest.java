@@ -37,6 +37,16 @@ class RemovalInHandoffTest {
     }
 
     @Test
+    void theAnswerToARemovalDuringACueSaysThatTheFloorIsPending() {
+        cueGuest();
+
+        assertThat(cluster.ok(new Write.RemoveParticipant(ROOM, "stranger"))
+                        .floor()
+                        .pending())
+                .isTrue();
+    }
+
+    @Test
     void removingTheOnlyNewcomerOfASwapFreesTheFloor() {
         cluster.ok(new Write.SetStage(ROOM, List.of(new StageVoice("caster"))));
         cluster.call("", new Write.SetStage(ROOM, List.of(new StageVoice("guest"))), _ -> {});

@@ -325,7 +325,9 @@ public final class Calls {
     }
 
     private void awaitFences(Open call, Room room, long upToFence) {
-        Room passed = room.with(new Floor(room.floor().grant(), room.floor().speaker(), false));
+        Room passed = upToFence == 0
+                ? room
+                : room.with(new Floor(room.floor().grant(), room.floor().speaker(), false));
         Runnable cancel = fenceWaits.add(new FenceWaits.Wait(room, upToFence, () -> answerOnceSpread(call, passed)));
         call.expire = () -> {
             cancel.run();
