@@ -8,6 +8,6 @@
 
 **Fix.** An answer that waits for no fence gives the room as it was when the call applied.
 
-**Cost.** None.
+**Cost.** The same seed no longer shows this bug, but it showed one such removal whose repeat under its key got another answer. That is open. The repeat probably came after the cue, when `pending` is cleared again.
 
 **Test.** `RemovalInHandoffTest.theAnswerToARemovalDuringACueSaysThatTheFloorIsPending`.
