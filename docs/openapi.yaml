@@ -109,6 +109,7 @@ paths:
                 speaker: { type: string, description: The `sub` of the speaker's token. }
                 cue_ms: { type: integer, minimum: 0, maximum: 5000, default: 0, description: "Tell both speakers and answer now, and change the floor this much later." }
                 expected_grant: { $ref: "#/components/schemas/ExpectedGrant" }
+                expected_revision: { $ref: "#/components/schemas/ExpectedRevision" }
       responses:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -119,6 +120,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RequestId"
         - { name: expected_grant, in: query, schema: { $ref: "#/components/schemas/ExpectedGrant" } }
+        - { name: expected_revision, in: query, schema: { $ref: "#/components/schemas/ExpectedRevision" } }
       responses:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -794,7 +796,7 @@ components:
         max_listeners: { type: integer }
         slots: { type: array, items: { type: integer }, description: Its broker slots in lanes A and B. }
         stage: { type: array, items: { $ref: "#/components/schemas/StageVoice" }, description: "The voices, while the floor's speaker is `@stage`." }
-        stage_revision: { type: integer, description: "Rises with each grant, and with each call that sets the stage, even if that changes nothing." }
+        stage_revision: { type: integer, description: "Rises with each grant, and with each call about the floor or the stage, even if that changes nothing." }
         recording_revision: { type: integer, description: "Rises with each call that starts or stops its recording, even if that changes nothing." }
 
     StageVoice:

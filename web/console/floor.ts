@@ -31,8 +31,8 @@ function askToMove(room: Room, dialog: string, title: string, explain: (room: Ro
         question.explanation = explain(now);
         throw new ApiError(409, "The floor has changed meanwhile. Press again to go ahead all the same.");
       }
-      if (speaker) await call("PUT", `${target}/floor`, { speaker, expected_grant: grant });
-      else await call("DELETE", `${target}/floor?expected_grant=${grant}`);
+      if (speaker) await call("PUT", `${target}/floor`, { speaker, expected_revision: now.stage_revision });
+      else await call("DELETE", `${target}/floor?expected_revision=${now.stage_revision}`);
     },
     async isDone() {
       const { floor } = await call<Room>("GET", target);

@@ -16,7 +16,8 @@ public final class Endpoints {
     public static final String REQUEST_ID_HEADER = "Idempotency-Key";
 
     private static final Map<String, Object> PAGE = Map.of("after", "", "limit", 100);
-    private static final Map<String, Object> ANY_GRANT = Map.of("expected_grant", Write.ANY_GRANT);
+    private static final Map<String, Object> ANY_FLOOR =
+            Map.of("expected_grant", Write.ANY_GRANT, "expected_revision", Write.ANY_REVISION);
     private static final Map<String, Object> ANY_REVISION = Map.of("expected_revision", Write.ANY_REVISION);
 
     public static final List<Endpoint> ALL = List.of(
@@ -43,11 +44,12 @@ public final class Endpoints {
                     .withDefaults(Map.of("expected_id", Write.EndRoom.ANY_ID)),
             Endpoint.of("PUT /v1/rooms/{room}/cells", Write.AssignCells.class, RoomInfo.class),
             Endpoint.of("PUT /v1/rooms/{room}/floor", Write.GrantFloor.class, RoomInfo.class)
-                    .withDefaults(Map.of("expected_grant", Write.ANY_GRANT, "cue_ms", 0)),
+                    .withDefaults(Map.of(
+                            "expected_grant", Write.ANY_GRANT, "cue_ms", 0, "expected_revision", Write.ANY_REVISION)),
             Endpoint.of("DELETE /v1/rooms/{room}/floor", Write.RevokeFloor.class, RoomInfo.class)
-                    .withDefaults(ANY_GRANT),
+                    .withDefaults(ANY_FLOOR),
             Endpoint.of("PUT /v1/rooms/{room}/stage", Write.SetStage.class, RoomInfo.class)
-                    .withDefaults(Map.of("expected_grant", Write.ANY_GRANT, "expected_revision", Write.ANY_REVISION)),
+                    .withDefaults(ANY_FLOOR),
             Endpoint.of("GET /v1/rooms/{room}/speakers", Read.ListSpeakers.class, Read.SpeakerPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}/counts", Read.GetCounts.class, Read.Counts.class),

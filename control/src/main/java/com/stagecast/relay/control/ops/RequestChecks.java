@@ -110,7 +110,11 @@ public final class RequestChecks {
                         w.cueMs() >= 0 && w.cueMs() <= Notice.MAX_CUE_MS,
                         "a cue is from 0 to " + Notice.MAX_CUE_MS + " ms ahead");
                 yield new Write.GrantFloor(
-                        Names.room(w.room()), person(w.speaker()), grant(w.expectedGrant()), w.cueMs());
+                        Names.room(w.room()),
+                        person(w.speaker()),
+                        grant(w.expectedGrant()),
+                        w.cueMs(),
+                        revision(w.expectedRevision()));
             }
             case Write.SetStage w ->
                 new Write.SetStage(
@@ -118,7 +122,8 @@ public final class RequestChecks {
                         voices(w.voices()),
                         grant(w.expectedGrant()),
                         revision(w.expectedRevision()));
-            case Write.RevokeFloor w -> new Write.RevokeFloor(Names.room(w.room()), grant(w.expectedGrant()));
+            case Write.RevokeFloor w ->
+                new Write.RevokeFloor(Names.room(w.room()), grant(w.expectedGrant()), revision(w.expectedRevision()));
             case Write.RemoveParticipant w ->
                 new Write.RemoveParticipant(Names.room(w.room()), person(w.participant()));
             case Write.PutNode w -> new Write.PutNode(node(w.node()));

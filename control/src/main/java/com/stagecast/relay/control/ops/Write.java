@@ -98,7 +98,12 @@ public sealed interface Write<A> extends Request<A> {
      *
      * @param cueMs 0, or how long from now the floor is to change. The answer then comes as soon as the cue has spread
      */
-    record GrantFloor(String room, String speaker, long expectedGrant, long cueMs) implements OfRoom {
+    record GrantFloor(String room, String speaker, long expectedGrant, long cueMs, long expectedRevision)
+            implements OfRoom {
+        public GrantFloor(String room, String speaker, long expectedGrant, long cueMs) {
+            this(room, speaker, expectedGrant, cueMs, ANY_REVISION);
+        }
+
         public GrantFloor(String room, String speaker, long expectedGrant) {
             this(room, speaker, expectedGrant, 0);
         }
@@ -109,7 +114,11 @@ public sealed interface Write<A> extends Request<A> {
     }
 
     /** Answers once the barrier has passed. A floor that is free already keeps its grant. */
-    record RevokeFloor(String room, long expectedGrant) implements OfRoom {
+    record RevokeFloor(String room, long expectedGrant, long expectedRevision) implements OfRoom {
+        public RevokeFloor(String room, long expectedGrant) {
+            this(room, expectedGrant, ANY_REVISION);
+        }
+
         public RevokeFloor(String room) {
             this(room, ANY_GRANT);
         }

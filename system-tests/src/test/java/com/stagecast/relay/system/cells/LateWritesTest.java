@@ -41,6 +41,30 @@ class LateWritesTest {
     }
 
     @Test
+    void nobodyGoesOnAirAfterARevocationThatFoundTheFloorFree() {
+        long read = created.stageRevision();
+
+        RoomInfo revoked = cluster.ok(new Write.RevokeFloor(ROOM));
+
+        assertThat(revoked.floor()).isEqualTo(created.floor());
+        assertRefused(new Write.SetStage(ROOM, OPEN, Write.ANY_GRANT, read));
+        assertRefused(new Write.GrantFloor(ROOM, "ann", Write.ANY_GRANT, 0, read));
+        assertRefused(new Write.GrantFloor(ROOM, "ann", Write.ANY_GRANT, 2000, read));
+        cluster.ok(new Write.GrantFloor(ROOM, "ann", Write.ANY_GRANT, 0, revoked.stageRevision()));
+    }
+
+    @Test
+    void nothingLateUndoesAGrantToTheHolder() {
+        long read = cluster.ok(new Write.GrantFloor(ROOM, "bo")).stageRevision();
+
+        RoomInfo granted = cluster.ok(new Write.GrantFloor(ROOM, "bo"));
+
+        assertRefused(new Write.SetStage(ROOM, OPEN, Write.ANY_GRANT, read));
+        assertRefused(new Write.RevokeFloor(ROOM, Write.ANY_GRANT, read));
+        assertThat(cluster.ok(new Read.GetRoom(ROOM))).isEqualTo(granted);
+    }
+
+    @Test
     void aLateStartDoesNotFollowAStopThatFoundNothingToStop() {
         cluster.ok(new Write.StopRecording(ROOM, created.recordingRevision()));
 

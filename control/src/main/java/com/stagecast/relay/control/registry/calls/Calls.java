@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -104,8 +105,9 @@ public final class Calls {
 
         long judgedAtVersion = Turnstile.UNJUDGED;
 
-        /** Of its room, once it is applied. */
-        RoomInfo.Revisions revisions = new RoomInfo.Revisions(0, 0);
+        /** What a write to a room will be told, once it is applied. */
+        @Nullable
+        RoomInfo answer;
 
         Open(Command.Awaited command, long deadlineNs, Consumer<Answer<Object>> done) {
             this.command = command;
@@ -269,7 +271,7 @@ public final class Calls {
             case Result.Refused(Problem problem, String message) -> fail(call, problem, message);
             case Result.Changed(long version) -> finish(call, new Answer.Ok<>(new Write.Change(version)));
             case Result.RoomIs(Room room, RoomInfo.Revisions revisions) -> {
-                call.revisions = revisions;
+                call.answer = RoomInfo.of(asAnswered(writeOf(call), room), revisions);
                 if (writeOf(call) instanceof Write.CreateRoom && endedNames.isUnconfirmed(room.name())) {
                     // A lane's only voter may be away, and then the brokers' word will do.
                     long version = state.catalog().version();
@@ -283,6 +285,19 @@ public final class Calls {
 
     private static Write<?> writeOf(Open call) {
         return (call.command instanceof Command.Refuse refusal ? refusal.call() : (Command.Call) call.command).write();
+    }
+
+    /** It follows from the logged result alone, so a retry is told the same, whatever it has to wait for. */
+    private static Room asAnswered(Write<?> write, Room room) {
+        boolean outwaitsTheFence = switch (write) {
+            case Write.GrantFloor grant -> grant.cueMs() == 0;
+            case Write.RemoveParticipant _ -> !room.notice().isCued();
+            case Write.RevokeFloor _, Write.SetStage _ -> true;
+            default -> false;
+        };
+        return outwaitsTheFence
+                ? room.with(new Floor(room.floor().grant(), room.floor().speaker(), false))
+                : room;
     }
 
     private void answerOnceItHolds(Open call, Room room) {
@@ -310,7 +325,7 @@ public final class Calls {
 
     private void answerOnceSpread(Open call, Room room) {
         call.expire = () -> failAsPending(call);
-        spread.await(room, call.deadlineNs, () -> finish(call, new Answer.Ok<>(RoomInfo.of(room, call.revisions))));
+        spread.await(room, call.deadlineNs, () -> finish(call, new Answer.Ok<>(Objects.requireNonNull(call.answer))));
     }
 
     /** Listeners are shut out by no fence. But the catalog goes wherever a broker's audio does. */
@@ -325,10 +340,7 @@ public final class Calls {
     }
 
     private void awaitFences(Open call, Room room, long upToFence) {
-        Room passed = upToFence == 0
-                ? room
-                : room.with(new Floor(room.floor().grant(), room.floor().speaker(), false));
-        Runnable cancel = fenceWaits.add(new FenceWaits.Wait(room, upToFence, () -> answerOnceSpread(call, passed)));
+        Runnable cancel = fenceWaits.add(new FenceWaits.Wait(room, upToFence, () -> answerOnceSpread(call, room)));
         call.expire = () -> {
             cancel.run();
             failAsPending(call);

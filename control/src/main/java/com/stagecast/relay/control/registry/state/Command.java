@@ -107,7 +107,7 @@ public sealed interface Command {
     /** A room has grown large. It becomes a main room, unless there are this many already. */
     record Promote(long room, int mostMainRooms) implements Command {}
 
-    /** A call about a stage or a recording, which {@link RoomRevisions} counts. The limit is that of {@link Staged}. */
+    /** A call about a floor, a stage or a recording, which {@link RoomRevisions} counts. A grant is announced, and the limit is that of {@link Staged}. */
     record Revise(Call call, int mostStagesPerSlot) implements Command {}
 
     /** In older logs, a call that sets a stage. A new one is refused if a slot of its room has this many already. */

@@ -162,12 +162,17 @@ final class CommandRules {
                 case Write.StartRecording w -> roomIs(setRecording(w.room(), true, w.expectedRevision(), form, atMs));
                 case Write.StopRecording w -> roomIs(setRecording(w.room(), false, w.expectedRevision(), form, atMs));
                 case Write.AssignCells w -> roomIs(state.rooms.assign(w.room(), w.cells(), atMs));
-                case Write.GrantFloor w when w.cueMs() > 0 -> roomIs(state.rooms.cueFloor(w, atMs));
                 case Write.GrantFloor w ->
-                    roomIs(state.rooms.setFloor(
-                            w.room(), w.speaker(), w.expectedGrant(), form instanceof Command.Announce, atMs));
+                    roomIs(revise(
+                            state.revisions.stage, w.room(), w.expectedRevision(), form, () -> grant(w, form, atMs)));
                 case Write.SetStage w -> roomIs(setStage(w, form, atMs));
-                case Write.RevokeFloor w -> roomIs(state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs));
+                case Write.RevokeFloor w ->
+                    roomIs(revise(
+                            state.revisions.stage,
+                            w.room(),
+                            w.expectedRevision(),
+                            form,
+                            () -> state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs)));
                 case Write.RemoveParticipant w
                 when form instanceof Command.Expel expel ->
                     roomIs(state.rooms.expel(w.room(), w.participant(), atMs, expel.seal()));
@@ -210,10 +215,25 @@ final class CommandRules {
     }
 
     private Room setRecording(String room, boolean records, long expectedRevision, Command form, long atMs) {
-        Supplier<Room> change = () -> state.rooms.setRecording(room, records, atMs);
-        return form instanceof Command.Revise
-                ? state.revisions.recording.revise(room, expectedRevision, change)
-                : change.get();
+        return revise(
+                state.revisions.recording,
+                room,
+                expectedRevision,
+                form,
+                () -> state.rooms.setRecording(room, records, atMs));
+    }
+
+    /** Older logs hold calls that were not counted. */
+    private static Room revise(
+            RoomRevisions.Part part, String room, long expected, Command form, Supplier<Room> change) {
+        return form instanceof Command.Revise ? part.revise(room, expected, change) : change.get();
+    }
+
+    private Room grant(Write.GrantFloor write, Command form, long atMs) {
+        boolean announced = form instanceof Command.Announce || form instanceof Command.Revise;
+        return write.cueMs() > 0
+                ? state.rooms.cueFloor(write, atMs)
+                : state.rooms.setFloor(write.room(), write.speaker(), write.expectedGrant(), announced, atMs);
     }
 
     private Room setStage(Write.SetStage write, Command form, long atMs) {

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * The catalog version of the last call about each room's stage, and about its recording. A call that changes nothing counts too,
+ * The catalog version of the last call about each room's floor or stage, and about its recording. A call that changes nothing counts too,
  * since it is still its caller's last word: a start that comes late must not undo a stop that found nothing to stop.
  */
 final class RoomRevisions {

@@ -39,13 +39,18 @@ final class WriteFormat {
             case Write.AssignCells w -> out.u8(3).text(w.room()).list(w.cells(), Writer::text);
             case Write.GrantFloor w
             when w.cueMs() > 0 ->
-                out.u8(140)
+                expecting(out, w.expectedRevision())
+                        .u8(140)
                         .text(w.room())
                         .text(w.speaker())
                         .u64(w.expectedGrant())
                         .varint(w.cueMs());
             case Write.GrantFloor w ->
-                out.u8(4).text(w.room()).text(w.speaker()).u64(w.expectedGrant());
+                expecting(out, w.expectedRevision())
+                        .u8(4)
+                        .text(w.room())
+                        .text(w.speaker())
+                        .u64(w.expectedGrant());
             case Write.SetStage w ->
                 expecting(out, w.expectedRevision())
                         .u8(160)
@@ -56,7 +61,8 @@ final class WriteFormat {
                                         .u8(voice.gainDb() & 0xff)
                                         .bool(voice.muted()))
                         .u64(w.expectedGrant());
-            case Write.RevokeFloor w -> out.u8(5).text(w.room()).u64(w.expectedGrant());
+            case Write.RevokeFloor w ->
+                expecting(out, w.expectedRevision()).u8(5).text(w.room()).u64(w.expectedGrant());
             case Write.RemoveParticipant w -> out.u8(6).text(w.room()).text(w.participant());
             case Write.PutNode w -> Entry.write(out.u8(7), w.node());
             case Write.RemoveNode w -> out.u8(8).text(w.name());
@@ -74,19 +80,15 @@ final class WriteFormat {
     }
 
     static Write<?> read(Reader in) {
-        return switch (in.u8()) {
+        int tag = in.u8();
+        return switch (tag) {
             case 1 -> readCreation(in, Tier.STANDARD);
             case 120 -> readCreation(in, Tier.MAIN);
             case 150 -> readCreationWithOptions(in);
-            case 180 -> readExpecting(in.varint(), in);
-            case 151 -> new Write.StartRecording(in.text());
-            case 152 -> new Write.StopRecording(in.text());
+            case 180 -> readExpecting(in.varint(), in.u8(), in);
+            case 4, 5, 140, 151, 152, 160 -> readExpecting(Write.ANY_REVISION, tag, in);
             case 2 -> new Write.EndRoom(in.text());
             case 3 -> new Write.AssignCells(in.text(), in.list(Reader::text));
-            case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64());
-            case 160 -> readStage(in, Write.ANY_REVISION);
-            case 140 -> new Write.GrantFloor(in.text(), in.text(), in.u64(), in.varint());
-            case 5 -> new Write.RevokeFloor(in.text(), in.u64());
             case 6 -> new Write.RemoveParticipant(in.text(), in.text());
             case 7 -> new Write.PutNode(entry(in, Node.class));
             case 8 -> new Write.RemoveNode(in.text());
@@ -109,8 +111,11 @@ final class WriteFormat {
         return revision == Write.ANY_REVISION ? out : out.u8(180).varint(revision);
     }
 
-    private static Write<?> readExpecting(long revision, Reader in) {
-        return switch (in.u8()) {
+    private static Write<?> readExpecting(long revision, int tag, Reader in) {
+        return switch (tag) {
+            case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64(), 0, revision);
+            case 140 -> new Write.GrantFloor(in.text(), in.text(), in.u64(), in.varint(), revision);
+            case 5 -> new Write.RevokeFloor(in.text(), in.u64(), revision);
             case 151 -> new Write.StartRecording(in.text(), revision);
             case 152 -> new Write.StopRecording(in.text(), revision);
             case 160 -> readStage(in, revision);
