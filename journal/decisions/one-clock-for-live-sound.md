@@ -23,5 +23,4 @@ The C library knows more: if its own thread ran through the gap, the app has mut
 **What it cannot see.** A backlog whose first 60 ms come evenly, at the pace of real time, passes for live sound until it has gained 60 ms.
 If only a C app's capture thread stalls, and it then writes under 400 ms of old sound, that is taken for a pause. Such an app can give true times to `stagecast_send`.
 
-**What it made worse.** When a microphone that gives 85 to 200 ms at a time loses sound, the two waits are two whole bursts, and the first burst counts as old.
-Listeners then get no frame for 630 to 750 ms, where it was 280. This is open. The clock stays, since the old one aired speech that was seconds old.
+**What it made worse at first.** [A device that gives bursts lost more of them](../bugs/speakers/bursty-microphone-loses-words.md).

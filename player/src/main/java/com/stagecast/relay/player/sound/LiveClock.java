@@ -44,6 +44,7 @@ public final class LiveClock<T> {
     private @Nullable Lag lag;
     private long lastStartNs;
     private long lastReadNs;
+    private boolean wasFar;
 
     public record Dated<T>(T sound, long captureNs) {}
 
@@ -61,6 +62,9 @@ public final class LiveClock<T> {
         long gainedNs;
         int waits;
 
+        /** How long the reader last had to wait. */
+        long waitNs;
+
         Lag(Held<?> first, boolean followsRush, long nowNs) {
             this.followsRush = followsRush;
             firstNs = first.delayNs;
@@ -70,14 +74,15 @@ public final class LiveClock<T> {
             gainedNs = nowNs;
         }
 
-        void add(Held<?> next, boolean wasAwaited, long nowNs) {
+        void add(Held<?> next, long waitedNs, long nowNs) {
+            waitNs = waitedNs > 0 ? waitedNs : waitNs;
             leastNs = Math.min(leastNs, next.delayNs);
             mostNs = Math.max(mostNs, next.delayNs);
             if (next.delayNs < gainer.delayNs - JITTER_NS / 2) {
                 gainer = next;
                 gainedNs = nowNs;
                 waits = 0;
-            } else if (wasAwaited) {
+            } else if (waitedNs > 0) {
                 waits++;
             }
         }
@@ -100,25 +105,32 @@ public final class LiveClock<T> {
     public List<Dated<T>> onRead(T sound, long startNs, long nowNs, boolean mayHavePaused) {
         Held<T> next = new Held<>(sound, startNs, nowNs - startNs);
         long stepNs = Math.max(0, Math.min(startNs - lastStartNs, Timing.MAX_AGE_NS));
-        boolean wasAwaited = nowNs - lastReadNs >= Math.min(stepNs, JITTER_NS) / 2;
+        long waitedNs = nowNs - lastReadNs >= Math.min(stepNs, JITTER_NS) / 2 ? nowNs - lastReadNs : 0;
         lastStartNs = startNs;
         lastReadNs = nowNs;
         boolean rushes = originNs != NONE && follow(next.delayNs, stepNs);
         boolean isFar = !isWithin(NEAR_NS, next);
         if (isWithin(JITTER_NS, next)) {
             lag = null;
-        } else if (lag == null || rushes || (isFar && held.isEmpty())) {
+        } else if (lag == null || rushes || (isFar && !wasFar)) {
             lag = new Lag(next, rushes, nowNs);
         } else {
-            lag.add(next, wasAwaited, nowNs);
+            lag.add(next, waitedNs, nowNs);
         }
+        wasFar = isFar;
         held.removeIf(each -> startNs - each.startNs >= Timing.MAX_AGE_NS);
         held.add(next);
         if (lag != null && lag.waits >= 2 && nowNs - lag.gainedNs >= (isFar ? lag.proofNs() : STEADY_NS)) {
             long lastOldNs = lag.showsBacklogOver(NEAR_NS) ? lag.gainer.startNs - 1 : NONE;
             return startTimeline(lag, mayHavePaused ? lastOldNs : lag.gainer.startNs, nowNs);
         }
-        return release(new ArrayList<>(), nowNs);
+        List<Dated<T>> due = new ArrayList<>();
+        if (lag != null && lag.leastNs <= originNs + lag.waitNs) {
+            takeUpTo(startNs, due, nowNs); // waiting for the next burst would age it more than the old timeline does
+        } else if (lag != null && !mayHavePaused) {
+            takeUpTo(lag.gainer.startNs, due, nowNs); // no new timeline would date it
+        }
+        return release(due, nowNs);
     }
 
     /** Whether the last sound came later than its timeline says. */

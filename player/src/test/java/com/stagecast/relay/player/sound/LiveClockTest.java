@@ -3,7 +3,6 @@ package com.stagecast.relay.player.sound;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -55,20 +54,21 @@ class LiveClockTest {
         assertThat(play(i -> 20L * i, i -> readMs[i])).isEqualTo(BLOCKS - 1);
     }
 
-    @Test
-    @KnownIssue("blocks after the loss")
-    void aDeviceThatGivesBurstsAndLosesSoundHasAllLaterSoundSent() {
+    /** What is held until the next burst comes is as much older by then, and listeners drop it. */
+    @ParameterizedTest
+    @CsvSource({"10, 140", "10, 180", "6, 110"})
+    void aDeviceThatGivesBurstsAndLosesSoundHasAllLaterSoundSent(int burst, int lostMs) {
         LiveClock<Integer> clock = new LiveClock<>();
+        int lossAt = 10 * burst;
         long sent = 0;
-
-        for (int i = 0; i < BLOCKS; i++) {
-            long readMs = 200L * (i / 10) + (i < 100 ? 0 : 140);
+        for (int i = 0; i < 100 * burst; i++) {
+            long readMs = 20L * burst * (i / burst) + (i < lossAt ? 0 : lostMs);
             for (LiveClock.Dated<Integer> each : clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, false)) {
-                sent += each.sound() >= 100 ? 1 : 0;
+                sent += each.sound() >= lossAt && each.sound() / burst == i / burst ? 1 : 0;
             }
         }
 
-        assertThat(sent).as("blocks after the loss").isEqualTo(BLOCKS - 100);
+        assertThat(sent).as("blocks after the loss").isEqualTo(100L * burst - lossAt);
     }
 
     /** Returns how many blocks are sent, none of which may be dated later than it was captured. */
