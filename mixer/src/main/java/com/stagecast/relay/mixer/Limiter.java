@@ -12,13 +12,17 @@ final class Limiter {
 
     private final float[] most = new float[Mix.BLOCK];
     private float gain = 1;
+    private float lastSample;
 
     void limit(float[] sum, short[] into) {
         float ahead = 1;
         for (int i = Mix.BLOCK - 1; i >= 0; i--) {
-            ahead = Math.min(ahead + ATTACK, CEILING / Math.max(CEILING, Math.abs(sum[i])));
+            // The codec keeps only the energy of a steep edge or a high note, so it can overshoot by the whole step.
+            float peak = Math.abs(sum[i]) + Math.abs(sum[i] - (i == 0 ? lastSample : sum[i - 1]));
+            ahead = Math.min(ahead + ATTACK, CEILING / Math.max(CEILING, peak));
             most[i] = ahead;
         }
+        lastSample = sum[Mix.BLOCK - 1];
         for (int i = 0; i < Mix.BLOCK; i++) {
             gain = Math.min(gain + RELEASE, most[i]);
             into[i] = (short) (sum[i] * gain);

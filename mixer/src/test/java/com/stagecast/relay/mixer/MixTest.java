@@ -9,7 +9,6 @@ import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -40,11 +39,46 @@ class MixTest {
         assertThat(mix.next(grant, nowNs + Mix.BLOCK_NS) != null).isEqualTo(isMixed);
     }
 
+    /** An encoder that reads 4,096 samples at 44.1 kHz, or 100 ms, at a time. */
+    @ParameterizedTest
+    @CsvSource({"92880, 5", "92880, 25", "92880, 45", "100000, 45"})
+    void aVoiceWhosePacketsComeInBurstsIsUnbrokenBesideASteadyOne(long burstUs, int tripMs) {
+        Mix mix = new Mix();
+        mix.setVoices(List.of(new Cast.Voice(1, "ann", -60, false, 0), new Cast.Voice(2, "bo", 0, false, 0)));
+        byte[] packet = TrialStage.speech(1).getFirst();
+        Random random = new Random(1);
+        long[] lateUs = random.longs(200, 0, 5000).toArray();
+        int next = 0;
+        long lastCaptureNs = 0;
+        int breaks = 0;
+        for (int ms = 0; ms < 10_000; ms++) {
+            long nowNs = Timing.SECOND + ms * Timing.MS;
+            for (int burst = (int) Math.ceilDiv(next * 20_000L, burstUs);
+                    burst * burstUs + lateUs[burst] <= (ms - tripMs) * 1000L;
+                    burst = (int) Math.ceilDiv(++next * 20_000L, burstUs)) {
+                mix.offer(2, frame(next, packet), nowNs);
+            }
+            if (ms % 20 == 0) {
+                mix.offer(1, frame(ms / 20, packet), nowNs);
+                Mix.Block block = mix.next(1, nowNs);
+                long captureNs = block == null ? 0 : block.captureNs();
+                breaks += ms > 2000 && captureNs - lastCaptureNs != Mix.BLOCK_NS ? 1 : 0;
+                lastCaptureNs = captureNs;
+            }
+        }
+
+        assertThat(breaks).isZero();
+    }
+
+    private static Frame frame(int number, byte[] packet) {
+        long captureNs = Timing.SECOND + number * Mix.BLOCK_NS;
+        return new Frame(1, number + 1, number == 0, number * 20_000L, 20_000, captureNs, Lane.A, 1, packet);
+    }
+
     /** The codec keeps only the energy of high notes, so their decoded peaks are far above those that were encoded. */
     @Test
-    @KnownIssue("the decoded peak")
     void aLoudShrillVoiceDoesNotClip() {
-        for (int hz : new int[] {2100, 3700, 5300, 7100, 9100, 11_900}) {
+        for (int hz : new int[] {110, 2100, 3700, 5300, 7100, 9100, 11_900}) {
             assertThat(decodedPeak(hz)).as("the decoded peak at %d Hz", hz).isLessThan(32_000);
         }
     }
