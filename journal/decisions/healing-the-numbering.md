@@ -33,8 +33,6 @@ A complaint proves nothing, and one that is believed starts a new take for the w
 
 - An application and an encoder that each reach only one broker, with the registry down, are not healed: fencing wins.
 - A browser that alone has a stuck mark is healed only when the other lane's broker is replaced. That takes two faults.
-- An application keeps the air however late it is, as the manual says. A broker can only end an application, and has no way to make it wait.
-- A planned change of mixer still costs about 0.1 s, since the next one begins with silence.
 
 ## Random schedules
 

@@ -97,6 +97,24 @@ final class Channel {
         last = null;
     }
 
+    /** Gives up what has been decoded, and the frames that are too old to be of use. */
+    void idle(long nowNs) {
+        while (!waiting.isEmpty() && waiting.firstEntry().getValue().frame.isTooOld(nowNs)) {
+            pass();
+        }
+        pcm.samples = 0;
+        last = null;
+    }
+
+    long nextSequence() {
+        return passedSequence + 1;
+    }
+
+    void skipTo(long sequence) {
+        waiting.headMap(sequence).clear();
+        passedSequence = Math.max(passedSequence, sequence - 1);
+    }
+
     /** Fills a block with the next sound, of frames that were captured no earlier than given. Says whether there was any. */
     boolean read(float[] block, long dueNs, long earliestNs) {
         while (pcm.samples < Mix.BLOCK) {

@@ -4,6 +4,7 @@ import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.Pcm;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.Lateness;
+import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -92,6 +93,28 @@ public final class Mix {
     void skip() {
         strips.values().forEach(strip -> strip.channel.skip());
         grant = 0;
+    }
+
+    /** While another mixer is live: keeps only the frames that it may not have mixed yet. */
+    void idle(long nowNs) {
+        strips.values().forEach(strip -> strip.channel.idle(nowNs));
+        grant = 0;
+    }
+
+    LeftOff leftOff() {
+        return new LeftOff(
+                grant,
+                strips.values().stream()
+                        .map(strip -> new LeftOff.Voice(strip.voice.id(), strip.channel.nextSequence()))
+                        .toList());
+    }
+
+    /** Gives up just the sound that another mixer has mixed or passed over. */
+    void skipTo(LeftOff other) {
+        strips.forEach((id, strip) -> other.voices().stream()
+                .filter(voice -> voice.id() == id)
+                .findAny()
+                .ifPresentOrElse(voice -> strip.channel.skipTo(voice.nextSequence()), strip.channel::skip));
     }
 
     /** The next block, of the voices that were admitted under this grant. Null if there is nothing to send. */

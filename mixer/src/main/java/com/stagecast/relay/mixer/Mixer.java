@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.speak.Cast;
+import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -58,6 +59,8 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private long lastGrant;
     private long lastBase;
     private int leadInLeft;
+    private long handedGrant;
+    private long handedUntilNs;
 
     Mixer(Env env, Node self, Relay relay, Supplier<String> tokens) {
         this.env = env;
@@ -69,8 +72,11 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
         dueNs = startedNs;
     }
 
-    /** Says goodbye to the brokers, so that the other mixer takes over at once. */
+    /** Says goodbye to the brokers, so that the other mixer goes on at once from where this one has left off. */
     public void close() {
+        if (speaker().grant() != 0) {
+            speaker().handOver(mix.leftOff());
+        }
         speaker().close();
     }
 
@@ -107,6 +113,15 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
         mix.offer(id, frame, env.nowNs());
     }
 
+    @Override
+    public void onLeftOff(LeftOff leftOff) {
+        if (lastGrant == 0) {
+            mix.skipTo(leftOff);
+            handedGrant = leftOff.grant();
+            handedUntilNs = env.nowNs() + LONGEST_CATCH_UP_NS;
+        }
+    }
+
     /** Only {@link Mixers} ends a mixer. It connects again, with a token under the key that is in use by then. */
     @Override
     public void onEnded(Reason reason) {
@@ -117,10 +132,14 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
         LongSummaryStatistics agesNs = mix.agesNs(speaker().grant() == 0 ? HEAD_START_NS : 0, env.nowNs());
         speaker().describeMix((int) agesNs.getCount(), agesNs.getMax());
         long grant = speaker().grant();
-        leadInLeft = grant != lastGrant || speaker().base() != lastBase ? LEAD_IN_BLOCKS : leadInLeft;
+        if (grant != lastGrant || speaker().base() != lastBase) {
+            leadInLeft = grant == handedGrant && dueNs < handedUntilNs ? 0 : LEAD_IN_BLOCKS;
+        }
         lastGrant = grant;
         lastBase = speaker().base();
-        if (grant == 0 || leadInLeft > 0) {
+        if (grant == 0) {
+            mix.idle(dueNs);
+        } else if (leadInLeft > 0) {
             mix.skip(); // the other mixer may have played it
         }
         Mix.Block block =

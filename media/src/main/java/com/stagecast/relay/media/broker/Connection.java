@@ -95,6 +95,7 @@ final class Connection {
     private long audioNs = Long.MIN_VALUE;
     private boolean saysLate;
     private long aliveSinceNs;
+    private long overtakenNs = Long.MIN_VALUE;
     private long betterSinceNs = Long.MAX_VALUE;
 
     Connection(
@@ -221,6 +222,15 @@ final class Connection {
 
     boolean hasProvedBetter(long nowNs) {
         return betterSinceNs <= nowNs - BETTER_FOR_NS;
+    }
+
+    /** For an application: its audio is late, and that of the backup on air is not. */
+    void onOvertaken(long nowNs) {
+        overtakenNs = nowNs;
+    }
+
+    boolean wasLatelyOvertaken(long nowNs) {
+        return overtakenNs > nowNs - STEADY_AFTER_NS;
     }
 
     /** What distance alone adds to the age of its audio. */

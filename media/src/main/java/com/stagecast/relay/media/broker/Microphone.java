@@ -43,8 +43,8 @@ final class Microphone {
     /** Whether it is on its room's stage, as of its last status. */
     boolean isVoice;
 
-    /** For a voice: how old its frames have lately been when they came. */
-    long usualAgeNs;
+    /** Kept only for a voice. */
+    final UsualAge usualAge = new UsualAge();
 
     // The CensusTaker's notes.
     int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;
@@ -158,12 +158,8 @@ final class Microphone {
     /** Makes the connection's source the live one if it may be. Only a broker that is sure of its slot gives out bases. */
     void claim(Connection connection, Lease lease, long nowNs) {
         boolean isLeased = lease.isHeld(nowNs) && numbering.isCarried() && numbering.hasBasesLeft();
-        connection.compare(
-                beatsLiveSource(
-                        connection,
-                        each -> !each.isAlive(nowNs)
-                                || connection.arrival.isBetterThan(each.arrival, inTimeUpToNs(each))),
-                nowNs);
+        connection.compare(beatsLiveSource(connection, each -> arrivesBetter(connection, each, nowNs)), nowNs);
+        noteOvertaken(nowNs);
 
         // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
         // one.
@@ -183,6 +179,7 @@ final class Microphone {
             }
             if ((connection.defers && !isNeededHere(connection, nowNs))
                     || mayBeStale(connection)
+                    || makesWay(connection, nowNs)
                     || isKeptOut(connection, nowNs)
                     || !(keepsBase || mayNumber)) {
                 return;
@@ -197,6 +194,7 @@ final class Microphone {
             beganHere = shown == 0 && !connection.hello.yields();
             outranked = !keepsBase;
             knowsCount = !keepsBase;
+            noteOvertaken(nowNs);
         } else if (shown == 0 && !knowsCount) {
             knowsCount = true;
             outranked = true;
@@ -246,16 +244,46 @@ final class Microphone {
                                 ? claimant.hasProvedBetter(nowNs)
                                         && claimant.arrival.overtakes(
                                                 each.arrival, Lateness.IN_TIME_NS + each.distanceNs())
-                                : (isVoice || missedNs > nowNs - SpeakerState.LOST_AFTER_NS)
+                                : each.hello.yields()
+                                        && (isVoice || missedNs > nowNs - SpeakerState.LOST_AFTER_NS)
                                         && claimant.hasBeenHeardSince(each.overdueAtNs()));
     }
 
-    /** Whether the live source is here and yields, and a waiting one beats each of its connections. */
+    /** An application may be silent on purpose, so only its lateness counts against it. */
+    private boolean arrivesBetter(Connection claimant, Connection live, long nowNs) {
+        return live.hello.yields()
+                ? !live.isAlive(nowNs) || claimant.arrival.isBetterThan(live.arrival, inTimeUpToNs(live))
+                : claimant.arrival.overtakes(live.arrival, inTimeUpToNs(live));
+    }
+
+    private void noteOvertaken(long nowNs) {
+        for (Connection each : connections) {
+            if (!each.hello.yields()
+                    && !isLive(each)
+                    && connections.stream()
+                            .anyMatch(
+                                    live -> isLive(live) && live.arrival.overtakes(each.arrival, inTimeUpToNs(each)))) {
+                each.onOvertaken(nowNs);
+            }
+        }
+    }
+
+    /** Whether this is an application that has been late, and leaves the air to a backup that is well. */
+    private boolean makesWay(Connection claimant, long nowNs) {
+        return claimant.wasLatelyOvertaken(nowNs)
+                && connections.stream()
+                        .anyMatch(each -> isLive(each)
+                                && each.hello.yields()
+                                && each.isInTime(nowNs)
+                                && !claimant.arrival.overtakes(each.arrival, inTimeUpToNs(each)));
+    }
+
+    /** Whether the live source is here, and a waiting one that yields beats each of its connections. */
     private boolean beatsLiveSource(Connection claimant, Predicate<Connection> beats) {
         return claimant.hello.yields()
                 && !isLive(claimant)
                 && connections.stream().anyMatch(this::isLive)
-                && connections.stream().filter(this::isLive).allMatch(each -> each.hello.yields() && beats.test(each));
+                && connections.stream().filter(this::isLive).allMatch(beats);
     }
 
     /**
@@ -437,7 +465,7 @@ final class Microphone {
         if (!holder.isAlive(nowNs)) {
             return false;
         }
-        if (holder.hello.yields() && claimant.hasProvedBetter(nowNs)) {
+        if (claimant.hasProvedBetter(nowNs)) {
             return false;
         }
         if (holder.arrival.isBetterThan(claimant.arrival, inTimeUpToNs(claimant))) {
@@ -464,9 +492,14 @@ final class Microphone {
         return Collections.min(connections, Comparator.comparing(this::isLive).thenComparingLong(each -> each.heardNs));
     }
 
-    /** Where the connection's sequences start, or 0 if its source is not the live one. */
-    long baseOf(Connection connection) {
-        return isLive(connection) ? base : 0;
+    /**
+     * Where the connection's sequences start, or 0 if its source must wait. An application that only makes way keeps its old base,
+     * since it would take 0 for the loss of the floor.
+     */
+    long baseOf(Connection connection, long nowNs) {
+        return isLive(connection)
+                ? base
+                : connection.wasLatelyOvertaken(nowNs) && !wasReplaced(connection) ? connection.shownBase : 0;
     }
 
     /** An idle source is an edge whose encoder sends nothing, which is no sign of the speaker. */

@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -140,6 +141,11 @@ final class Speakers implements Guests {
             case STUCK -> onComplaint(new Complaint(connection.microphone.room, Mark.read(in), true));
             case TOKEN -> {} // a piece that was asked for twice
             case GOODBYE -> disconnect(connection);
+            case LEFT_OFF -> {
+                stages.onLeftOff(connection, LeftOff.read(in));
+                disconnect(connection);
+                statuses.reconsider(connection.microphone);
+            }
             default -> throw new MalformedException("not a message from a speaker");
         }
         connection.flow.resume();

@@ -7,9 +7,10 @@ import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.speak.Cast;
+import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
-import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
@@ -48,6 +49,17 @@ final class Stages {
         }
     }
 
+    void onLeftOff(Connection from, LeftOff leftOff) {
+        if (!from.microphone.speaker.equals(Names.STAGE)) {
+            throw new MalformedException("only a mixer hands a mix over");
+        }
+        for (Connection each : from.microphone.connections) {
+            if (!each.equals(from)) {
+                each.session.send(env, leftOff.write(out));
+            }
+        }
+    }
+
     void onClock(Connection connection, long readingUs) {
         Room room = catalog.room(connection.microphone.room);
         boolean isMixer = connection.microphone.speaker.equals(Names.STAGE);
@@ -78,9 +90,7 @@ final class Stages {
     /** A muted voice counts too, or a mute could make the other mixer the nearer, and the change would cost a gap. */
     private int ageMs(Room room, Stage.Voice voice) {
         Microphone microphone = microphones.find(room.id(), voice.participant());
-        return microphone != null && microphone.callsMissed < Census.CHANCES
-                ? (int) Math.ceilDiv(microphone.usualAgeNs, Timing.MS)
-                : 0;
+        return microphone != null && microphone.callsMissed < Census.CHANCES ? microphone.usualAge.ms() : 0;
     }
 
     private boolean hears(Connection connection) {

@@ -111,7 +111,7 @@ final class Statuses {
     }
 
     /** In the order in which they came. One that has had its answer and fallen silent must not take the air. */
-    private void reconsider(Microphone microphone) {
+    void reconsider(Microphone microphone) {
         for (Connection each : List.copyOf(microphone.connections)) {
             if (!each.wasAnswered || each.isAlive(env.nowNs())) {
                 reminders.onNews(each, env.nowNs());
@@ -224,7 +224,7 @@ final class Statuses {
                 env.nowNs(),
                 standing.version(),
                 standing.grant(),
-                microphone.baseOf(connection),
+                microphone.baseOf(connection, env.nowNs()),
                 microphone.highest(),
                 brokerOf(room, Lane.A, to),
                 brokerOf(room, Lane.B, to),

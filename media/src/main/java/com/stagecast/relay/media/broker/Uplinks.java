@@ -16,8 +16,6 @@ final class Uplinks {
     /** More frames than this in a row are not a hole to repair: most would be too old. */
     private static final int LONGEST_HOLE = 64;
 
-    private static final int AGE_OVER_FRAMES = 100;
-
     private final Env env;
     private final Gate gate;
 
@@ -50,7 +48,7 @@ final class Uplinks {
             throw new MalformedException("only a mixer sends to a voice");
         }
         if (microphone.isLive(connection)) {
-            frame.read(in, connection.clock, now).shiftCapture(connection.wall.creditNs(), now);
+            read(connection, in, now);
             gate.admit(microphone.room, microphone.speaker, frame, voice);
         }
     }
@@ -59,13 +57,17 @@ final class Uplinks {
         Microphone microphone = connection.microphone;
         if (!microphone.isLive(connection) || microphone.mustWait(connection, now)) {
             env.counters().dropped("replaced_source").increment();
+            while (in.remaining() > 0) { // they show when an application that has made way is in time again
+                read(connection, in, now);
+                connection.onFrame(frame, now);
+            }
             return;
         }
         microphone.closeFlowsBeside(connection);
         boolean endsAdmitted = false;
         while (in.remaining() > 0) {
             endsAdmitted = false;
-            frame.read(in, connection.clock, now).shiftCapture(connection.wall.creditNs(), now);
+            read(connection, in, now);
             if (!microphone.isNew(frame) || !connection.spend(now)) {
                 continue;
             }
@@ -82,7 +84,7 @@ final class Uplinks {
                 }
                 microphone.onAdmitted(frame);
                 if (microphone.isVoice) {
-                    microphone.usualAgeNs += (now - frame.captureNs() - microphone.usualAgeNs) / AGE_OVER_FRAMES;
+                    microphone.usualAge.add(now - frame.captureNs());
                 }
                 connection.flow.wasShed = false;
                 endsAdmitted = true;
@@ -94,5 +96,9 @@ final class Uplinks {
         if (endsAdmitted && microphone.isSoleApplication(connection)) {
             gate.offerFlow(connection, frame);
         }
+    }
+
+    private void read(Connection connection, Reader in, long now) {
+        frame.read(in, connection.clock, now).shiftCapture(connection.wall.creditNs(), now);
     }
 }

@@ -41,7 +41,9 @@ public enum SpeakMessage {
     /** Broker to a source that sends {@link Offer}s, behind a status: it is a voice whose audio comes too late for a mix. */
     LATE,
     /** A voice to a broker: its mark in the mix of the others, if that is stuck. */
-    STUCK;
+    STUCK,
+    /** A live mixer to a broker, as its goodbye, and on to the other mixers: a {@link LeftOff}. */
+    LEFT_OFF;
 
     /** A hello has room for this much of a token. A longer one follows in pieces of this size. */
     public static final int TOKEN_PIECE_BYTES = 1080;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk.speak;
 
 import com.stagecast.relay.protocol.speak.Cast;
+import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -25,6 +26,8 @@ final class Hearing {
             Cast cast = Cast.read(in);
             clocks[lane].onAnswer(cast.askedUs() * 1000, cast.brokerUs(), nowNs);
             events.onCast(lane, cast);
+        } else if (type == SpeakMessage.LEFT_OFF) {
+            events.onLeftOff(LeftOff.read(in));
         } else {
             long id = in.varint();
             Frame frame = Frame.read(in, clocks[lane], nowNs);

@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.speak.Lateness;
+import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.Offer;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
@@ -147,6 +148,11 @@ public final class SpeakerMachine implements Machine {
     public void sendTo(long voice, Frame others) {
         others.write(SpeakMessage.VOICE.start(out).varint(voice));
         sendToBoth(out);
+    }
+
+    /** For a live mixer, just before it closes. */
+    public void handOver(LeftOff leftOff) {
+        sendToBoth(leftOff.write(out));
     }
 
     /** In place of {@link #send}, for a silence through which a yielding source keeps its place. */
@@ -474,7 +480,7 @@ public final class SpeakerMachine implements Machine {
             case STATUS -> onStatus(line, SpeakMessage.Status.read(in));
             case LATE -> line.onLate();
             case MISSING -> recent.resend(in.varint(), in.varint(), line::send);
-            case CAST, VOICE -> {
+            case CAST, VOICE, LEFT_OFF -> {
                 watchForSleep();
                 if (hearing != null) {
                     hearing.onMessage(lines.indexOf(line), type, in, env.nowNs());

@@ -9,12 +9,13 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.protocol.listen.SpeakerState;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import io.github.jaredmdobson.concentus.OpusException;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a producer does to a stage that has no fault. */
 class StageChangesTest {
@@ -86,11 +87,11 @@ class StageChangesTest {
         assertThat(booth.heard.since(sinceNs)).noneMatch(piece -> piece.frame().startsTake());
     }
 
-    @Test
-    @KnownIssue("the gap at a planned change of mixer")
-    void drainingTheLiveMixersBrokerLosesNoSound() throws OpusException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void drainingTheLiveMixersBrokerLosesNoSound(int ageMs) throws OpusException {
         Booth booth = new Booth(1);
-        booth.new Caster("ann", ANN);
+        booth.new Caster("ann", ANN).ageNs = ageMs * MS;
         booth.stage("ann");
         booth.run(3000);
         long sinceNs = booth.now();
@@ -101,6 +102,7 @@ class StageChangesTest {
         assertThat(booth.heard.longestWithoutMs(ANN, sinceNs))
                 .as("the gap at a planned change of mixer")
                 .isLessThan(50);
+        assertThat(booth.heard.repeats()).isEmpty();
     }
 
     private static Booth cuedStage(int cueMs) throws OpusException {

@@ -9,7 +9,6 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import io.github.jaredmdobson.concentus.OpusException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -22,6 +21,8 @@ class StageLinksTest {
     private static final int ANN = 300;
     private static final int BO = 700;
     private static final int BOS_BACKUP = 1100;
+    private static final SpeakerOptions YIELDING =
+            new SpeakerOptions(0, true, 0, Origin.DIRECT, SpeakerOptions.ANY_GRANT);
 
     private final Booth booth = new Booth(1);
     private final Booth.Caster ann = booth.new Caster("ann", ANN, SpeakerOptions.DEFAULT, true);
@@ -82,10 +83,9 @@ class StageLinksTest {
 
     @Test
     void aVoicesSourceThatIsTooLateForTheMixIsToldSoAndMakesWayForItsBackup() throws OpusException {
-        SpeakerOptions yielding = new SpeakerOptions(0, true, 0, Origin.DIRECT, SpeakerOptions.ANY_GRANT);
-        Booth.Caster first = booth.new Caster("bo", BO, yielding, false);
+        Booth.Caster first = booth.new Caster("bo", BO, YIELDING, false);
         booth.run(1500);
-        booth.new Caster("bo", BOS_BACKUP, yielding, false);
+        booth.new Caster("bo", BOS_BACKUP, YIELDING, false);
         booth.run(1500);
         assertThat(booth.heard.hears(BO, BOS_BACKUP)).containsExactly(BO);
 
@@ -96,19 +96,54 @@ class StageLinksTest {
         assertThat(first.machine.isLate()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anApplicationWhoseAudioHasExpiredMakesWayForItsBackupUntilItIsWell(boolean byItsLink) throws OpusException {
+        Booth.Caster app = applicationWithBackup();
+        long sinceNs = booth.now();
+        app.ageNs = byItsLink ? 0 : 450 * MS;
+        app.setUplinkNs(() -> byItsLink ? Math.min(600 * MS, (booth.now() - sinceNs) / 2) : 0);
+        booth.run(5000);
+
+        assertThat(booth.heard.hears(BO, BOS_BACKUP)).containsExactly(BOS_BACKUP);
+        assertThat(booth.heard.longestWithoutMs(BOS_BACKUP, sinceNs)).isLessThan(byItsLink ? 900 : 500);
+
+        app.ageNs = 0;
+        app.setUplinkNs(() -> 0);
+        booth.run(4000);
+
+        assertThat(booth.heard.hears(BO, BOS_BACKUP)).containsExactly(BO);
+        assertThat(booth.heard.repeats()).isEmpty();
+        assertThat(app.grants).as("the application keeps the floor").hasSize(1);
+    }
+
     @Test
-    @KnownIssue("the backup of a late application")
-    void anApplicationWhoseAudioHasExpiredMakesWayForItsBackup() throws OpusException {
-        Booth.Caster app = booth.new Caster("bo", BO);
-        booth
-        .new Caster("bo", BOS_BACKUP, new SpeakerOptions(0, true, 0, Origin.DIRECT, SpeakerOptions.ANY_GRANT), false);
-        booth.run(2000);
+    void anApplicationThatSendsNothingKeepsItsBackupWaiting() throws OpusException {
+        Booth.Caster app = applicationWithBackup();
+        app.periodNs = 60_000 * MS;
+        booth.run(3000);
+
+        assertThat(booth.heard.hears(BO, BOS_BACKUP)).isEmpty();
+    }
+
+    @Test
+    void aLateApplicationIsHeardAgainAtOnceIfItsBackupIsLost() throws OpusException {
+        Booth.Caster app = applicationWithBackup();
         app.ageNs = 450 * MS;
         booth.run(2000);
+        long sinceNs = booth.now();
+        app.ageNs = 0;
+        booth.casters.getLast().setUplinkNs(() -> -1);
+        booth.run(2000);
 
-        assertThat(booth.heard.hears(BOS_BACKUP))
-                .as("the backup of a late application")
-                .isNotEmpty();
+        assertThat(booth.heard.longestWithoutMs(BO, sinceNs)).isLessThan(500);
+    }
+
+    private Booth.Caster applicationWithBackup() throws OpusException {
+        Booth.Caster app = booth.new Caster("bo", BO);
+        booth.new Caster("bo", BOS_BACKUP, YIELDING, false);
+        booth.run(2000);
+        return app;
     }
 
     private void assertHeardOnceWithoutALongGap(long sinceNs) {
