@@ -6,8 +6,8 @@
 
 **Cause.** The codec keeps the energy of high notes and not their shape, and its high-pass filter turns an edge into a spike.
 
-**Fix.** The limiter adds the step from the sample before to each sample's size. With half of that step, 4 of 44 signals still reached 32,000. With all of it, the worst peak was under 31,000.
+**Fix.** The limiter adds the step from the sample before to each sample's size. With half of that step, 5 of 44 signals still reached 32,000. With all of it, the worst peak was under 31,000.
 
-**Cost.** Loud hiss is turned down by up to 9.5 dB more. A note under 1 kHz loses under 0.1 dB.
+**Cost.** Loud hiss is turned down by up to 9.5 dB more. A note under 1 kHz loses under 0.2 dB.
 
 **Test.** `MixTest.aLoudShrillVoiceDoesNotClip`.

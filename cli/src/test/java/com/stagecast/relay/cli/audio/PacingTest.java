@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.recorder.ogg.OpusReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,26 @@ class PacingTest {
         play(i -> 20L * i, i -> readMs[i]);
 
         assertTrueToTheEnd(250);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"33, 1", "22, 1", "25, 4", "40, 10"})
+    void aBacklogThatKeepsGrowingKeepsItsAge(int packetMs, int atOnce) {
+        play(i -> 20L * i, i -> i < 100 ? 20L * i : 1980 + ((i - 100L) / atOnce + 1) * atOnce * packetMs);
+
+        assertThat(sent).hasSizeGreaterThanOrEqualTo(100).allMatch(packet -> packet.errorMs() <= 20);
+    }
+
+    @Test
+    void aSourceThatJittersIsHeardAgainAfterEachPause() {
+        Random random = new Random(1);
+        long[] readMs = new long[PACKETS];
+        for (int i = 1; i < PACKETS; i++) {
+            readMs[i] = Math.max(readMs[i - 1], 20L * i + i / 50 * 1000L + random.nextInt(30));
+        }
+        play(i -> 20L * i + i / 50 * 1000L, i -> readMs[i]);
+
+        assertTrueToTheEnd(PACKETS - 20);
     }
 
     @Test

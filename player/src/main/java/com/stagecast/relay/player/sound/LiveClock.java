@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dates the sound of a live source by the least delay that any has come with, so that what waited in a device or a pipe keeps its
- * age. Sound that is far behind is a backlog or follows a pause, and is held until that shows: a backlog catches up, and a source
+ * age. Sound that is far behind is a backlog or follows a pause, and is held until that shows: a backlog shrinks or grows, and a source
  * that has paused keeps to real time. One thread at a time may use it.
  */
 public final class LiveClock<T> {
@@ -54,6 +54,8 @@ public final class LiveClock<T> {
     private static final class Lag {
         final long firstNs;
         final boolean followsRush;
+        final DelayTrend trend = new DelayTrend();
+        long lastNs;
         long leastNs;
         long mostNs;
 
@@ -68,6 +70,7 @@ public final class LiveClock<T> {
         Lag(Held<?> first, boolean followsRush, long nowNs) {
             this.followsRush = followsRush;
             firstNs = first.delayNs;
+            lastNs = firstNs;
             leastNs = firstNs;
             mostNs = firstNs;
             gainer = first;
@@ -75,7 +78,11 @@ public final class LiveClock<T> {
         }
 
         void add(Held<?> next, long waitedNs, long nowNs) {
-            waitNs = waitedNs > 0 ? waitedNs : waitNs;
+            if (waitedNs > 0) {
+                waitNs = waitedNs;
+                trend.add(nowNs - waitedNs, lastNs); // the end of a burst has the least delay
+            }
+            lastNs = next.delayNs;
             leastNs = Math.min(leastNs, next.delayNs);
             mostNs = Math.max(mostNs, next.delayNs);
             if (next.delayNs < gainer.delayNs - JITTER_NS / 2) {
@@ -112,7 +119,7 @@ public final class LiveClock<T> {
         boolean isFar = !isWithin(NEAR_NS, next);
         if (isWithin(JITTER_NS, next)) {
             lag = null;
-        } else if (lag == null || rushes || (isFar && !wasFar)) {
+        } else if (lag == null || rushes || (isFar && !wasFar && next.delayNs - lag.mostNs > JITTER_NS)) {
             lag = new Lag(next, rushes, nowNs);
         } else {
             lag.add(next, waitedNs, nowNs);
@@ -120,7 +127,10 @@ public final class LiveClock<T> {
         wasFar = isFar;
         held.removeIf(each -> startNs - each.startNs >= Timing.MAX_AGE_NS);
         held.add(next);
-        if (lag != null && lag.waits >= 2 && nowNs - lag.gainedNs >= (isFar ? lag.proofNs() : STEADY_NS)) {
+        if (lag != null
+                && lag.waits >= 2
+                && nowNs - lag.gainedNs >= (isFar ? lag.proofNs() : STEADY_NS)
+                && !lag.trend.isGrowing()) {
             long lastOldNs = lag.showsBacklogOver(NEAR_NS) ? lag.gainer.startNs - 1 : NONE;
             return startTimeline(lag, mayHavePaused ? lastOldNs : lag.gainer.startNs, nowNs);
         }
