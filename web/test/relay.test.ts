@@ -7,7 +7,6 @@ import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
 
 const PROMISED_GAP_MS = 500;
-const MAX_AGE_MS = 400;
 const FRAME_MS = 20;
 
 let studio: Studio;
@@ -86,6 +85,7 @@ test("a stock player plays on from the standby when its server is killed", async
 
   const before = await page.evaluate(() => probe.stockStats());
   const from = await page.evaluate(() => probe.framesMs.length);
+  const packets = await page.evaluate(() => probe.arrivalsMs.length);
   await studio.kill(t, "cell-2-3");
   // Ten seconds of audio are long enough for the browser to give up on the dead address.
   await eventually("packets", () => page.evaluate((least) => probe.framesMs.length > least, from + 10_000 / FRAME_MS));
@@ -93,12 +93,13 @@ test("a stock player plays on from the standby when its server is killed", async
 
   t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`);
   assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
-  // No frame is sent once it is too old, so the wait for one is at most that age plus the audio that was skipped.
-  const heardMs = await page.evaluate((first) => [...new Set(probe.framesMs.slice(first))], from - 1);
-  const stepMs = longestStepMs(heardMs);
+  const cameMs = await page.evaluate((first) => probe.framesMs.slice(first), from - 1);
+  const heardMs = [...new Set(cameMs)];
+  assert.equal(cameMs.length - heardMs.length, 0, "frames that came twice");
+  const waitMs = longestStepMs(await page.evaluate((first) => probe.arrivalsMs.slice(first), packets - 1));
   const missingMs = Math.max(...heardMs) - Math.min(...heardMs) - FRAME_MS * (heardMs.length - 1);
   assert.ok(missingMs < PROMISED_GAP_MS, `${missingMs} ms of audio never came`);
-  assert.ok(stepMs + MAX_AGE_MS < PROMISED_GAP_MS, `the RTP clock stepped by ${stepMs} ms`);
+  assert.ok(waitMs < PROMISED_GAP_MS, `it waited ${waitMs} ms for a packet`);
   await studio.hears(page, "ana");
   assert.deepEqual(await page.evaluate(() => probe.states), ["connecting", "connected"]);
 });

@@ -35,6 +35,6 @@ That costs one datagram for each cohort and take. A server that has placed a tak
 
 These were argued, and not built.
 
-**Still open.** The message can be lost or late while the packet gets through, and both servers can begin a take at the same moment of a takeover. The frames that both send then have two timestamps.
+The message can still be lost or late while the packet gets through. That does no harm now that [a standby skips what its owner may have sent](frames-sent-by-both-servers.md).
 
-**Test.** `WhepFailoverTest.anOwnerThatDiesAsItSends…`, in which the timestamps were 10 ms apart, and `anOwnerThatWakesKeepsTo…`, 2.5 ms. `TimelineTest` has the open case as a known issue.
+**Test.** `WhepFailoverTest.anOwnerThatDiesAsItSends…`, in which the timestamps were 10 ms apart, and `anOwnerThatWakesKeepsTo…`, 2.5 ms.

@@ -25,10 +25,10 @@ const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProces
 const TAP = `onrtctransform = ({ transformer }) => {
   const transform = (frame, out) => {
     // A loaded server puts several frames of 20 ms in a packet (RFC 6716, 3.2).
-    const { rtpTimestamp, sequenceNumber, mimeType } = frame.getMetadata();
+    const { rtpTimestamp, sequenceNumber, mimeType, receiveTime } = frame.getMetadata();
     const [toc, count] = new Uint8Array(frame.data);
-    const frames = mimeType === "audio/opus" ? [1, 2, 2, count & 63][toc & 3] : 1;
-    postMessage([rtpTimestamp / 48, frames, sequenceNumber]);
+    const frames = toc === undefined ? 0 : mimeType === "audio/opus" ? [1, 2, 2, count & 63][toc & 3] : 1;
+    postMessage([rtpTimestamp / 48, frames, sequenceNumber, receiveTime]);
     out.enqueue(frame);
   };
   transformer.readable.pipeThrough(new TransformStream({ transform })).pipeTo(transformer.writable);
@@ -43,12 +43,14 @@ export class Probe {
   speaker: Speaker | undefined;
   states: string[] = [];
   frames: { sequence: number; atMs: number }[] = [];
-  /** Where each packet that the stock player has accepted stands on the RTP clock. */
+  /** Where each packet of audio that the stock player has accepted stands on the RTP clock. */
   packetsMs: number[] = [];
   /** The same for each frame in them. */
   framesMs: number[] = [];
   /** The RTP sequence number of each of those packets. */
   sequences: number[] = [];
+  /** When each of them came. */
+  arrivalsMs: number[] = [];
   decodedAtMs: number[] = [];
   listening: WebSocket | undefined;
   #peer: RTCPeerConnection | undefined;
@@ -61,8 +63,10 @@ export class Probe {
     this.#peer = peer;
     const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
     const tap = new Worker(URL.createObjectURL(new Blob([TAP], { type: "text/javascript" })));
-    tap.onmessage = ({ data: [atMs, frames, sequence] }) => {
+    tap.onmessage = ({ data: [atMs, frames, sequence, arrivalMs] }) => {
+      if (frames === 0) return;
       this.sequences.push(sequence);
+      this.arrivalsMs.push(arrivalMs);
       this.packetsMs.push(atMs);
       for (let i = 0; i < frames; i++) this.framesMs.push(atMs + 20 * i);
     };

@@ -19,6 +19,9 @@ const RECORDED_WINDOWS = 150;
 /** A server that takes a player over shuts the other out with a step in the RTP sequence of more than this. */
 const REPLAY_WINDOW = 1024;
 
+/** After a takeover, each half second without a packet brings one of padding. Its timestamps can show a little less. */
+const PADDING_MS = 400;
+
 /** A cluster, a browser and two casters' voices. */
 export class Studio {
   #rooms = 0;
@@ -107,11 +110,14 @@ export class Studio {
    * any leap, and falls by one when a single packet lies between two.
    */
   async assertNoHole(page: Page, standbys: string[]): Promise<void> {
-    const sequences = await page.evaluate(() => probe.sequences);
+    const [sequences, timesMs] = await page.evaluate(() => [probe.sequences, probe.packetsMs] as const);
     const steps = Int16Array.from(sequences.slice(1), (sequence, i) => sequence - (sequences[i] ?? 0));
     assert.ok(steps.includes(1), "packets have come");
+    const firstLeap = steps.findIndex((step) => step > REPLAY_WINDOW);
+    const paddings = (i: number) =>
+      firstLeap >= 0 && i > firstLeap ? Math.floor(((timesMs[i + 1] ?? 0) - (timesMs[i] ?? 0)) / PADDING_MS) : 0;
     assert.deepEqual(
-      [...steps.filter((step) => step !== 1 && step <= REPLAY_WINDOW)],
+      [...steps.filter((step, i) => step < 1 || (step > 1 + paddings(i) && step <= REPLAY_WINDOW))],
       [],
       "the RTP sequence has no hole",
     );

@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +52,15 @@ final class Cohort extends Wave implements Tempo {
     private boolean hasJustTold;
     private Timeline timeline;
 
-    /** Behind the timeline while the transmitter has packets, so that a mark never covers a frame that might not be sent. */
+    /** One packet behind the timeline while the transmitter has packets, since a stalled one may never send them. */
     private Timeline marked;
 
     private Sent sent = Sent.NOTHING;
     private int leastPacking = 1;
-    private long passedAtLastLook;
+    private long sentAtLastLook;
+    private boolean hasLeapt;
+
+    private Predicate<Frame> skipped = _ -> false;
     private boolean awaitsTransmitter;
 
     /** How far a server has got, and how it packs. */
@@ -138,12 +144,30 @@ final class Cohort extends Wave implements Tempo {
         schedule.stop(this);
     }
 
-    void packAtLeast(int frames) {
-        leastPacking = frames;
+    /** Sends what it has and stops. Its mark then covers all that it may have sent. */
+    void finish() {
+        if (!awaitsTransmitter) {
+            schedule.send(this, env.nowNs());
+        }
+        stop();
+        marked = timeline;
     }
 
-    boolean awaitsTransmitter() {
-        return awaitsTransmitter;
+    /** The frames that either server can have by now, if the present speaker's reach the other at this age. */
+    Predicate<Frame> framesSoFar(long othersAgeNs) {
+        long nowNs = env.nowNs();
+        List<Frame> frames = schedule.backlog.inTime(nowNs);
+        long grant = frames.stream().mapToLong(Frame::grant).reduce(timeline.grant(), Math::max);
+        long captureNs = frames.stream().mapToLong(Frame::captureNs).reduce(nowNs - othersAgeNs, Math::max);
+        return frame -> frame.grant() <= grant && frame.captureNs() <= captureNs;
+    }
+
+    void skip(Predicate<Frame> frames) {
+        skipped = frames;
+    }
+
+    void packAtLeast(int frames) {
+        leastPacking = frames;
     }
 
     Sent sent() {
@@ -202,8 +226,10 @@ final class Cohort extends Wave implements Tempo {
         List<Frame> frames = schedule.backlog.frames(from, to);
         frames.removeIf(frame -> !timeline.isBefore(frame) || frame.hasExpired(nowNs + Packet.ON_ITS_WAY_OUT_NS));
 
+        frames.removeIf(skipped);
         List<Packet> packets = new ArrayList<>();
         for (List<Frame> run : packer.runsOf(frames, sheds() ? Packer.UNCUT : schedule.bundle(this))) {
+            marked = timeline;
             packets.add(number(run));
         }
         if (!packets.isEmpty()) {
@@ -258,19 +284,34 @@ final class Cohort extends Wave implements Tempo {
     }
 
     /**
-     * Sends an empty packet if the index has leapt, and no audio has shown that since the last call. A player works out an
-     * index from 16 bits and the last that it saw, so it could not follow the sum of many leaps in one silence.
+     * Shows the players an index that has leapt, in a packet without audio. From then on they refuse the other server's
+     * packets. Returns when it left, which is {@code Long.MAX_VALUE} until it has.
+     */
+    LongSupplier showLeap(Runnable done) {
+        hasLeapt = true;
+        long index = numbering.take(1);
+        // Before any frame to come.
+        int timestamp = timeline.timestampAt(Math.max(timeline.captureNs(), env.nowNs() - Timing.MAX_AGE_NS));
+        List<Sealer> all = List.copyOf(players);
+        AtomicLong leftNs = new AtomicLong(Long.MAX_VALUE);
+        Runnable pad = () -> {
+            leftNs.set(transmitter.port().nowNs());
+            all.forEach(each -> each.pad(transmitter.port(), scratch, index, timestamp));
+        };
+        transmitter.courier().carry(pad, done);
+        return leftNs::get;
+    }
+
+    /**
+     * Shows the index again if it has ever leapt, and no audio has been sent since the last call. A player works out an index
+     * from 16 bits and the last that it saw, so it cannot follow the sum of several leaps that it has missed.
      */
     void showLeapIfSilent() {
-        if (!awaitsTransmitter && numbering.passed() == passedAtLastLook && numbering.passed() > numbering.used()) {
-            long index = numbering.take(1);
-            int timestamp = timeline.timestampAt(env.nowNs() - Timing.MAX_AGE_NS); // before any frame to come
-            List<Sealer> all = List.copyOf(players);
-            transmitter
-                    .courier()
-                    .tell(() -> all.forEach(each -> each.pad(transmitter.port(), scratch, index, timestamp)));
+        hasLeapt |= numbering.passed() > numbering.used();
+        if (hasLeapt && !awaitsTransmitter && sent.index() == sentAtLastLook) {
+            showLeap(onSent);
         }
-        passedAtLastLook = numbering.passed();
+        sentAtLastLook = sent.index();
     }
 
     /** The other server has placed a take. That holds here too, unless this one has begun the take already. */

@@ -37,22 +37,22 @@ final class Marks {
     long onTick(long nowNs) {
         if (nowNs >= sendAtNs && !movedByStandby.isEmpty()) {
             sendAtNs = nowNs + SPACING_NS;
-            movedByStandby.forEach(this::send);
+            movedByStandby.forEach((standby, moved) -> send(standby, moved, nowNs));
             movedByStandby.clear();
         }
         return movedByStandby.isEmpty() ? Long.MAX_VALUE : sendAtNs;
     }
 
-    private void send(String standby, Set<OwnedCohort> moved) {
+    private void send(String standby, Set<OwnedCohort> moved, long nowNs) {
         Link link = mesh.link(standby, Role.VOICE);
         if (link == null) {
             return;
         }
-        Writer message = Message.MARKS.about(0);
+        Writer message = Message.MARKS.about(nowNs / 1000);
         for (OwnedCohort cohort : moved) {
             if (message.length() + MAX_MARK_BYTES > Datagram.MAX_MESSAGE_BYTES) {
                 link.send(message);
-                message = Message.MARKS.about(0);
+                message = Message.MARKS.about(nowNs / 1000);
             }
             cohort.writeMark(message.u64(cohort.stream.id));
         }

@@ -15,9 +15,9 @@ enum Message {
     ENDED,
     /** Either: I have the message, of the kind that follows, about this player. */
     RECEIVED,
-    /** Owner: the ids and marks of the cohorts that have moved follow; its own id is 0. */
+    /** Owner: the ids and marks of the cohorts that have moved follow; in place of an id it has my clock, in microseconds. */
     MARKS,
-    /** Standby: my claim, the indexes that I lend, and my own mark. */
+    /** Standby: my claim, the indexes that I lend, whether I play, and my own mark. The owner answers with its mark. */
     REPORT,
     /** Standby: the player has stopped answering me, and I have forgotten it. */
     DROPPED,

@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.delivery.Wave;
 import com.stagecast.relay.media.voice.local.LocalListeners;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * player knows no other servers than those two, so whichever has it enlists the other again whenever that is back.
  */
 final class OwnedCohort {
+    /** A standby that plays has missed several reports by then. */
+    private static final long STANDBY_LOST_NS = 5 * Standby.LOOK_INTERVAL_NS;
+
     final Cohort stream;
     final Playback.Placed placed;
     final Set<Player> players = new LinkedHashSet<>();
@@ -34,7 +38,7 @@ final class OwnedCohort {
 
     private final Env env;
     private final VoiceServer voice;
-
+    private final Timers timers;
     private final Marks marks;
     private final LocalListeners.Handle audio;
     private final Map<Player, BooleanSupplier> seatless = new LinkedHashMap<>(); // with whether each is removed
@@ -42,12 +46,14 @@ final class OwnedCohort {
     private @Nullable Long claim;
     private @Nullable Link link;
     private int linkSessions;
+    private int reports;
     private boolean standbyForgot;
     private boolean outOfShares;
 
     OwnedCohort(
             Env env,
             VoiceServer voice,
+            Timers timers,
             LocalListeners.Handle audio,
             Marks marks,
             Playback.Placed placed,
@@ -55,6 +61,7 @@ final class OwnedCohort {
             @Nullable Node standby) {
         this.env = env;
         this.voice = voice;
+        this.timers = timers;
         this.audio = audio;
         this.placed = placed;
         this.stream = stream;
@@ -145,19 +152,35 @@ final class OwnedCohort {
     }
 
     /**
-     * An owner that can serve takes its players back from a standby that has started, by overtaking it. The mark stops the
-     * standby, so it waits for packets that the transmitter still has: that thread may be the reason why the standby plays.
+     * The players come back to this server once the standby has stopped and said where, or has fallen silent. Overtaking one
+     * that still plays would give them its latest frames again.
      */
-    void onReport(Reader in, boolean leavesFirst) {
-        if (isClaim(in.u64()) && !leavesFirst && voice.local().isFeedAlive(stream.room)) {
-            long lent = in.varint();
-            Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
-            stream.numbering.onReport(mark.index(), lent);
-            stream.follow(mark.timeline());
-            if (!stream.awaitsTransmitter()) {
-                marks.moved(this);
-            }
+    void onReport(Reader in) {
+        if (!isClaim(in.u64())) {
+            return;
         }
+        long lent = in.varint();
+        boolean standbyPlays = in.bool();
+        Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
+        int report = ++reports;
+        if (!standbyPlays) {
+            overtake(mark, lent);
+        } else if (mark.index() > 0) {
+            timers.after(STANDBY_LOST_NS, () -> {
+                if (report == reports && standby != null && !players.isEmpty()) {
+                    overtake(mark, lent);
+                    stream.showLeap(() -> marks.moved(this));
+                }
+            });
+        }
+        if (voice.local().isFeedAlive(stream.room)) {
+            marks.moved(this);
+        }
+    }
+
+    private void overtake(Cohort.Mark standbys, long lent) {
+        stream.numbering.onReport(standbys.index(), lent);
+        stream.follow(standbys.timeline());
     }
 
     /** If both have placed a take, the standby's clock holds, since its indexes shut this server out of the players. */

@@ -153,7 +153,7 @@ public final class Playback {
     }
 
     private OwnedCohort own(Placed placed, LocalListeners.Handle audio, Cohort stream, @Nullable Node itsStandby) {
-        OwnedCohort cohort = new OwnedCohort(env, voice, audio, marks, placed, stream, itsStandby);
+        OwnedCohort cohort = new OwnedCohort(env, voice, timers, audio, marks, placed, stream, itsStandby);
         cohorts.put(stream.id, cohort);
         // At a time of its own, so that a server which is back is not asked about every player at once.
         timers.after(Math.floorMod(stream.id, TEND_INTERVAL_NS), () -> tend(cohort));
@@ -251,7 +251,7 @@ public final class Playback {
             case REPORT -> {
                 OwnedCohort cohort = cohorts.get(id);
                 if (cohort != null) {
-                    cohort.onReport(in, standby.leavesBefore(from.node()));
+                    cohort.onReport(in);
                 }
             }
         }

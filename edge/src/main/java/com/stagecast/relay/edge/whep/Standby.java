@@ -17,7 +17,7 @@ import java.util.List;
 
 /** Holds the keys of other servers' players, and sends to them, unasked, when their owner misses the cell's roll call or must leave before this server. */
 final class Standby implements Absences.Watcher {
-    /** Until then a takeover is undone by the owner's next mark, so a false alarm costs nothing. */
+    /** Until then an owner that is back gets its players back. */
     static final long TAKE_FOR_GOOD_NS = 2 * Timing.SECOND;
 
     /** A notice of absence does not wait for this. */
@@ -55,16 +55,12 @@ final class Standby implements Absences.Watcher {
     @Override
     public void onPresent(String server, boolean restarted) {}
 
-    /** Whether a drain ends this server's time before the other's. A player belongs with the one that stays longer. */
-    boolean leavesBefore(String other) {
-        return deadlineMs(self) < deadlineMs(other);
-    }
-
     /** Not if it drains, unless the owner must stop even sooner. */
     boolean isWorthAShare(String owner) {
         return deadlineMs(self) == Long.MAX_VALUE || outlasts(owner);
     }
 
+    /** A player belongs with the server that a drain leaves more time. */
     private boolean outlasts(String other) {
         return deadlineMs(self) > deadlineMs(other);
     }
@@ -76,7 +72,7 @@ final class Standby implements Absences.Watcher {
 
     void onMessage(Link from, Message kind, long id, Reader in) {
         if (kind == Message.MARKS) {
-            onMarks(from, in);
+            onMarks(from, id, in);
             return;
         }
         Ward ward = wards.get(id);
@@ -111,7 +107,7 @@ final class Standby implements Absences.Watcher {
             lookAtNs = nowNs + LOOK_INTERVAL_NS;
             for (StandbyCohort cohort : List.copyOf(cohorts.values())) {
                 String owner = cohort.owner;
-                if (cohort.tend(voice.absences().isAbsent(owner) || outlasts(owner), nowNs)) {
+                if (cohort.tend(voice.absences().isAbsent(owner), outlasts(owner), nowNs)) {
                     playback.adopt(cohort);
                 }
             }
@@ -143,7 +139,7 @@ final class Standby implements Absences.Watcher {
         }
         StandbyCohort cohort = cohorts.get(terms.id());
         if (cohort == null) {
-            cohort = new StandbyCohort(env, voice, playback.nextTransmitter(), owner, terms);
+            cohort = new StandbyCohort(env, voice, playback.timers, playback.nextTransmitter(), owner, terms);
             cohorts.put(terms.id(), cohort);
         }
         Ward ward = new Ward(this, cohort, credentials, name);
@@ -155,13 +151,14 @@ final class Standby implements Absences.Watcher {
         return true;
     }
 
-    private void onMarks(Link from, Reader in) {
+    private void onMarks(Link from, long sentUs, Reader in) {
+        long sentNs = from.clock().isKnown() ? from.clock().earliestLocalNs(sentUs, env.nowNs()) : Long.MIN_VALUE;
         while (in.remaining() > 0) {
             long id = in.u64();
             StandbyCohort cohort = cohorts.get(id);
             Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
             if (cohort != null) {
-                cohort.onMark(mark);
+                cohort.onMark(mark, sentNs);
             } else {
                 playback.onStaleMark(from, id, mark);
             }

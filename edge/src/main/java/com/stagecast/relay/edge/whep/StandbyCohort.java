@@ -1,17 +1,24 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
-/** A {@link Cohort} on its standby. */
+/**
+ * A {@link Cohort} on its standby. A stock player takes a frame from each server that sends it, so a takeover first shuts the
+ * owner out of the players. It goes on from the owner's mark only if that is as new. Otherwise it skips all that the owner may have sent.
+ */
 final class StandbyCohort {
     /** Several reports may be lost before the owner runs out of borrowed indexes. */
     private static final long LEND_STEP = Numbering.LEAD / 8;
@@ -22,6 +29,15 @@ final class StandbyCohort {
     /** Longer than between two pings, which is all that an owner sends in a silent room. */
     private static final long UNHEARD_NS = 300 * Timing.MS;
 
+    /** A mark that is younger than this lacks one packet at most. */
+    private static final long FRESH_NS = 10 * Timing.MS;
+
+    /** How long an absent owner has to say how far it got. One whose own thread is at work needs a round trip. */
+    private static final long ANSWER_NS = 5 * Timing.MS;
+
+    /** How long the players may be left with neither server, while the owner is told to take them back. */
+    private static final long HAND_BACK_NS = 3 * Standby.LOOK_INTERVAL_NS;
+
     final Cohort stream;
     final String owner;
     final long claim;
@@ -29,10 +45,16 @@ final class StandbyCohort {
 
     private final Env env;
     private final VoiceServer voice;
-
+    private final Timers timers;
     private final LocalListeners.Subscription audio;
     private Link link;
-    private boolean covering;
+    private Part part = Part.WAITS;
+    private LongSupplier shutOutNs = () -> Long.MAX_VALUE;
+    private boolean ownerIsAway;
+    private boolean hasTriedHandingBack;
+    private long ownersAgeNs = Timing.MAX_AGE_NS;
+    private long unneededNs;
+    private long stoppedNs;
     private boolean adopted;
     private long trustUntilNs = Long.MIN_VALUE;
     private long lent;
@@ -42,10 +64,21 @@ final class StandbyCohort {
     /** The last index of this takeover that the owner has been told of, and may have overtaken unheard, or 0. */
     private long reportedUsed;
 
-    StandbyCohort(Env env, VoiceServer voice, Transmitter transmitter, Link owner, Cohort.Terms terms) {
+    private enum Part {
+        WAITS,
+        /** The packet that shuts the owner out is with the transmitter. */
+        SHUTS_OUT,
+        /** It has asked the owner how far that got. */
+        ASKS,
+        PLAYS,
+        /** It has stopped, and the owner has yet to show that it has overtaken. */
+        HANDS_BACK
+    }
+
+    StandbyCohort(Env env, VoiceServer voice, Timers timers, Transmitter transmitter, Link owner, Cohort.Terms terms) {
         this.env = env;
         this.voice = voice;
-
+        this.timers = timers;
         this.owner = owner.node();
         link = owner;
         claim = env.random().nextLong();
@@ -67,40 +100,75 @@ final class StandbyCohort {
     }
 
     boolean isSending() {
-        return covering;
+        return part != Part.WAITS;
     }
 
-    void onMark(Cohort.Mark mark) {
-        long used = stream.numbering.used();
-        if (covering && (mark.index() > used || used == 0)) {
-            trustUntilNs = env.nowNs() + TRUST_RETURN_NS; // The owner is back, and has overtaken whatever we sent.
-            setCovering(false);
+    /** The mark left the owner at the given time, or later. */
+    void onMark(Cohort.Mark mark, long sentNs) {
+        long nowNs = env.nowNs();
+        boolean isFresh = sentNs > nowNs - FRESH_NS;
+        ownersAgeNs = nowNs - mark.timeline().captureNs();
+        if (part != Part.WAITS && mark.index() > stream.numbering.used()) {
+            trustUntilNs = part == Part.HANDS_BACK ? nowNs : nowNs + TRUST_RETURN_NS;
+            standDown();
         }
-        if (!covering) {
-            // The owner may send more before its next mark, so a takeover cuts as it would. That also packs no less
-            // than it did until this server's own load shows what it has taken on.
-            stream.packAtLeast(mark.framesPerPacket());
-            stream.follow(mark);
-        }
-        if (stream.numbering.passed() >= lent + LEND_STEP) {
-            report();
+        switch (part) {
+            case WAITS -> {
+                // A takeover packs no less than the owner did, until this server's own load shows what it has taken on.
+                stream.packAtLeast(mark.framesPerPacket());
+                stream.follow(mark);
+                if (isFresh && isNeeded(nowNs)) {
+                    takeOver(true, nowNs);
+                } else if (stream.numbering.passed() >= lent + LEND_STEP) {
+                    report();
+                }
+            }
+            case SHUTS_OUT -> {
+                if (sentNs < shutOutNs.getAsLong()) {
+                    stream.follow(mark.timeline());
+                }
+            }
+            case ASKS -> {
+                stream.follow(mark.timeline());
+                if (isFresh) {
+                    play();
+                }
+            }
+            case PLAYS -> {
+                if (!hasFeed() || (!ownerIsAway && !hasTriedHandingBack)) {
+                    handBack(nowNs);
+                }
+            }
+            case HANDS_BACK -> {}
         }
     }
 
     /** Returns whether it has sent for so long that the players are to be this server's own. */
-    boolean tend(boolean ownerIsAway, long nowNs) {
-        if (covering || ownerIsAway) {
+    boolean tend(boolean ownerIsAbsent, boolean ownerLeaves, long nowNs) {
+        ownerIsAway = ownerIsAbsent || ownerLeaves;
+        if (part != Part.WAITS || ownerIsAway) {
             List.copyOf(wards).forEach(Ward::endIfRemoved);
         }
         if (wards.isEmpty()) {
             return false;
         }
-        if (!covering && ownerIsAway && stream.size() > 0 && nowNs >= trustUntilNs) {
-            env.counters().get("whep_takeovers_total").increment();
-            coveringSinceNs = nowNs;
-            setCovering(true);
+        if (part == Part.WAITS) {
+            if (!isNeeded(nowNs)) {
+                unneededNs = nowNs;
+            } else if (ownerIsAbsent || nowNs - unneededNs > UNHEARD_NS) {
+                takeOver(false, nowNs);
+            } else {
+                report(); // An owner that only drains plays on meanwhile, and its answer starts the takeover.
+            }
+        } else if (part == Part.HANDS_BACK) {
+            if (nowNs - stoppedNs >= HAND_BACK_NS && hasFeed()) {
+                outrunOwner();
+                shutOwnerOut(false);
+            } else {
+                report();
+            }
         }
-        return covering && cover(nowNs);
+        return part == Part.PLAYS && cover(nowNs);
     }
 
     /** Its stream plays on after {@link #close}, as an {@link OwnedCohort}. */
@@ -115,46 +183,96 @@ final class StandbyCohort {
         audio.close();
     }
 
+    private boolean isNeeded(long nowNs) {
+        return ownerIsAway && stream.size() > 0 && nowNs >= trustUntilNs && hasFeed();
+    }
+
+    private boolean hasFeed() {
+        return voice.local().isFeedAlive(stream.room);
+    }
+
+    private void takeOver(boolean hasFreshMark, long nowNs) {
+        env.counters().get("whep_takeovers_total").increment();
+        coveringSinceNs = nowNs;
+        hasTriedHandingBack = false;
+        shutOwnerOut(hasFreshMark);
+        wards.forEach(Ward::updatePatience);
+    }
+
+    private void shutOwnerOut(boolean hasFreshMark) {
+        part = Part.SHUTS_OUT;
+        shutOutNs = stream.showLeap(ifStill(Part.SHUTS_OUT, hasFreshMark ? this::play : this::ask));
+    }
+
+    private void ask() {
+        part = Part.ASKS;
+        Predicate<Frame> doubtful = stream.framesSoFar(ownersAgeNs);
+        report();
+        timers.after(ANSWER_NS, ifStill(Part.ASKS, () -> {
+            stream.skip(doubtful);
+            play();
+        }));
+    }
+
+    private Runnable ifStill(Part expected, Runnable step) {
+        return () -> {
+            if (part == expected && !wards.isEmpty()) {
+                step.run();
+            }
+        };
+    }
+
+    private void play() {
+        part = Part.PLAYS;
+        stream.start(Long.MIN_VALUE);
+    }
+
+    private void handBack(long nowNs) {
+        part = Part.HANDS_BACK;
+        hasTriedHandingBack = true; // An owner that cannot hear this server would cost a gap at each try.
+        stoppedNs = nowNs;
+        stream.finish();
+        report();
+    }
+
+    private void standDown() {
+        part = Part.WAITS;
+        reportedUsed = 0;
+        unneededNs = env.nowNs();
+        stream.stop();
+        wards.forEach(Ward::updatePatience);
+    }
+
     private boolean cover(long nowNs) {
-        if (!voice.local().isFeedAlive(stream.room)) {
+        if (!hasFeed()) {
             coveringSinceNs = nowNs; // It may be this server that is cut off.
-        } else if (nowNs - coveringSinceNs >= Standby.TAKE_FOR_GOOD_NS) {
-            outrunOwner();
-            return true;
         }
-        // A report makes the owner overtake this server. One that is not heard could not say that it has.
-        if (link().silentNs() > Math.min(UNHEARD_NS, nowNs - coveringSinceNs)) {
-            outrunOwner();
+        boolean isForGood = nowNs - coveringSinceNs >= Standby.TAKE_FOR_GOOD_NS;
+        // The owner overtakes the last report that it gets. One that is not heard could not say that it has.
+        if (isForGood || link().silentNs() > Math.min(UNHEARD_NS, nowNs - coveringSinceNs)) {
+            if (reportedUsed > 0 && hasFeed()) {
+                outrunOwner();
+                stream.showLeap(() -> {});
+            }
         } else if (nowNs >= reportAtNs) {
             report();
         }
-        return false;
+        return isForGood;
     }
 
     /** An owner that has overtaken this server unheard, and then stops, would leave the players deaf to it. */
     private void outrunOwner() {
-        if (reportedUsed > 0) {
-            stream.numbering.passAnswerTo(reportedUsed);
-            reportedUsed = 0;
-        }
-    }
-
-    private void setCovering(boolean next) {
+        stream.numbering.passAnswerTo(reportedUsed);
         reportedUsed = 0;
-        covering = next;
-        if (covering) {
-            stream.start(Long.MIN_VALUE);
-        } else {
-            stream.stop();
-        }
-        wards.forEach(Ward::updatePatience);
     }
 
+    /** A question names no index, so that an owner which is unheard need not be outrun. */
     private void report() {
         lent = stream.numbering.passed();
         reportAtNs = env.nowNs() + Standby.LOOK_INTERVAL_NS / 2;
+        long used = part == Part.ASKS ? 0 : stream.numbering.used();
+        reportedUsed = part == Part.WAITS ? 0 : used;
         Writer message = Message.REPORT.about(stream.id).u64(claim).varint(lent);
-        reportedUsed = covering ? stream.numbering.used() : 0;
-        link().send(stream.writeMark(message, stream.numbering.used()));
+        link().send(stream.writeMark(message.bool(part == Part.ASKS || part == Part.PLAYS), used));
     }
 }

@@ -42,6 +42,9 @@ import java.util.stream.Collectors;
 final class Show implements Client {
     static final String ROOM = "final";
 
+    /** How many frames come while the roll call finds a server absent. Its standby cannot know whether they were sent. */
+    static final int DOUBTFUL_FRAMES = 3;
+
     static final Address CALLER = Address.ipv4(0x0b000001, 1);
 
     private static final int OPUS_TOC = 0x78;
@@ -181,6 +184,14 @@ final class Show implements Client {
         return List.copyOf(byCapture.values());
     }
 
+    /** In a stream of one speaker. */
+    int missingFrames() {
+        List<Packet> played = played();
+        Packet last = played.getLast();
+        int due = (last.timestamp() - played.getFirst().timestamp()) / 960 + last.frames();
+        return due - played.stream().mapToInt(Packet::frames).sum();
+    }
+
     /** The longest wait between two played packets, or since the last. */
     long gapMs() {
         List<Packet> played = played();
@@ -196,6 +207,25 @@ final class Show implements Client {
         assertThat(packets).extracting(Packet::index).as("SRTP indexes").doesNotHaveDuplicates();
         assertThat(packets).allMatch(packet -> packet.arrivalNs() - packet.captureNs() < Timing.MAX_AGE_NS + Timing.MS);
         assertThat(played()).extracting(Packet::timestamp).isSorted();
+        assertNothingIsPlayedTwice();
+    }
+
+    /** A change of servers may bring the player one packet again, under the same timestamp. */
+    private void assertNothingIsPlayedTwice() {
+        Map<Long, Packet> firsts = new TreeMap<>();
+        int inARow = 0;
+        for (Packet packet : packets.stream().filter(Packet::accepted).toList()) {
+            Packet first = firsts.putIfAbsent(packet.captureNs(), packet);
+            inARow = first == null ? 0 : inARow + 1;
+            if (first != null) {
+                assertThat(packet.timestamp())
+                        .as("the second timestamp of %s", first)
+                        .isEqualTo(first.timestamp());
+                assertThat(inARow)
+                        .as("packets that came again, up to %s", packet)
+                        .isOne();
+            }
+        }
     }
 
     @Override

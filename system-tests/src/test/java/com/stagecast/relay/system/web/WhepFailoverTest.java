@@ -72,14 +72,13 @@ class WhepFailoverTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void theStandbyLosesNoFrameAndTakesTheSeatWhenTheOwnerIsKilled(long seed) throws Exception {
+    void theStandbySkipsOnlyDoubtfulFramesAndTakesTheSeatWhenTheOwnerIsKilled(long seed) throws Exception {
         Show show = new Show(seed);
         show.run(30_000 + 7 * seed);
         show.edges.kill(show.owner);
         show.run(15_000);
 
-        List<Packet> played = show.played();
-        assertThat(played.getLast().timestamp() - played.getFirst().timestamp()).isEqualTo(960 * (played.size() - 1));
+        assertThat(show.missingFrames()).isBetween(0, Show.DOUBTFUL_FRAMES);
         assertThat(show.gapMs()).isLessThan(100);
         assertThat(show.counter(show.standby, "listeners")).isEqualTo(1);
         show.assertSafe();
@@ -143,8 +142,7 @@ class WhepFailoverTest {
         show.run(1500);
 
         List<Packet> bens = acceptedOfBen(show);
-        assertThat(bens)
-                .filteredOn(each -> each.captureNs() == bens.getFirst().captureNs())
+        assertThat(bens.subList(0, 2))
                 .extracting(Packet::from)
                 .containsExactly(Show.portOf(show.owner), Show.portOf(show.standby));
         assertOnOneClock(bens);

@@ -34,7 +34,7 @@ class WhepReturnTest {
             show.run(4000);
         }
 
-        assertHeardWhole(show);
+        assertHeardAllBut(13 * Show.DOUBTFUL_FRAMES, show);
     }
 
     @ParameterizedTest
@@ -72,8 +72,9 @@ class WhepReturnTest {
     }
 
     /** They add up to a step in the index of over 32,767, which SRTP would take for one backwards. */
-    @Test
-    void canFollowTwelveTakeoversInOneSilence() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void canFollowTwelveTakeoversInOneSilence(boolean missesEach) throws Exception {
         Show show = new Show(1);
         show.run(110_000); // the step depends on where it starts
         show.cluster.ok(new Write.RevokeFloor(Show.ROOM));
@@ -82,10 +83,13 @@ class WhepReturnTest {
 
         for (int turn = 0; turn < 12; turn++) {
             Node sender = turn % 2 == 0 ? show.owner : show.standby;
+            show.losesAudio = () -> missesEach;
             show.edges.kill(sender);
             show.run(2500);
             show.edges.start(sender);
-            show.run(4000);
+            show.run(2000);
+            show.losesAudio = () -> false;
+            show.run(2000);
         }
         show.cluster.ok(new Write.GrantFloor(Show.ROOM, "ana"));
         show.run(1000);
@@ -305,7 +309,10 @@ class WhepReturnTest {
     }
 
     private static void assertHeardWhole(Show show) {
-        List<Packet> played = show.played();
+        assertHeardAllBut(0, show);
+    }
+
+    private static void assertHeardAllBut(int frames, Show show) {
         for (Node node : List.of(show.owner, show.standby)) {
             assertThat(show.cluster
                             .node(node.name())
@@ -316,7 +323,7 @@ class WhepReturnTest {
                     .isZero();
         }
         assertThat(show.gapMs()).isLessThan(100);
-        assertThat(played.getLast().timestamp() - played.getFirst().timestamp()).isEqualTo(960 * (played.size() - 1));
+        assertThat(show.missingFrames()).isBetween(0, frames);
         show.assertSafe();
     }
 }
