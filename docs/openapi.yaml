@@ -506,7 +506,7 @@ paths:
                   next: { type: integer, description: The `offset` of the next page. 0 on the last. }
                   dead_air:
                     type: array
-                    description: Up to `limit` of the largest rooms with listeners whose holder is lost or silent, whatever the search.
+                    description: Up to `limit` of the largest rooms with listeners whose holder is lost, silent or late, whatever the search.
                     items: { $ref: "#/components/schemas/RoomNow" }
                   unusual:
                     type: array
@@ -710,7 +710,7 @@ webhooks:
       requestBody:
         content: { application/json: { schema: { $ref: "#/components/schemas/EventPage" } } }
       responses:
-        "2XX": { description: Taken. After anything else the events are sent again. }
+        "2XX": { description: Taken. After anything else but 410 the events are sent again. }
 
 components:
   securitySchemes:

@@ -69,7 +69,7 @@ typedef enum {
     STAGECAST_EVENT_SEATED,        /* text: the server that a listener or player now hears */
     STAGECAST_EVENT_FRAME,         /* frame */
     STAGECAST_EVENT_PRESENCE,      /* presence */
-    STAGECAST_EVENT_SPEAKER_NAMED, /* grant; text: its participant, or empty if the floor has moved on */
+    STAGECAST_EVENT_SPEAKER_NAMED, /* grant; text: its participant, or empty if the relay cannot tell */
     STAGECAST_EVENT_TALKING,       /* text: who is talking on the room's stage, one participant a line */
     STAGECAST_EVENT_RESUMPTION,    /* text: keep the newest as you would a token, for stagecast_join */
     STAGECAST_EVENT_FLOOR,         /* grant: under which a speaker now holds the floor, or 0 */

@@ -40,7 +40,7 @@ public interface ListenerEvents {
         return false;
     }
 
-    /** Whose the frames of this grant are. It follows the first of them. The name is empty if the floor has moved on already. */
+    /** Whose the frames of this grant are. It follows the first of them. The name is empty if the relay cannot tell. */
     default void onSpeakerNamed(long grant, String participant) {}
 
     /** Which voices of the room's stage are talking has changed. It follows the frame that says so. */
