@@ -32,7 +32,7 @@ paths:
                 tier: { type: string, enum: [standard, main], default: standard, description: A main room is protected from the load of standard rooms. }
                 record: { type: boolean, default: false, description: Records the room from its start. }
                 empty_timeout_s: { type: integer, minimum: 0, maximum: 2592000, default: 0, description: "Ends the room when it has had no listener, no speaker and no event for this long. 0 means never." }
-                max_listeners: { type: integer, minimum: 0, maximum: 100000000, default: 0, description: "Exact within a cell. A sudden crowd can exceed it by about one for each further cell. 0 means no limit." }
+                max_listeners: { type: integer, minimum: 0, maximum: 100000000, default: 0, description: "The most listeners in all cells together. 0 means no limit." }
       responses:
         "201": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }

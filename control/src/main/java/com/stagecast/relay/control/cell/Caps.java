@@ -1,98 +1,138 @@
 package com.stagecast.relay.control.cell;
 
-import com.stagecast.relay.control.counts.CountCopy;
-import com.stagecast.relay.control.counts.CountMessage;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * Keeps rooms within their {@code max_listeners}. This cell's count is exact, and the registry says, a moment later, what all cells have.
- * Until it has, every cell is taken to have grown as much as this one, so each fills only its share of the free seats.
+ * Keeps the cell within its seats, and rooms within their {@code max_listeners}. Whoever has a seat here keeps it, through a failover
+ * too. Everybody else needs a free one, with a ticket or without.
  */
 final class Caps {
-    /** A period is this and a round trip to the registry. Two outlast the way of a far cell's count to here. */
-    private static final long SETTLES_NS = 175 * Timing.MS;
+    /** Joins that need a larger share wait out the registry's election, but no longer. */
+    private static final long REGISTRY_AWAY_NS = 2 * Timing.SECOND;
+    /** A room of one cell needs a share only for the sake of listeners who are still moving there, so it waits for one round trip. */
+    private static final long REGISTRY_SLOW_NS = 500 * Timing.MS;
 
+    final Shares shares;
     private final Mesh mesh;
     private final String cell;
     private final Directory directory;
     private final Lookout lookout;
     private final CellSeats table;
-    private final CountCopy inAllCells;
     private final SeatsInDoubt inDoubt = new SeatsInDoubt();
+    /** By room, those who came by ticket and so are listed, but for whom there may be no seat. */
+    private final Map<Long, Set<Seat>> onTrial = new HashMap<>();
 
-    /** The lowest count that each room's newcomers have found here in this period. A period ends only with a word from the registry. */
-    private Long2IntMap lowest = new Long2IntOpenHashMap();
-
-    private Long2IntMap lowestInLastPeriod = new Long2IntOpenHashMap();
-    private long periodBegunNs;
-    private boolean wasSettled = true;
+    private int allOnTrial;
     private boolean knowsAllSeats;
     private boolean hasBeenCurrent;
-
+    private boolean hasAllReports;
+    private boolean maySellOut = true;
+    private boolean expectsUnknownListeners;
     /** Those of servers that are down count too, so that a failover never finds the cell sold out to others. */
     private long cellSeats;
 
-    Caps(Mesh mesh, String cell, Lookout lookout, Directory directory, CellSeats table, long nowNs) {
+    Caps(NodeContext context, Mesh mesh, Lookout lookout, Directory directory, CellSeats table, Committer committer) {
         this.mesh = mesh;
-        this.cell = cell;
         this.directory = directory;
         this.lookout = lookout;
         this.table = table;
-        inAllCells = CountCopy.lasting(mesh.catalog(), nowNs);
+        cell = context.self().cell();
+        shares = new Shares(context.env(), mesh, directory.era(), committer, this::taken);
     }
 
-    /**
-     * Whoever has a seat here keeps it, through a failover too. Nobody else is listed in a full room, and a ticket does not win
-     * back a seat that has lapsed in a cell that is sold out. A join to a capped room also waits until all seats are known,
-     * and for a share, unless it shows a receipt and so may be counted in the cell that it has just left.
-     */
-    boolean refuses(Seat.Report report, long nowNs) {
-        long room = report.seat().room();
-        if (isSoldOutTo(report)) {
-            return true;
-        } else if (report.cap().listeners() == 0 || report.highest() == 0 || table.listed(report.seat()) != null) {
-            return false;
-        } else if (table.listedCount(room) + inDoubt.besides(report.seat())
-                >= report.cap().listeners()) {
-            return true;
+    /** A claim that is pending and hears already is to be listed meanwhile. */
+    Ruling rule(Seat.Report report) {
+        Seat seat = report.seat();
+        boolean isCapped = report.cap().listeners() != 0;
+        if (report.highest() == 0 || (!isOnTrial(seat) && table.listed(seat) != null)) {
+            return Ruling.ADMITTED;
         }
-        return !report.hears() && (!knowsAllSeats || (!report.rejoins() && !takeShare(room, report.cap(), nowNs)));
+        Ruling ruling = Ruling.ADMITTED;
+        if (report.standing() != Seat.Standing.ADMITTED) {
+            ruling = byCell(report);
+            ruling = ruling == Ruling.ADMITTED && isCapped ? byRoom(report) : ruling;
+        } else if (isCapped) {
+            shares.state(seat.room());
+        }
+        if (ruling == Ruling.ADMITTED) {
+            endTrial(seat);
+        } else if (ruling == Ruling.PENDING
+                && report.hears()
+                && onTrial.computeIfAbsent(seat.room(), _ -> new HashSet<>()).add(seat)) {
+            allOnTrial++;
+        }
+        return ruling;
     }
 
-    private boolean isSoldOutTo(Seat.Report report) {
-        return cellSeats > 0
-                && table.listedCount() >= cellSeats
-                && report.highest() != 0
-                && (report.hears() ? table.hasLapsed(report.seat()) : table.listed(report.seat()) == null);
+    private Ruling byCell(Seat.Report report) {
+        if (report.hears() && maySellOut && awaitsBetterClaims(report)) {
+            return Ruling.PENDING;
+        }
+        boolean isSoldOut = cellSeats > 0 && table.listedCount() - allOnTrial >= cellSeats;
+        // A cell that has shrunk can be over its seats, and a leader that had known the lost server would keep these.
+        boolean failsOver = report.standing() == Seat.Standing.STOOD_BY && expectsUnknownListeners;
+        return isSoldOut && !failsOver ? Ruling.REFUSED : Ruling.ADMITTED;
     }
 
-    private boolean takeShare(long id, Seat.Cap cap, long nowNs) {
-        if (cap.cells() == 1 && nowNs - inAllCells.freshNs() >= CountCopy.LAPSES_AFTER_NS) {
-            return true; // The sum only keeps seats for those who are moving here, and an old one is this cell's own
-            // count.
+    private boolean awaitsBetterClaims(Seat.Report report) {
+        return !hasAllReports || (report.standing() == Seat.Standing.NEW && expectsUnknownListeners);
+    }
+
+    private Ruling byRoom(Seat.Report report) {
+        Seat seat = report.seat();
+        long room = seat.room();
+        // Somebody who hears is put out only for the sake of listeners who are surely there.
+        int others = report.hears()
+                ? table.listedCount(room) - onTrial.getOrDefault(room, Set.of()).size()
+                : taken(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
+        if (others >= report.cap().listeners() || (!report.hears() && !knowsAllSeats)) {
+            return Ruling.REFUSED;
+        } else if (report.hears()
+                && (awaitsBetterClaims(report)
+                        || (report.standing() == Seat.Standing.NEW && inDoubt.unlisted(room) > 0))) {
+            shares.state(room);
+            return Ruling.PENDING;
         }
-        int here = table.listedCount(id);
-        int low = Math.min(here, lowest.getOrDefault(id, here));
-        int settled = Math.min(low, lowestInLastPeriod.getOrDefault(id, here));
-        long unheard = cap.cells() == 1 ? 0 : (long) cap.cells() * (here - settled);
-        if (Math.max(settled, inAllCells.listeners(id)) + unheard >= cap.listeners()) {
-            return false;
+        Ruling ruling = shares.request(report, others);
+        if (report.cap().cells() == 1
+                && (mesh.catalog().cells().size() == 1 || shares.unansweredNs() >= REGISTRY_SLOW_NS)) {
+            shares.stopWaiting(seat);
+            return Ruling.ADMITTED;
         }
-        lowest.put(id, low);
-        return true;
+        boolean waitsInVain = !report.hears() && shares.unansweredNs() >= REGISTRY_AWAY_NS;
+        return ruling == Ruling.PENDING && waitsInVain ? Ruling.REFUSED : ruling;
+    }
+
+    private int taken(long room) {
+        return table.listedCount(room) + inDoubt.unlisted(room);
+    }
+
+    private boolean isOnTrial(Seat seat) {
+        return allOnTrial > 0 && onTrial.getOrDefault(seat.room(), Set.of()).contains(seat);
+    }
+
+    void endTrial(Seat seat) {
+        Set<Seat> ofRoom = allOnTrial == 0 ? null : onTrial.get(seat.room());
+        if (ofRoom != null && ofRoom.remove(seat)) {
+            allOnTrial--;
+        }
     }
 
     /** 0 if it has none. */
-    int capOf(long id) {
+    private int capOf(long id) {
         Room room = mesh.catalog().room(id);
         return room == null ? 0 : room.options().maxListeners();
     }
@@ -101,10 +141,14 @@ final class Caps {
         if (capOf(seat.room()) != 0 || seat.room() > mesh.catalog().version()) {
             inDoubt.add(seat);
             onPresence(seat);
+            shares.state(seat.room());
         }
     }
 
     void onPresence(Seat seat) {
+        if (isOnTrial(seat) && table.listed(seat) == null) {
+            endTrial(seat);
+        }
         if (!inDoubt.isEmpty()) {
             inDoubt.setListed(seat, table.listed(seat) != null);
         }
@@ -115,6 +159,15 @@ final class Caps {
         cellSeats = mesh.catalog().nodes(Role.VOICE, cell).stream()
                 .mapToLong(Node::seats)
                 .sum();
+        hasAllReports = lookout.hasAllReports();
+        maySellOut = lookout.statedClaims() + allOnTrial >= cellSeats;
+        expectsUnknownListeners = lookout.expectsUnknownListeners();
+        onTrial.entrySet().removeIf(room -> room.getValue().isEmpty() || table.listedCount(room.getKey()) == 0);
+        allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
+        shares.onRound();
+        if (shares.unansweredNs() >= REGISTRY_AWAY_NS && !lookout.hearsAFedServer()) {
+            shares.forfeit();
+        }
         if (isCurrent && !hasBeenCurrent && !lookout.accountsForAll()) {
             // A server may have been cut off with the last leader. Any assignment that nobody has claimed may be its
             // listener's.
@@ -128,22 +181,8 @@ final class Caps {
         }
     }
 
-    void onPage(CountMessage.Page page) {
-        inAllCells.onPage(page);
-    }
-
-    long onTick(long nowNs) {
-        if (wasSettled) {
-            periodBegunNs = nowNs;
-        } else if (inAllCells.freshNs() >= periodBegunNs + SETTLES_NS) {
-            periodBegunNs = nowNs;
-            lowestInLastPeriod = lowest;
-            lowest = new Long2IntOpenHashMap();
-        }
-        wasSettled = lowest.isEmpty() && lowestInLastPeriod.isEmpty();
-        if (!wasSettled) {
-            inAllCells.askAt(periodBegunNs + SETTLES_NS);
-        }
-        return inAllCells.onTick(nowNs, () -> mesh.links(Role.REGISTRY), true, false);
+    /** Returns when to call again. The registry is told nothing until this leader has learnt its seats. */
+    long onTick() {
+        return hasBeenCurrent ? shares.onTick() : Long.MAX_VALUE;
     }
 }

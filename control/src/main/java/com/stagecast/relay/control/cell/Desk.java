@@ -6,6 +6,7 @@ import com.stagecast.relay.control.seating.CellSeats;
 import com.stagecast.relay.control.seating.ServerLease;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
+import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Link;
@@ -187,7 +188,11 @@ final class Desk {
         List<Seat.At> givenAway = new ArrayList<>();
         for (Seat.Report report : batch.seats()) {
             Seat seat = report.seat();
-            if (caps.refuses(report, env.nowNs())) {
+            Ruling ruling = caps.rule(report);
+            if (ruling == Ruling.PENDING && !report.hears()) {
+                verdicts.add(Verdict.PENDING);
+                continue;
+            } else if (ruling == Ruling.REFUSED) {
                 if (report.hears()) {
                     givenAway.add(seat.at(report.highest()));
                 }
@@ -200,12 +205,13 @@ final class Desk {
                     takesNewcomers = !isFull.getAsBoolean();
                 }
                 if (committed == 0 && Boolean.FALSE.equals(takesNewcomers)) {
+                    caps.endTrial(seat);
                     verdicts.add(Verdict.FULL);
                     continue;
                 }
                 uncommitted.add(seat.at(Math.max(committed, report.highest())));
             }
-            verdicts.add(table.report(account.lease, report));
+            verdicts.add(table.report(account.lease, report).with(ruling));
         }
         tell(server, givenAway, DirectoryMessage.GivenAway::new);
         Taken taken = new Taken(new DirectoryMessage.Recorded(batch.lease(), batch.number(), verdicts), uncommitted);

@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.counts.CountLog;
+import com.stagecast.relay.control.counts.ShareMessage;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.seating.CellSeats;
@@ -26,10 +27,10 @@ final class Era implements CellSeats.Watcher {
     final long id;
     final CellSeats table;
     final CountLog counts;
-    final Caps caps;
     final PresenceLog presence = new PresenceLog();
 
     private final Mesh mesh;
+    private final Caps caps;
     private final Desk desk;
     private final Upkeep upkeep;
     private final FormerHolders formerHolders;
@@ -53,13 +54,7 @@ final class Era implements CellSeats.Watcher {
         id = directory.era();
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
-        caps = new Caps(
-                mesh,
-                context.self().cell(),
-                lookout,
-                directory,
-                table,
-                context.env().nowNs());
+        caps = new Caps(context, mesh, lookout, directory, table, committer);
         desk = new Desk(
                 context.env(),
                 directory,
@@ -85,12 +80,19 @@ final class Era implements CellSeats.Watcher {
         desk.onMessage(server, message);
     }
 
+    void onShares(ShareMessage message) {
+        if (caps.shares.onMessage(message)) {
+            mesh.links(Role.VOICE).forEach(desk::announce); // They offer their pending claims again.
+        }
+    }
+
     /** @param leads an era outlasts an election that the same member wins, and rests during it */
     void onRound(boolean leads, boolean isCurrent, long nowNs) {
         upkeep.onRound(leads, nowNs);
         desk.onRound();
         caps.onRound(isCurrent);
         table.onRound();
+        counts.onRound(nowNs);
         formerHolders
                 .onRound(nowNs, leads && isCurrent)
                 .forEach((server, seats) -> seats.forEach(seat -> moved.add(server, seat)));
@@ -98,11 +100,12 @@ final class Era implements CellSeats.Watcher {
         if (nowNs >= forgetAtNs) {
             forgetAtNs = nowNs + Upkeep.SWEEP_NS;
             presence.forget(mesh.catalog()::hasEnded);
+            caps.shares.forgetEndedRooms();
         }
     }
 
     /** Returns when to call again. */
-    long onTick(long nowNs) {
+    long onTick(boolean leads, long nowNs) {
         boolean hasNotices =
                 !replaced.servers().isEmpty() || !contested.servers().isEmpty();
         if (hasNotices && nowNs >= noticesAtNs) {
@@ -111,8 +114,9 @@ final class Era implements CellSeats.Watcher {
             replaced.flush();
             contested.flush();
         }
-        long countsNs = Math.min(counts.onTick(nowNs), caps.onTick(nowNs));
-        return Math.min(Math.min(upkeep.onTick(nowNs), countsNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
+        return Math.min(
+                Math.min(upkeep.onTick(nowNs), leads ? caps.onTick() : Long.MAX_VALUE),
+                hasNotices ? noticesAtNs : Long.MAX_VALUE);
     }
 
     @Override
@@ -124,7 +128,7 @@ final class Era implements CellSeats.Watcher {
 
     @Override
     public void onCount(long room, int listed) {
-        counts.set(room, listed, caps.capOf(room) != 0);
+        counts.set(room, listed);
     }
 
     @Override

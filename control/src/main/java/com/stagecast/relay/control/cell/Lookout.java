@@ -144,6 +144,25 @@ final class Lookout {
                         : isMissedByEveryBridge(server) || isMissedByTheBrokers(server));
     }
 
+    /** Whether every server that it hears has reported all its seats. */
+    boolean hasAllReports() {
+        return names(Role.VOICE).filter(this::hears).allMatch(this::isOnRecord);
+    }
+
+    /** Whether some listeners may be failing over from a server whose seats this leader never learnt. */
+    boolean expectsUnknownListeners() {
+        return names(Role.VOICE).anyMatch(this::hasUnknownListeners);
+    }
+
+    long statedClaims() {
+        return names(Role.VOICE).mapToLong(this::statedClaims).sum();
+    }
+
+    boolean hearsAFedServer() {
+        return names(Role.VOICE)
+                .anyMatch(server -> hears(server) && vitals(server).fed());
+    }
+
     /** Asks what {@link #accountsForAll} cannot learn in the cell. */
     void askRegistry() {
         for (String server : unaccounted()) {

@@ -2,6 +2,7 @@ package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.counts.CountLog;
 import com.stagecast.relay.control.counts.CountMessage;
+import com.stagecast.relay.control.counts.ShareMessage;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Duty;
@@ -74,6 +75,7 @@ public final class RoomServer implements Machine, CellRecords {
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         mesh.on(Topic.DIRECTORY, this::onMessage);
         mesh.on(Topic.COUNTS, this::onCounts);
+        mesh.on(Topic.SHARES, this::onShares);
         mesh.histories().claim(log::historyStart);
         mesh.tellWhetherInGroup(log::isInGroup);
         mesh.on(Topic.FOUNDING, (from, in) -> {
@@ -114,8 +116,9 @@ public final class RoomServer implements Machine, CellRecords {
                     .get("directory_servers")
                     .set(era == null ? 0 : era.table.leases().size());
         }
-        long next =
-                Math.min(era == null ? Long.MAX_VALUE : era.onTick(now), Math.min(roundAtNs, stewardship.onTick(now)));
+        long next = Math.min(
+                era == null ? Long.MAX_VALUE : era.onTick(log.isLeader(), now),
+                Math.min(roundAtNs, stewardship.onTick(now)));
         next = Math.min(next, uplink.onTick(now));
         return Math.min(Math.min(next, committer.flush(now)), mesh.onTick());
     }
@@ -242,9 +245,19 @@ public final class RoomServer implements Machine, CellRecords {
             return;
         }
         switch (message) {
-            case CountMessage.Page page -> own.caps.onPage(page);
+            case CountMessage.Page _ -> throw new MalformedException("only directories have counts");
             case CountMessage.Ask ask when ask.confirms() -> catchUp(() -> tellCounts(from, ask, unaccounted()));
             case CountMessage.Ask ask -> tellCounts(from, ask, List.of());
+        }
+    }
+
+    private void onShares(Link from, Reader in) {
+        if (from.role() != Role.REGISTRY) {
+            throw new MalformedException("only the registry allots shares");
+        }
+        Era own = ownEra();
+        if (own != null && log.isLeader()) {
+            own.onShares(ShareMessage.read(in));
         }
     }
 

@@ -24,10 +24,13 @@ final class SeatsInDoubt {
         }
     }
 
-    /** How many seats of its room, other than this one, are in doubt and not listed. */
-    int besides(Seat seat) {
-        Set<Seat> unlisted = unlistedByRoom.getOrDefault(seat.room(), Set.of());
-        return unlisted.size() - (unlisted.contains(seat) ? 1 : 0);
+    int unlisted(long room) {
+        return unlistedByRoom.getOrDefault(room, Set.of()).size();
+    }
+
+    boolean isUnlisted(Seat seat) {
+        return !all.isEmpty()
+                && unlistedByRoom.getOrDefault(seat.room(), Set.of()).contains(seat);
     }
 
     boolean isEmpty() {

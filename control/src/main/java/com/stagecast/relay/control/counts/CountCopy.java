@@ -17,6 +17,7 @@ public final class CountCopy {
     public static final long LAPSES_AFTER_NS = 5 * Timing.SECOND;
 
     private static final long ASK_EVERY_NS = Timing.SECOND;
+    private static final long NEXT_PAGES_AFTER_NS = 50 * Timing.MS;
 
     /** By then the next question has had half an interval to be answered. */
     private static final long MISSED_AFTER_NS = ASK_EVERY_NS * 3 / 2;
@@ -34,7 +35,6 @@ public final class CountCopy {
     private long askAtNs;
     private long freshNs;
     private long confirmedNs;
-    private boolean lapses = true;
     private boolean hasLapsed;
 
     public interface Watcher {
@@ -46,23 +46,6 @@ public final class CountCopy {
         this.catalog = catalog;
         this.watcher = watcher;
         freshNs = nowNs;
-    }
-
-    /** One that never lapses, but keeps the last counts that it heard. */
-    public static CountCopy lasting(Catalog catalog, long nowNs) {
-        CountCopy copy = new CountCopy(catalog, nowNs, (_, _) -> {});
-        copy.lapses = false;
-        return copy;
-    }
-
-    /** It has every change that the source had at this time. */
-    public long freshNs() {
-        return freshNs;
-    }
-
-    /** Brings the next question forward, unless one has been asked since that time. */
-    public void askAt(long atNs) {
-        askAtNs = askedNs < atNs ? Math.min(askAtNs, atNs) : askAtNs;
     }
 
     public int listeners(long room) {
@@ -83,17 +66,16 @@ public final class CountCopy {
     }
 
     /** Asks all who may be the source, if that is due, and returns when to call again. */
-    public long onTick(long nowNs, Supplier<List<Link>> sources, boolean stands, boolean confirms) {
+    public long onTick(long nowNs, Supplier<List<Link>> sources, boolean confirms) {
         if (nowNs >= askAtNs) {
-            if (lapses && !hasLapsed && nowNs - freshNs >= LAPSES_AFTER_NS) {
+            if (!hasLapsed && nowNs - freshNs >= LAPSES_AFTER_NS) {
                 hasLapsed = true;
                 startOver(0, 0);
                 dropInherited();
             }
             askedNs = nowNs;
             askAtNs = nowNs + ASK_EVERY_NS;
-            sources.get()
-                    .forEach(link -> link.send(new CountMessage.Ask(epoch, since, nowNs, stands, confirms).write()));
+            sources.get().forEach(link -> link.send(new CountMessage.Ask(epoch, since, nowNs, confirms).write()));
         }
         return askAtNs;
     }
@@ -116,7 +98,7 @@ public final class CountCopy {
         since = page.to();
         page.counts().forEach(count -> set(count.room(), catalog.hasEnded(count.room()) ? 0 : count.listeners()));
         if (since < page.newest()) {
-            askAtNs = askedNs + CountLog.LEAST_INTERVAL_NS;
+            askAtNs = askedNs + NEXT_PAGES_AFTER_NS;
             return;
         }
         dropInherited();

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,7 +22,6 @@ public final class CountLog {
 
     private static final int ROWS_PER_PAGE = 72;
     private static final int PAGES_AT_ONCE = 24;
-    public static final long LEAST_INTERVAL_NS = 50 * Timing.MS;
     /** Well after a copy that missed the change has lapsed, and will start over. */
     private static final long FORGET_EMPTY_AFTER_NS = 30 * Timing.SECOND;
 
@@ -32,58 +30,24 @@ public final class CountLog {
     private final NavigableMap<Long, CountMessage.Count> bySerial = new TreeMap<>();
     private final Long2LongMap serialByRoom = new Long2LongOpenHashMap();
     private final Deque<Emptied> emptied = new ArrayDeque<>();
-    private final Map<Link, Standing> standing = new LinkedHashMap<>();
     private long newest;
     private long forgotten;
-    private boolean isUrgent;
-    private long pushAtNs;
 
     private record Emptied(long serial, long atNs) {}
-
-    private record Standing(long sentTo, long untilNs) {}
 
     public CountLog(long epoch) {
         this.epoch = epoch;
     }
 
     /** A stampede calls this for each join, so it only notes the count. */
-    public void set(long room, int listeners, boolean urgent) {
+    public void set(long room, int listeners) {
         unnumbered.put(room, listeners);
-        isUrgent |= urgent;
     }
 
     /** The caller has done what the question's {@code confirms} asks for. */
     public void answer(Link to, CountMessage.Ask ask, List<String> unaccounted, long nowNs) {
         number(nowNs);
-        long sentTo = send(
-                to,
-                ask.epoch() == epoch ? Math.min(ask.since(), newest) : 0,
-                ask.askedNs(),
-                ask.confirms(),
-                unaccounted);
-        if (ask.stands()) {
-            standing.put(to, new Standing(sentTo, nowNs + CountCopy.LAPSES_AFTER_NS));
-        }
-    }
-
-    public long onTick(long nowNs) {
-        if (nowNs < pushAtNs) {
-            return isUrgent ? pushAtNs : Long.MAX_VALUE;
-        }
-        standing.values().removeIf(each -> nowNs >= each.untilNs);
-        if (isUrgent) {
-            isUrgent = false;
-            pushAtNs = nowNs + LEAST_INTERVAL_NS;
-            number(nowNs);
-            standing.replaceAll(
-                    (link, each) -> new Standing(send(link, each.sentTo, 0, false, List.of()), each.untilNs));
-        } else if (unnumbered.size() > ROWS_PER_PAGE) {
-            number(nowNs); // or with nobody asking, ended rooms would never be forgotten
-        }
-        return Long.MAX_VALUE;
-    }
-
-    private long send(Link to, long since, long askedNs, boolean isConfirmed, List<String> unaccounted) {
+        long since = ask.epoch() == epoch ? Math.min(ask.since(), newest) : 0;
         Iterator<Map.Entry<Long, CountMessage.Count>> rest =
                 bySerial.tailMap(since, false).entrySet().iterator();
         long last = since;
@@ -97,10 +61,16 @@ public final class CountLog {
             }
             last = rest.hasNext() ? last : newest;
             to.send(new CountMessage.Page(
-                            epoch, from, last, newest, forgotten, askedNs, isConfirmed, unaccounted, counts)
+                            epoch, from, last, newest, forgotten, ask.askedNs(), ask.confirms(), unaccounted, counts)
                     .write());
         }
-        return last;
+    }
+
+    /** Without this, ended rooms would never be forgotten while nobody asks. */
+    public void onRound(long nowNs) {
+        if (unnumbered.size() > ROWS_PER_PAGE) {
+            number(nowNs);
+        }
     }
 
     private void number(long nowNs) {

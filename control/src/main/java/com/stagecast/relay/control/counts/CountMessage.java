@@ -11,16 +11,15 @@ public sealed interface CountMessage {
     /**
      * Asks for the changes after one.
      *
-     * @param stands whether to send urgent changes unasked for a while
      * @param confirms whether the source must first prove, through its log, that it still leads
      */
-    record Ask(long epoch, long since, long askedNs, boolean stands, boolean confirms) implements CountMessage {}
+    record Ask(long epoch, long since, long askedNs, boolean confirms) implements CountMessage {}
 
     /**
      * The rooms whose last changes are after {@code from}, and up to {@code to}.
      *
      * @param forgotten a room that became empty up to this change may be left out
-     * @param askedNs as in the question, or 0 if it is sent unasked
+     * @param askedNs as in the question
      * @param unaccounted in a confirmed answer, the servers that must be dead for it to be true
      */
     record Page(
@@ -45,7 +44,6 @@ public sealed interface CountMessage {
                         .varint(ask.epoch)
                         .varint(ask.since)
                         .varint(ask.askedNs)
-                        .bool(ask.stands)
                         .bool(ask.confirms);
             case Page page -> {
                 out.u8(2).varint(page.epoch).varint(page.from).varint(page.to).varint(page.newest);
@@ -60,7 +58,7 @@ public sealed interface CountMessage {
 
     static CountMessage read(Reader in) {
         return switch (in.u8()) {
-            case 1 -> new Ask(in.varint(), in.varint(), in.varint(), in.bool(), in.bool());
+            case 1 -> new Ask(in.varint(), in.varint(), in.varint(), in.bool());
             case 2 ->
                 new Page(
                         in.varint(),

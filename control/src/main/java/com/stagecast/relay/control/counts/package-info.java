@@ -1,2 +1,2 @@
-/** Keeps a copy of the rooms' counts of listeners on another node, for work that follows the changes. */
+/** What directories and the registry tell each other of the rooms' listeners: how many there are, and how many each cell may have. */
 package com.stagecast.relay.control.counts;

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.audience.Allotter;
 import com.stagecast.relay.control.registry.audience.EmptyRooms;
 import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.registry.calls.Admissions;
@@ -102,6 +103,7 @@ public final class Registry implements Machine, Operations {
     private final Warden warden;
     private final Producer producer;
     private final Turnout turnout;
+    private final Allotter allotter;
     private final EmptyRooms emptyRooms;
     private final CellSurvey survey;
     private final Rolls rolls;
@@ -130,6 +132,7 @@ public final class Registry implements Machine, Operations {
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         rolls = new Rolls(env, mesh.clock(), mesh.catalog(), state.speakers());
         turnout = new Turnout(env, mesh, rolls);
+        allotter = new Allotter(env, mesh, log, rolls);
         proposer = new Proposer(
                 env,
                 log,
@@ -194,7 +197,12 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
         mesh.on(Topic.CHECKPOINTS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
-        mesh.on(Topic.COUNTS, (from, in) -> turnout.onMessage(from, in, leading));
+        mesh.on(Topic.COUNTS, turnout::onMessage);
+        mesh.on(Topic.SHARES, (from, in) -> {
+            if (!lineage.isBehind()) {
+                allotter.onMessage(from, in);
+            }
+        });
         mesh.on(Topic.RECORDING, recorders::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
@@ -300,7 +308,7 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, enrolment.onTick(now));
         next = Math.min(next, reads.onTick(now));
         next = Math.min(next, survey.onTick(now));
-        next = Math.min(next, turnout.onTick(now, leading, emptyRooms.awaitsProof(now)));
+        next = Math.min(next, turnout.onTick(now, emptyRooms.awaitsProof(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
         if (leading) {
@@ -364,6 +372,7 @@ public final class Registry implements Machine, Operations {
             leader = named;
             barrier.reset(leading);
             emptyRooms.reset(leading);
+            allotter.reset(leading);
             toLeader.onNewLeader(leader, leading);
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);

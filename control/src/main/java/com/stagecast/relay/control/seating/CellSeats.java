@@ -2,6 +2,7 @@ package com.stagecast.relay.control.seating;
 
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.directory.SeatRows;
+import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -142,7 +143,7 @@ public final class CellSeats {
         after.claims().removeIf(claim -> claim.generation() < seated);
         setClaims(seat, row, before, after);
         return new Verdict(
-                true,
+                Ruling.ADMITTED,
                 report.joining() != 0 && seated != 0,
                 report.hasClaimBelow(seated) ? seated : 0,
                 report.joining() != 0 && report.joining() <= latest ? latest : 0);
@@ -168,11 +169,6 @@ public final class CellSeats {
 
     public @Nullable SeatClaim newest(Seat seat) {
         return seats.claims(rows.find(seat)).newest();
-    }
-
-    /** Whether this leader has seen the seat freed, and nobody has claimed it since. It remembers that for a minute. */
-    public boolean hasLapsed(Seat seat) {
-        return !departures.isEmpty() && departures.contains(rows.find(seat));
     }
 
     public boolean isSeated(Seat seat) {

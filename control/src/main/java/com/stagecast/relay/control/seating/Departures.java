@@ -21,10 +21,6 @@ final class Departures {
         lapsedAtSweep.remove(row);
     }
 
-    boolean contains(int row) {
-        return lapsedAtSweep.containsKey(row);
-    }
-
     boolean isEmpty() {
         return lapsedAtSweep.isEmpty();
     }

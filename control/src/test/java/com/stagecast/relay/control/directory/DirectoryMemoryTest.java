@@ -221,7 +221,17 @@ class DirectoryMemoryTest {
 
     private static Node node(int number, Role role) {
         String name = "node-" + number;
-        return new Node(name, List.of(role), "east", Lane.A, false, "", name, Address.ipv4(number, 7000), 10, 0);
+        return new Node(
+                name,
+                List.of(role),
+                "east",
+                Lane.A,
+                false,
+                "",
+                name,
+                Address.ipv4(number, 7000),
+                BATCHES * SEATS_EACH,
+                0);
     }
 
     /** The first of the reports is that of a follower, which is never sent anything. */

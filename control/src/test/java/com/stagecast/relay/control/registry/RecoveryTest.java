@@ -380,7 +380,7 @@ class RecoveryTest {
         apply(creation);
         long room = state.catalog().room("final").id();
         CountLog counts = new CountLog(1);
-        counts.set(room, 10, true);
+        counts.set(room, 10);
         east.on(
                 Topic.COUNTS,
                 (link, in) -> counts.answer(
@@ -392,7 +392,7 @@ class RecoveryTest {
 
         state.restore(new ByteArrayInputStream(older));
         apply(creation);
-        counts.set(room, 9, true);
+        counts.set(room, 9);
         world.runFor(3 * SECOND);
         write(new Write.EndRoom("final"));
 

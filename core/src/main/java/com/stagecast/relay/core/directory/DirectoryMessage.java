@@ -65,19 +65,32 @@ public sealed interface DirectoryMessage {
     /** The leader has taken a batch, and a committed assignment covers each seat for which it had room. */
     record Recorded(long lease, long number, List<Verdict> verdicts) implements DirectoryMessage {}
 
+    /** Whether the directory, the cell and the room have a place for a claim. */
+    enum Ruling {
+        ADMITTED,
+        /** That is not known yet, so the server is to report it again whenever it hears from the leader. */
+        PENDING,
+        REFUSED
+    }
+
     /**
      * What the leader made of one report.
      *
-     * @param hasRoom if not, the directory is full and has ignored it
      * @param hasEarlierSeat whether it is of a join whose participant is seated in the cell
      * @param seated the generation of a session that has ended one of its claims, or 0
      * @param latest the highest generation that the seat had before, if its join is not above that, or else 0
      */
-    record Verdict(boolean hasRoom, boolean hasEarlierSeat, long seated, long latest) {
-        public static final Verdict UNOPPOSED = new Verdict(true, false, 0, 0);
-        public static final Verdict FULL = new Verdict(false, false, 0, 0);
+    record Verdict(Ruling ruling, boolean hasEarlierSeat, long seated, long latest) {
+        public static final Verdict UNOPPOSED = new Verdict(Ruling.ADMITTED, false, 0, 0);
+        public static final Verdict PENDING = new Verdict(Ruling.PENDING, false, 0, 0);
+        public static final Verdict FULL = new Verdict(Ruling.REFUSED, false, 0, 0);
 
         private static final int MAX_BYTES = 2 + 2 * Long.BYTES;
+        private static final Ruling[] RULINGS = Ruling.values();
+
+        public Verdict with(Ruling other) {
+            return new Verdict(other, hasEarlierSeat, seated, latest);
+        }
     }
 
     /** Seats of this server that higher generations have taken. It is repeated until the server releases them. */
@@ -133,7 +146,7 @@ public sealed interface DirectoryMessage {
                         .varint(number)
                         .list(
                                 verdicts,
-                                (to, each) -> to.bool(each.hasRoom())
+                                (to, each) -> to.choice(each.ruling())
                                         .bool(each.hasEarlierSeat())
                                         .varint(each.seated())
                                         .varint(each.latest()));
@@ -167,7 +180,8 @@ public sealed interface DirectoryMessage {
                 new Recorded(
                         in.varint(),
                         in.varint(),
-                        in.list(each -> new Verdict(each.bool(), each.bool(), each.varint(), each.varint())));
+                        in.list(each ->
+                                new Verdict(each.choice(Verdict.RULINGS), each.bool(), each.varint(), each.varint())));
             case 8 -> new Replaced(in.list(Seat.At::read));
             case 9 -> new Missing(in.text());
             case 10 -> new Sighting(in.text(), in.bool());
@@ -211,7 +225,7 @@ public sealed interface DirectoryMessage {
                 bytesOf(report.seat())
                         - MAX_GENERATION_BYTES
                         + generations
-                        + 1
+                        + 2
                         + report.cap().bytes(),
                 Verdict.MAX_BYTES);
     }

@@ -38,6 +38,18 @@ public record Seat(long room, String participant) {
         }
     }
 
+    /** What a server knows of a claim's past, which a new leader cannot know. A later one has the better right to a seat. */
+    public enum Standing {
+        /** Its listener has only just come, and may have been away for long. */
+        NEW,
+        /** Its listener kept a standby here, and so is most likely failing over. */
+        STOOD_BY,
+        /** A leader has admitted it. */
+        ADMITTED;
+
+        private static final Standing[] ALL = values();
+    }
+
     /**
      * All that one voice server claims of this seat: its highest generation of each kind, or 0.
      *
@@ -45,11 +57,13 @@ public record Seat(long room, String participant) {
      * @param covered of a standby that plays
      * @param joining of a join that may yet be refused or given up
      * @param rejoins whether a joining device has shown its receipt
+     * @param standing the best among its claims
      * @param cap by the server's catalog, which has the room even when the directory's does not
      */
-    public record Report(Seat seat, long seated, long covered, long joining, boolean rejoins, Cap cap) {
+    public record Report(
+            Seat seat, long seated, long covered, long joining, boolean rejoins, Standing standing, Cap cap) {
         public Report(Seat seat, long seated, long covered, long joining) {
-            this(seat, seated, covered, joining, false, Cap.NONE);
+            this(seat, seated, covered, joining, false, Standing.NEW, Cap.NONE);
         }
 
         public long highest() {
@@ -67,13 +81,20 @@ public record Seat(long room, String participant) {
 
         public void write(Writer out) {
             seat.at(seated).write(out);
-            out.varint(covered).varint(joining).bool(rejoins);
+            out.varint(covered).varint(joining).bool(rejoins).choice(standing);
             cap.write(out);
         }
 
         public static Report read(Reader in) {
             At seated = At.read(in);
-            return new Report(seated.seat(), seated.generation(), in.varint(), in.varint(), in.bool(), Cap.read(in));
+            return new Report(
+                    seated.seat(),
+                    seated.generation(),
+                    in.varint(),
+                    in.varint(),
+                    in.bool(),
+                    in.choice(Standing.ALL),
+                    Cap.read(in));
         }
 
         private static boolean isBelow(long claimed, long generation) {

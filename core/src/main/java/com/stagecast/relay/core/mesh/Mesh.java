@@ -296,7 +296,8 @@ public final class Mesh implements Machine {
             start(link, session, first);
         }
         link.heard();
-        if ((topic == Topic.DIRECTORY || topic == Topic.CELL || topic == Topic.COUNTS) && histories.isReplaced(link)) {
+        if ((topic == Topic.DIRECTORY || topic == Topic.CELL || topic == Topic.COUNTS || topic == Topic.SHARES)
+                && histories.isReplaced(link)) {
             env.counters().dropped("replaced_directory").increment();
             return;
         }

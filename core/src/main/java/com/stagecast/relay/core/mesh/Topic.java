@@ -44,6 +44,8 @@ public enum Topic {
     ROLL,
     /** Between a recorder and the registry. */
     RECORDING,
-    /** Changes in the rooms' counts of listeners, both ways between a directory and the registry. */
-    COUNTS
+    /** Changes in the rooms' counts of listeners, from a directory to the registry. */
+    COUNTS,
+    /** Each cell's share of a room's {@code max_listeners}, between its directory and the registry. */
+    SHARES
 }

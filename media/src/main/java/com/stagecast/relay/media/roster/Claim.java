@@ -17,6 +17,7 @@ public final class Claim {
     boolean takesSeat = true;
     boolean isOutranked;
     boolean needsEarlierSeat;
+    Seat.Standing standing = Seat.Standing.NEW;
 
     /** A later claim on the same seat, as when a listener joins again. */
     @Nullable
@@ -89,6 +90,11 @@ public final class Claim {
     /** Has a join that has just begun refused, unless the directory finds its participant seated in the cell. */
     public void requireEarlierSeat() {
         needsEarlierSeat = true;
+    }
+
+    /** Says that the listener of a claim that has just been made kept a standby here for a while. */
+    public void onStoodBy() {
+        standing = Seat.Standing.STOOD_BY;
     }
 
     /** The name of the server that stands by for it, if one does. */

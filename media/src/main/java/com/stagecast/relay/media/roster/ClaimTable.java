@@ -33,15 +33,17 @@ final class ClaimTable {
         long covered = 0;
         long joining = 0;
         boolean rejoins = false;
+        Seat.Standing standing = Seat.Standing.NEW;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
             rejoins |= claim.kind == Claim.Kind.REJOIN;
+            standing = claim.standing.compareTo(standing) > 0 ? claim.standing : standing;
             switch (claim.kind) {
                 case SEATED -> seated = Math.max(seated, claim.generation);
                 case COVERED -> covered = Math.max(covered, claim.generation);
                 case FIRST_JOIN, REJOIN -> joining = Math.max(joining, claim.generation);
             }
         }
-        return new Seat.Report(seat, seated, covered, joining, rejoins, cap);
+        return new Seat.Report(seat, seated, covered, joining, rejoins, standing, cap);
     }
 
     /** How many seats are claimed. */

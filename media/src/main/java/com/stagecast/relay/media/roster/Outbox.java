@@ -3,6 +3,7 @@ package com.stagecast.relay.media.roster;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
+import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Vitals;
@@ -55,6 +56,8 @@ final class Outbox {
 
     /** Seats that are in use, and that a full directory has turned down. Each heartbeat offers a few of them again. */
     private final SequencedSet<Seat> unlisted = new LinkedHashSet<>();
+    /** Seats on which the leader has yet to rule. */
+    private final Set<Seat> pending = new LinkedHashSet<>();
 
     private final Set<Seat.At> covers = new LinkedHashSet<>(); // since the last heartbeat
     private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
@@ -113,6 +116,7 @@ final class Outbox {
         boolean told = !unreported.remove(seat) && changed.getOrDefault(seat, wasClaimed);
         boolean isFree = claims.highestGeneration(seat) == 0;
         if (isFree) {
+            pending.remove(seat);
             unlisted.remove(seat);
         }
         if (isFree && !told) {
@@ -209,6 +213,8 @@ final class Outbox {
     private void onLeading(Link from, DirectoryMessage.Leading leading) {
         if (lease != 0 && leading.lease() == lease) {
             follow(from);
+            pending.forEach(seat -> changed.putIfAbsent(seat, true));
+            pending.clear();
             hearer.onAllRecorded(from.clock().earliestLocalNs(leading.recordedUs(), env.nowNs()));
         } else {
             // The sender may be a deposed leader, so the present lease is kept until another is granted.
@@ -234,14 +240,17 @@ final class Outbox {
         for (int i = 0; i < answer.verdicts().size(); i++) {
             Seat.Report report = sent.batch().seats().get(i);
             if (report.highest() != 0) {
-                noteRoom(report.seat(), answer.verdicts().get(i).hasRoom());
+                note(report.seat(), answer.verdicts().get(i).ruling());
                 hearer.onVerdict(report, answer.verdicts().get(i));
             }
         }
     }
 
-    private void noteRoom(Seat seat, boolean hasRoom) {
-        if (hasRoom) {
+    private void note(Seat seat, Ruling ruling) {
+        if (ruling == Ruling.PENDING) {
+            pending.add(seat);
+        }
+        if (ruling != Ruling.REFUSED) {
             unlisted.remove(seat);
         } else if (claims.on(seat).stream().anyMatch(claim -> claim.state == Claim.State.HELD)) {
             unlisted.add(seat);
@@ -258,6 +267,7 @@ final class Outbox {
         unanswered.clear();
         movedInNs.clear();
         changed.clear();
+        pending.clear();
         unreported.clear();
         unreported.addAll(claims.seats());
         hearer.joining().forEach(seat -> changed(seat, false));

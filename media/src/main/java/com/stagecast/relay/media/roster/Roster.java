@@ -6,6 +6,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.Seat;
@@ -341,7 +342,12 @@ public final class Roster {
 
     private void settle(Seat.Report report, Verdict verdict) {
         for (Claim claim : claims.on(report.seat())) {
-            if (claim.state == Claim.State.COMMITTING && claim.generation <= report.joining()) {
+            if (verdict.ruling() == Ruling.ADMITTED && claim.generation <= report.highest()) {
+                claim.standing = Seat.Standing.ADMITTED;
+            }
+            if (claim.state == Claim.State.COMMITTING
+                    && claim.generation <= report.joining()
+                    && verdict.ruling() != Ruling.PENDING) {
                 judge(claim, report, verdict);
             }
         }
@@ -349,7 +355,7 @@ public final class Roster {
     }
 
     private void judge(Claim join, Seat.Report report, Verdict verdict) {
-        if (!verdict.hasRoom()) {
+        if (verdict.ruling() == Ruling.REFUSED) {
             Room room = catalog.room(join.seat().room());
             refuse(
                     join,

@@ -19,11 +19,11 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -197,6 +197,54 @@ class RoomLimitsTest {
         assertThat(seated(first)).isEqualTo(first);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewLeaderPutsNobodyOutForThoseWhoComeBackFromADropout(boolean serverDiesToo) {
+        createInOneCell(8);
+        List<Show.Fan> first = show.join(8, LOUNGE, "");
+        show.runFor(3 * SECOND);
+        List<Show.Fan> second = show.join(8, LOUNGE, "");
+        first.forEach(fan -> fan.phone.pause());
+        show.runFor(16 * SECOND);
+
+        cluster.fleet().kill(show.leaders("cell-1").getFirst());
+        first.forEach(fan -> fan.phone.resume());
+        if (serverDiesToo) {
+            cluster.fleet().kill(show.serverOf(second.getFirst()));
+        }
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(first)).isEmpty();
+        assertThat(seated(second)).isEqualTo(second);
+    }
+
+    @Test
+    void thoseWhoHaveLeftCostNobodyASeatWhenACutOffLeadersHostComesBack() {
+        createInOneCell(6);
+        List<Show.Fan> visitors = show.join(6, LOUNGE, "");
+        show.runFor(3 * SECOND);
+        visitors.forEach(Show.Fan::leave);
+        show.runFor(3 * SECOND);
+        Show.Fan fan = show.join(1, LOUNGE, "").getFirst();
+        show.runFor(3 * SECOND);
+        Seating before = fan.seat();
+        List<Node> host = List.of(
+                show.serverOf(fan),
+                show.nodes(Role.BRIDGE, "cell-1").getFirst(),
+                show.leaders("cell-1").getFirst());
+        List<Node> others = show.nodes("cell-1").stream()
+                .filter(node -> !host.contains(node))
+                .toList();
+
+        host.forEach(node -> show.cut(node, others));
+        show.runFor(10 * SECOND);
+        host.forEach(node -> show.cut(node, List.of()));
+        show.runFor(5 * SECOND);
+
+        assertThat(show.total(Role.VOICE, "ended_total:overloaded")).isZero();
+        assertThat(fan.seat().generation()).isEqualTo(before.generation());
+    }
+
     @Test
     void theSeatsOfAHostThatIsCutOffAndMayBePlayingAreNotGivenAway() {
         assertKeepsTheSeatsOfACutOffHost(false);
@@ -269,7 +317,6 @@ class RoomLimitsTest {
     }
 
     @Test
-    @KnownIssue("listeners in all cells")
     void theCapHoldsAcrossCellsWhileOneIsCutOffFromTheRegistry() {
         create(0, 4);
         List<Show.Fan> fans = new ArrayList<>(show.join(4, LOUNGE, "cell-1"));
@@ -279,6 +326,66 @@ class RoomLimitsTest {
         show.runFor(20 * SECOND);
 
         assertThat(seated(fans)).as("listeners in all cells").hasSize(4);
+    }
+
+    @Test
+    void aNewLeaderOfTheRegistryGivesAwayNoSeatThatASilentCellMayHold() {
+        create(0, 4);
+        List<Show.Fan> first = show.join(4, LOUNGE, "cell-1");
+        show.runFor(8 * SECOND);
+        List<Node> directory = show.nodes(Role.DIRECTORY, "cell-1");
+        directory.forEach(member -> show.cut(member, show.nodes(Role.REGISTRY, "")));
+        show.nodes(Role.REGISTRY, "").forEach(cluster.fleet()::kill);
+        show.nodes(Role.REGISTRY, "").forEach(cluster.fleet()::start);
+        List<Show.Fan> second = show.join(4, LOUNGE, "cell-2");
+        show.runFor(20 * SECOND);
+        assertThat(seated(second)).isEmpty();
+
+        directory.forEach(member -> show.cut(member, List.of()));
+        first.getFirst().leave();
+        show.runFor(10 * SECOND);
+        assertThat(seated(second)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drained", "assigned", "unfed", "cut off"})
+    void theListenersOfAFullRoomKeepTheirSeatsWhenTheyMustChangeCells(String cause) {
+        create(0, 6);
+        List<Show.Fan> first = new ArrayList<>(show.join(4, LOUNGE, "cell-1"));
+        first.addAll(show.join(2, LOUNGE, "cell-2"));
+        show.runFor(8 * SECOND);
+        List<Show.Fan> waiting = show.join(20, LOUNGE, "cell-1");
+        List<Node> outside = new ArrayList<>(show.nodes(Role.BROKER, ""));
+        outside.addAll(cause.equals("cut off") ? show.nodes(Role.REGISTRY, "") : List.of());
+        switch (cause) {
+            case "drained" -> cluster.ok(new Write.Drain(Write.Target.CELL, "cell-1", 20_000));
+            case "assigned" -> cluster.ok(new Write.AssignCells(LOUNGE, List.of("cell-2")));
+            default -> show.nodes("cell-1").forEach(node -> show.cut(node, outside));
+        }
+        show.runFor(25 * SECOND);
+        show.nodes("cell-1").forEach(node -> show.cut(node, List.of()));
+        show.runFor(10 * SECOND);
+
+        assertThat(seated(first))
+                .isEqualTo(first)
+                .allMatch(fan -> fan.seat().cell().equals("cell-2"));
+        assertThat(seated(waiting)).isEmpty();
+    }
+
+    @Test
+    void listenersWhoseSeatsWentToAnotherCellInADropoutWait() {
+        create(0, 4);
+        List<Show.Fan> first = show.join(4, LOUNGE, "cell-1");
+        show.runFor(8 * SECOND);
+        first.forEach(fan -> fan.phone.pause());
+        show.runFor(12 * SECOND);
+        List<Show.Fan> second = show.join(4, LOUNGE, "cell-2");
+        show.runFor(8 * SECOND);
+        first.forEach(fan -> fan.phone.resume());
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(first)).isEmpty();
+        assertThat(seated(second)).isEqualTo(second);
     }
 
     @Test
@@ -301,8 +408,7 @@ class RoomLimitsTest {
 
     @ParameterizedTest
     @CsvSource({"2, 40, false", "3, 40, false", "3, 5, false", "3, 40, true"})
-    void aCrowdThatReachesAllCellsAtOnceExceedsTheCapByLessThanOneForEachCell(
-            int cells, int cap, boolean registryDies) {
+    void aCrowdThatReachesAllCellsAtOnceFillsTheRoomExactly(int cells, int cap, boolean registryDies) {
         Show wide = new Show(Scale.of(cells, 2, 400), cap);
         wide.cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, cap));
         List<Show.Fan> crowd = new ArrayList<>(wide.join(cap / 4, LOUNGE, "cell-1"));
@@ -314,12 +420,12 @@ class RoomLimitsTest {
             crowd.addAll(wide.join(cap, LOUNGE, "cell-" + cell));
         }
         wide.runFor(20 * SECOND);
-        assertThat(seated(crowd).size()).isBetween(registryDies ? cap / 2 : cap, cap + cells - 1);
+        assertThat(seated(crowd).size()).isBetween(registryDies ? cap / 2 : cap, cap);
 
         wide.nodes(Role.REGISTRY, "").forEach(wide.cluster.fleet()::start);
         wide.runFor(20 * SECOND);
 
-        assertThat(seated(crowd).size()).isBetween(cap, cap + cells - 1);
+        assertThat(seated(crowd)).hasSize(cap);
     }
 
     @Test
@@ -327,9 +433,9 @@ class RoomLimitsTest {
         create(0, 8);
         show.runFor(SECOND);
         List<Show.Fan> party = show.join(8, LOUNGE, "cell-1");
-        show.runFor(8 * SECOND);
+        show.runFor(SECOND);
 
-        assertThat(seated(party)).isEqualTo(party);
+        assertThat(seated(party)).isEqualTo(party).allMatch(fan -> fan.refusals == 0);
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.cell.RoomServer;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.media.voice.VoiceServer;
@@ -12,10 +13,13 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rush of 80 newcomers at a cell of 120 seats, in which 78 listen already. */
 class OverbookingTest {
@@ -93,18 +97,51 @@ class OverbookingTest {
         assertThat(show.listed()).isEqualTo(SEATS);
     }
 
-    @Test
-    void listenersWhoseSeatsWereGivenAwayInADropoutDoNotOverbookACell() {
+    @ParameterizedTest
+    @CsvSource({"20, -1", "100, -1", "20, 0", "20, 5"})
+    void listenersWhoseSeatsWereGivenAwayInADropoutDoNotOverbookACell(int awayS, int sinceLeaderDiedS) {
         Set<Phone> away = Set.copyOf(show.seat(30, 20));
         for (int n = 0; n < SEATS; n++) {
             show.phone(show.token("other" + n), ListenerOptions.DEFAULT, 20);
         }
         away.forEach(phone -> phone.process.pause());
-        show.run(20_000);
+        show.run(awayS * 1000);
+        if (sinceLeaderDiedS >= 0) {
+            show.kill(leader());
+            show.run(sinceLeaderDiedS * 1000);
+        }
         away.forEach(phone -> phone.process.resume());
         show.run(10_000);
 
         assertThat(show.listed()).isEqualTo(SEATS);
+    }
+
+    @Test
+    void aSoldOutCellRefusesNoFailoverThoughItsLeaderDiesWithTheServer() {
+        for (int n = 0; n < 2 * SEATS; n++) {
+            show.phone(show.token("fan" + n), ListenerOptions.DEFAULT, 20);
+        }
+        show.run(10_000);
+        List<Phone> seated = listening();
+
+        show.kill(leader());
+        show.kill(show.nodes(Role.VOICE, 0).getFirst());
+        show.run(15_000);
+
+        assertThat(listening()).hasSize(SEATS).hasSameElementsAs(seated);
+    }
+
+    private List<Phone> listening() {
+        return show.byAddress.values().stream()
+                .filter(phone -> phone.machine.state() == ListenerState.LISTENING)
+                .toList();
+    }
+
+    private SimNode leader() {
+        return show.nodes(Role.DIRECTORY, 0).stream()
+                .filter(member -> member.machine(RoomServer.class).isLeader())
+                .findFirst()
+                .orElseThrow();
     }
 
     private long listedAfterARush(boolean losesPings) {

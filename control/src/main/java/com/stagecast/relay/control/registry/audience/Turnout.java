@@ -1,11 +1,9 @@
 package com.stagecast.relay.control.registry.audience;
 
 import com.stagecast.relay.control.counts.CountCopy;
-import com.stagecast.relay.control.counts.CountLog;
 import com.stagecast.relay.control.counts.CountMessage;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.registry.watch.Rolls;
-import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
@@ -20,7 +18,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,12 +37,8 @@ public final class Turnout {
     private final Catalog catalog;
     private final Rolls rolls;
     private final Map<String, CountCopy> byCell = new TreeMap<>();
-    private final Map<String, Allowance> questions = new HashMap<>();
     private final Long2ObjectMap<Sum> byRoom = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Sum> attended = new Long2ObjectLinkedOpenHashMap<>();
-    /** The sums of the rooms that have a cap, for the cells. */
-    private final CountLog capped;
-
     private List<String> unfed = List.of();
     private LongConsumer onChange = _ -> {};
     /** Rooms up to this id have lived through a time that this member did not see. */
@@ -68,7 +61,6 @@ public final class Turnout {
         this.mesh = mesh;
         this.catalog = mesh.catalog();
         this.rolls = rolls;
-        capped = new CountLog(env.random().nextLong(1, Long.MAX_VALUE));
         mesh.feed().watch(change -> {
             cellsChanged |= change.touchesNodes();
             if (change.entry() == null) {
@@ -85,25 +77,21 @@ public final class Turnout {
         onChange = watcher;
     }
 
-    public void onMessage(Link from, Reader in, boolean leading) {
+    public void onMessage(Link from, Reader in) {
         if (from.role() != Role.DIRECTORY) {
             throw new MalformedException("only directories exchange counts");
         }
         CountCopy copy = byCell.get(from.cell());
-        switch (CountMessage.read(in)) {
-            case CountMessage.Ask ask
-            when leading && mayAsk(from.cell()) -> capped.answer(from, ask, List.of(), env.nowNs());
-            case CountMessage.Page page
-            when copy != null && page.unaccounted().stream().noneMatch(rolls::mayBeFed) -> {
-                copy.onPage(page);
-                askAtNs = 0;
-            }
-            default -> {}
+        if (CountMessage.read(in) instanceof CountMessage.Page page
+                && copy != null
+                && page.unaccounted().stream().noneMatch(rolls::mayBeFed)) {
+            copy.onPage(page);
+            askAtNs = 0;
         }
     }
 
     /** With {@code confirms}, the cells prove their answers through their logs. */
-    public long onTick(long now, boolean leading, boolean confirms) {
+    public long onTick(long now, boolean confirms) {
         if (cellsChanged) {
             cellsChanged = false;
             catalog.cells()
@@ -112,7 +100,7 @@ public final class Turnout {
             askAtNs = 0;
         }
         if (now >= askAtNs) {
-            ask(now, leading, confirms);
+            ask(now, confirms);
         }
         if (unseenUpTo == Long.MAX_VALUE && catalog.hasCaughtUp()) {
             unseenUpTo = catalog.version();
@@ -127,7 +115,7 @@ public final class Turnout {
                 meter(attended.firstLongKey(), attended.removeFirst());
             }
         }
-        return Math.min(askAtNs, capped.onTick(now));
+        return askAtNs;
     }
 
     public RoomTotals totalsOf(Room room, boolean timedOut) {
@@ -158,21 +146,14 @@ public final class Turnout {
                 .orElse(0);
     }
 
-    private void ask(long now, boolean leading, boolean confirms) {
+    private void ask(long now, boolean confirms) {
         askAtNs = Long.MAX_VALUE;
         byCell.forEach((cell, copy) ->
-                askAtNs = Math.min(askAtNs, copy.onTick(now, () -> directoryOf(cell), leading, confirms)));
+                askAtNs = Math.min(askAtNs, copy.onTick(now, () -> directoryOf(cell), confirms)));
         byCell.entrySet().removeIf(each -> each.getValue().hasLapsed() && catalog.cell(each.getKey()) == null);
         if (unseenUpTo != Long.MAX_VALUE && missesACell()) {
             unseenUpTo = catalog.version();
         }
-    }
-
-    /** A faulty cell must not keep the leader writing pages. */
-    private boolean mayAsk(String cell) {
-        return questions
-                .computeIfAbsent(cell, _ -> new Allowance(CountLog.LEAST_INTERVAL_NS, Timing.SECOND))
-                .trySpend(env.nowNs());
     }
 
     private List<Link> directoryOf(String cell) {
@@ -184,14 +165,10 @@ public final class Turnout {
     private void recount(long id) {
         Room room = catalog.room(id);
         if (room == null) {
-            capped.set(id, 0, false);
             return;
         }
         Sum sum = byRoom.computeIfAbsent(id, _ -> new Sum());
         meter(id, sum);
-        if (room.options().maxListeners() != 0) {
-            capped.set(id, Math.clamp(sum.listeners, 0, Integer.MAX_VALUE), true);
-        }
         onChange.accept(id);
     }
 

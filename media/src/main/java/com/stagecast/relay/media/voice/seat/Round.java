@@ -118,6 +118,7 @@ public final class Round {
             tightenDate(seat);
             seat.tend(nowNs);
             if (seat.state() == Seat.State.STANDING_BY) {
+                seat.onRoundAsStandby();
                 seats.listWhilePlaying(seat, nowNs);
             } else if (seat.state() == Seat.State.SEATED) {
                 seats.survey.visit(seat, nowNs);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * counting its standby, and 1 KiB for both besides its token: so a seat holds plain fields, and objects only for what passes.
  */
 public abstract class Seat implements Claim.Holder {
+    private static final int ROUNDS_TO_HAVE_STOOD_BY = 3;
+
     private static final State[] STATES = State.values();
 
     public final Audience audience;
@@ -25,6 +27,8 @@ public abstract class Seat implements Claim.Holder {
 
     /** Rises in each round in which it stands by and plays, and falls in the others. */
     byte roundsPlayed;
+
+    private byte roundsStoodBy;
 
     /** How many rounds running its room has been fed, counted only until its date has been made strict. */
     byte roundsFed;
@@ -141,5 +145,16 @@ public abstract class Seat implements Claim.Holder {
     @Override
     public final void onReplaced() {
         owner().close(this, Reason.REPLACED);
+    }
+
+    void onRoundAsStandby() {
+        roundsStoodBy = (byte) Math.min(ROUNDS_TO_HAVE_STOOD_BY, roundsStoodBy + 1);
+    }
+
+    void claimByTicket(Claim made) {
+        claim = made;
+        if (roundsStoodBy == ROUNDS_TO_HAVE_STOOD_BY) {
+            made.onStoodBy();
+        }
     }
 }

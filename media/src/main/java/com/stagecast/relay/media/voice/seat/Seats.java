@@ -140,7 +140,7 @@ public final class Seats implements Seat.Owner {
     /** Seats a standby at once, however many sit here: its place was reserved, above the seats. */
     public void takeOver(Seat seat) {
         unclaim(seat);
-        seat.claim = roster.resume(seat.audience.room, seat.participant, seat.generation, seat);
+        seat.claimByTicket(roster.resume(seat.audience.room, seat.participant, seat.generation, seat));
         table.setState(seat, Seat.State.SEATED);
         env.counters().get("takeovers_total").add(SeatTable.weight(seat));
     }
@@ -221,7 +221,7 @@ public final class Seats implements Seat.Owner {
 
     private void claimAsStandby(Seat seat) {
         seat.roundsPlayed = ROUNDS_TO_LIST_A_STANDBY;
-        seat.claim = roster.cover(seat.audience.room, seat.participant, seat.generation, seat);
+        seat.claimByTicket(roster.cover(seat.audience.room, seat.participant, seat.generation, seat));
     }
 
     private void unclaim(Seat seat) {

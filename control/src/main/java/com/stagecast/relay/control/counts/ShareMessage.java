@@ -1,0 +1,89 @@
+package com.stagecast.relay.control.counts;
+
+import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * The messages of {@link Topic#SHARES}, by which the registry's leader divides each room's {@code max_listeners} among the cells.
+ * A cell asks in numbered rounds, and heeds only the answers to its latest.
+ */
+public sealed interface ShareMessage {
+    /** So many rooms with the longest numbers fit a datagram. */
+    int MAX_ROOMS = 48;
+
+    /**
+     * One part of a round.
+     *
+     * @param hasStatedAll whether the cell has, in this session, had an answer about every room in which it holds seats
+     */
+    record Ask(long era, long session, long round, int part, boolean hasStatedAll, List<Need> needs)
+            implements ShareMessage {}
+
+    /**
+     * @param holds the seats that the cell has filled or may fill
+     * @param wants those that it has filled, and one for everybody who waits
+     * @param withMovers the same without the newcomers
+     */
+    record Need(long room, int holds, int wants, int withMovers) {}
+
+    /** The question's session was not the leader's, which has proved through its log that it leads, and offers this one. */
+    record Opened(long round, long session) implements ShareMessage {}
+
+    record Answer(long session, long round, int part, List<Share> shares) implements ShareMessage {}
+
+    /** @param isFull whether the cell wanted more, and asking again at once would not help */
+    record Share(long room, int seats, boolean isFull) {}
+
+    /** Has the cell give back its empty seats in these rooms, and say what it needs. */
+    record Recall(List<Long> rooms) implements ShareMessage {}
+
+    default Writer write() {
+        Writer out = new Writer().choice(Topic.SHARES);
+        return switch (this) {
+            case Ask ask -> {
+                out.u8(1).varint(ask.era).varint(ask.session).varint(ask.round).varint(ask.part);
+                yield out.bool(ask.hasStatedAll)
+                        .list(
+                                ask.needs,
+                                (row, need) -> row.varint(need.room)
+                                        .varint(need.holds)
+                                        .varint(need.wants)
+                                        .varint(need.withMovers));
+            }
+            case Opened opened -> out.u8(2).varint(opened.round).varint(opened.session);
+            case Answer answer -> {
+                out.u8(3).varint(answer.session).varint(answer.round).varint(answer.part);
+                yield out.list(
+                        answer.shares,
+                        (row, share) ->
+                                row.varint(share.room).varint(share.seats).bool(share.isFull));
+            }
+            case Recall recall -> out.u8(4).list(recall.rooms, Writer::varint);
+        };
+    }
+
+    static ShareMessage read(Reader in) {
+        return switch (in.u8()) {
+            case 1 ->
+                new Ask(
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.count(),
+                        in.bool(),
+                        in.list(row -> new Need(row.varint(), row.count(), row.count(), row.count())));
+            case 2 -> new Opened(in.varint(), in.varint());
+            case 3 ->
+                new Answer(
+                        in.varint(),
+                        in.varint(),
+                        in.count(),
+                        in.list(row -> new Share(row.varint(), row.count(), row.bool())));
+            case 4 -> new Recall(in.list(Reader::varint));
+            default -> throw new MalformedException("unknown message about shares");
+        };
+    }
+}

@@ -1,0 +1,263 @@
+package com.stagecast.relay.control.registry.audience;
+
+import com.stagecast.relay.control.counts.ShareMessage;
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.watch.Rolls;
+import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides each room's {@code max_listeners} into shares for the cells, which never add up to more. The one exception is a cell that is
+ * being left, whose listeners get a second seat to move to. Shares are kept in the leader's memory, and a new leader learns them from the cells.
+ */
+public final class Allotter {
+    /** Nobody is kept waiting for a cell that has been silent for this long. It outlasts a directory's election. */
+    private static final long SILENT_AFTER_NS = 2 * Timing.SECOND;
+    /** A cell that is silent and gets no audio keeps its shares for this long, so that its listeners can move before newcomers get their seats. */
+    private static final long DEAD_AFTER_NS = 10 * Timing.SECOND;
+
+    private static final long RECALL_EVERY_NS = 500 * Timing.MS;
+    /** For this long after a room has been short of seats, no cell gets more than it wants. */
+    private static final long SCARCE_FOR_NS = 10 * Timing.SECOND;
+
+    private static final long LOOK_EVERY_NS = 100 * Timing.MS;
+
+    private final Env env;
+    private final Catalog catalog;
+    private final ReplicatedLog log;
+    private final Rolls rolls;
+    private final Map<String, Account> accounts = new TreeMap<>();
+    /** When the cells were last asked for a room's empty seats, or last answered. */
+    private final SequencedMap<Long, Long> recalledNs = new LinkedHashMap<>();
+
+    private boolean leads;
+    private long lookAtNs;
+
+    /** What this leader knows of one cell. */
+    private final class Account {
+        final String cell;
+        final Long2IntMap holds = new Long2IntOpenHashMap();
+        final LongSet recalled = new LongLinkedOpenHashSet();
+        final Allowance openings = new Allowance(250 * Timing.MS, 0);
+        /** The cell may hold any number of seats in rooms up to this id, by an earlier leader's leave. */
+        long unknownUpTo;
+
+        @Nullable
+        Link link;
+
+        long era;
+        long session;
+        long formerSession;
+        long round;
+        long heardNs = env.nowNs();
+        boolean hasNewRecalls;
+        boolean isFed = true;
+        boolean isDead;
+
+        Account(String cell) {
+            this.cell = cell;
+        }
+
+        int mayHold(Room room) {
+            return isUnknown(room) ? room.options().maxListeners() : holds.get(room.id());
+        }
+
+        boolean isUnknown(Room room) {
+            return room.id() <= unknownUpTo && room.allows(cell);
+        }
+
+        boolean isAwaited(Room room) {
+            return (isUnknown(room) || recalled.contains(room.id())) && env.nowNs() - heardNs < SILENT_AFTER_NS;
+        }
+
+        boolean isBeingLeft(Room room) {
+            Cell listed = catalog.cell(cell);
+            return listed == null || listed.drainByMs() != 0 || !room.allows(cell) || !isFed;
+        }
+
+        void recall(Room room) {
+            hasNewRecalls |= recalled.add(room.id());
+        }
+
+        void sendRecalls() {
+            hasNewRecalls = false;
+            if (link != null && !recalled.isEmpty()) {
+                link.send(new ShareMessage.Recall(recalled.longStream()
+                                .limit(2 * ShareMessage.MAX_ROOMS)
+                                .boxed()
+                                .toList())
+                        .write());
+            }
+        }
+    }
+
+    public Allotter(Env env, Mesh mesh, ReplicatedLog log, Rolls rolls) {
+        this.env = env;
+        this.log = log;
+        this.rolls = rolls;
+        catalog = mesh.catalog();
+        mesh.feed().watch(change -> {
+            if (change.entry() instanceof Entry.Removal && change.before() != null) {
+                for (Account account : accounts.values()) {
+                    account.holds.remove(change.before().id());
+                    account.recalled.remove(change.before().id());
+                }
+            }
+        });
+    }
+
+    /** The registry has another leader. */
+    public void reset(boolean leading) {
+        leads = leading;
+        accounts.clear();
+        recalledNs.clear();
+        if (leading) {
+            catalog.cells().forEach(cell -> accountOf(cell.name()).unknownUpTo = catalog.version());
+        }
+    }
+
+    public void onMessage(Link from, Reader in) {
+        if (from.role() != Role.DIRECTORY
+                || !(ShareMessage.read(in) instanceof ShareMessage.Ask ask)
+                || ask.needs().size() > ShareMessage.MAX_ROOMS) {
+            throw new MalformedException("not a directory's question about its shares");
+        }
+        if (!leads || catalog.cell(from.cell()) == null) {
+            return;
+        }
+        Account account = accountOf(from.cell());
+        if (ask.session() == 0 || ask.session() != account.session) {
+            open(account, from, ask);
+        } else if (ask.round() >= account.round) {
+            account.round = ask.round();
+            account.link = from;
+            account.heardNs = env.nowNs();
+            if (account.isDead) {
+                account.isDead = false;
+                account.recalled.addAll(account.holds.keySet());
+            }
+            account.unknownUpTo = ask.hasStatedAll() ? 0 : account.unknownUpTo;
+            lookAtCells();
+            List<ShareMessage.Share> shares =
+                    ask.needs().stream().map(need -> allot(account, need)).toList();
+            from.send(new ShareMessage.Answer(ask.session(), ask.round(), ask.part(), shares).write());
+            account.hasNewRecalls |= ask.part() == 0; // in case the last was lost
+            accounts.values().stream().filter(each -> each.hasNewRecalls).forEach(Account::sendRecalls);
+        }
+    }
+
+    private Account accountOf(String cell) {
+        return accounts.computeIfAbsent(cell, Account::new);
+    }
+
+    /** It goes through the log, so that a cell never goes back to a leader that has been replaced. */
+    private void open(Account account, Link from, ShareMessage.Ask ask) {
+        if (account.session != 0 && ask.era() == account.era && ask.session() == account.formerSession) {
+            from.send(new ShareMessage.Opened(ask.round(), account.session).write());
+        } else if (account.openings.trySpend(env.nowNs())) {
+            log.submit(Command.toLogEntry(List.of()), outcome -> {
+                if (outcome instanceof ReplicatedLog.Outcome.Applied) {
+                    if (ask.era() != account.era || ask.session() != account.formerSession) {
+                        account.session = env.random().nextLong(1, Long.MAX_VALUE);
+                        account.era = ask.era();
+                        account.formerSession = ask.session();
+                        account.round = 0;
+                    }
+                    from.send(new ShareMessage.Opened(ask.round(), account.session).write());
+                }
+            });
+        }
+    }
+
+    private void lookAtCells() {
+        long nowNs = env.nowNs();
+        if (nowNs < lookAtNs) {
+            return;
+        }
+        lookAtNs = nowNs + LOOK_EVERY_NS;
+        accounts.keySet().removeIf(cell -> catalog.cell(cell) == null);
+        for (Account account : accounts.values()) {
+            List<String> servers = catalog.nodes(Role.VOICE, account.cell).stream()
+                    .map(Node::name)
+                    .toList();
+            account.isFed = servers.stream().anyMatch(rolls::hears);
+            account.isDead |=
+                    nowNs - account.heardNs >= DEAD_AFTER_NS && servers.stream().noneMatch(rolls::mayBeFed);
+        }
+        while (!recalledNs.isEmpty() && nowNs - recalledNs.firstEntry().getValue() >= SCARCE_FOR_NS) {
+            recalledNs.pollFirstEntry();
+        }
+    }
+
+    private ShareMessage.Share allot(Account asker, ShareMessage.Need need) {
+        Room room = catalog.room(need.room());
+        if (room == null || room.options().maxListeners() == 0) {
+            asker.recalled.remove(need.room());
+            return new ShareMessage.Share(need.room(), 0, catalog.hasEnded(need.room()));
+        }
+        if (need.holds() <= need.wants() && asker.recalled.remove(room.id()) && recalledNs.containsKey(room.id())) {
+            recalledNs.putLast(room.id(), env.nowNs());
+        }
+        List<Account> others = accounts.values().stream()
+                .filter(each -> each != asker && !each.isDead)
+                .toList();
+        List<Account> staying = others.stream()
+                .filter(each -> !asker.isFed || !each.isBeingLeft(room))
+                .toList();
+        if (accounts.values().stream().noneMatch(each -> each.holds.containsKey(room.id()))) {
+            staying.forEach(
+                    each -> each.recall(room)); // They get their shares now, in case the registry is away later.
+        }
+        int seats = Math.max(
+                Math.min(withSpare(room, need.wants(), staying.size() + 1), leftBy(others, room)),
+                Math.min(need.withMovers(), leftBy(staying, room)));
+        asker.holds.put(room.id(), Math.max(seats, need.holds()));
+        if (seats > Math.max(need.holds(), leftBy(others, room))) {
+            // The cells that the movers leave must not fill those seats again.
+            others.stream().filter(each -> !staying.contains(each)).forEach(each -> each.recall(room));
+        }
+        if (seats >= need.wants()) {
+            return new ShareMessage.Share(room.id(), seats, false);
+        }
+        Long lastNs = recalledNs.get(room.id());
+        if (lastNs == null || env.nowNs() - lastNs >= RECALL_EVERY_NS) {
+            recalledNs.putLast(room.id(), env.nowNs());
+            others.stream().filter(each -> each.holds.get(room.id()) > 0).forEach(each -> each.recall(room));
+        }
+        return new ShareMessage.Share(room.id(), seats, others.stream().noneMatch(each -> each.isAwaited(room)));
+    }
+
+    /** Spare seats let most joins go ahead without a question to the registry. */
+    private int withSpare(Room room, int wants, int cells) {
+        int cap = room.options().maxListeners();
+        return recalledNs.containsKey(room.id()) ? wants : Math.clamp(wants + wants / 8L, cap / cells, cap);
+    }
+
+    private static int leftBy(List<Account> cells, Room room) {
+        int cap = room.options().maxListeners();
+        return Math.clamp(
+                cap - cells.stream().mapToLong(each -> each.mayHold(room)).sum(), 0, cap);
+    }
+}

@@ -1,0 +1,38 @@
+# Each cell holds a share of a room's cap
+
+**Problem.** Cells went by [the registry's last sum](rooms-that-clean-up.md#the-cap) of a capped room. In the simulation a room for four got eight when one cell was cut from the registry, and when listeners came back from a dropout after their seats had gone to another cell. A sudden crowd was held only by a guess.
+
+| Option | Why not |
+|---|---|
+| Keep counting a silent cell | Mends the cut alone. A sum is always old, so two cells can still give away one seat |
+| Admit, and put the excess out later | Ends joins that were acknowledged |
+| Ask the registry for each join | Every join waits, and none gets in while the registry is away |
+| Keep the shares in the registry's log | A command for each change, to spare a new leader one round of questions |
+| Shares in the leader's memory, recalled when short | Chosen |
+
+Only the last was built.
+
+## The rules
+
+- A cell fills and refills its share unasked. When a room gets its first listener, each of its cells gets an equal share.
+- A cell that needs more asks, and the join waits. The directory rules it *pending*, and the server reports it again, so other rooms' joins do not wait behind it.
+- If too few seats are left, the registry recalls the other cells' empty ones. The room is full once all have answered, or have been silent for 2 s. For 10 s after that, no cell gets spare seats.
+- A mover, who shows a receipt or a ticket, goes before newcomers. It may have a seat that a cell still holds, if that cell is drained, unfed or no longer the room's. That cell's share is then recalled. The first version left this out, and a cell that got its feed back filled those seats again: 8 in a room for 6.
+- A new leader takes each cell to hold all seats of every older room, until that cell has stated its shares. Both sides go through their logs to begin a session, so a replaced leader neither gives nor gives back seats.
+- A silent cell keeps its shares. It loses them after 10 s if the brokers' census has none of its servers. A cell that has neither the registry nor a feed gives them up itself.
+
+## Tickets
+
+A ticket seats its holder at once, so it is listed *on trial* until there is a ruling. Each claim says whether a leader has admitted it, or its listener had kept a standby there, or it is new. A new leader takes them in that order. It puts nobody out for the sake of seats that are only in doubt. The same rule keeps a cell within its seats.
+
+## Cost
+
+- The first join to a capped room of a cluster with several cells waits a round trip to the registry. One that needs a recall waits two, and up to 100 ms more. In return a party of 8 fills a room for 8 within a second with no refusal, which it did not before.
+- With the registry away, a room of several cells takes newcomers only within its shares. One that has never had a listener takes none, nor does a cell whose directory changes its leader meanwhile.
+- If the registry changes its leader while a fed cell's directory is silent, no share of that cell's rooms grows until it answers.
+- A full room refuses a listener who changes cells for any other reason, such as `moveTo`, until it has left its old seat.
+- Each directory asks the registry's members every 600 ms. Each new leader on either side costs one empty entry in each log. A claim is a byte longer.
+
+## What is left
+
+A listener who stays seated in a cell that is taken for dead, as a stock WHEP player might, hears again when the cell is back, and the room can then be over its cap until somebody leaves. A ticket that comes back while its cell cannot ask hears until it can.
