@@ -668,6 +668,17 @@ paths:
                   proof: { type: string, description: "The member's certificate, and its signature of the nonce and the file." }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/enrolments/token-keys:
+    get:
+      operationId: GetTokenKeys
+      summary: Tell a command whose own `jwks.json` is unusable which one is in use
+      security: []
+      responses:
+        "200":
+          description: The public keys that this member checks tokens against.
+          content: { application/json: { schema: { $ref: "#/components/schemas/DatedFile" } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/nodes/{name}/fence:
     parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
     put:

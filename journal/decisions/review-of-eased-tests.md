@@ -7,7 +7,7 @@ Several limits were loosened while 0.4.0 was built. A model-run review, by a rea
 | `ShardsTest`: a stalled shard's gap, from 100 to 180 ms | The old limit was right. Cover should start for the late shard's listeners alone | Not restored |
 | `AdmissionQueueTest`: the worst wait in a flood, from 1.1 to 3.1 s | The old limit was right. A lasting flood should refuse a join that has waited 1 s | Not restored |
 | `AdmissionQueueTest`: sent on by 2.2 s, not 2.1 | The old limit was right | Restored, and passes |
-| `RegistryOverloadTest`: prompt refusals | The old test was partly wrong, and the new one is weaker. It should ask for 30% of calls, or 90% of refusals | Not tightened |
+| `RegistryOverloadTest`: prompt refusals | The old test was partly wrong, and the new one is weaker. It should ask for 30% of calls, or 90% of refusals | It asks for that too, and passes with 31% of calls |
 | `EdgesTest` repeats a request after `overloaded` | The old test was wrong | Accepted |
 | `BenchCommandsTest` warms up | The old test was wrong | Accepted |
 | Timed tests run alone | No limit changed | Accepted |

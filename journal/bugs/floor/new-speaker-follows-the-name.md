@@ -6,10 +6,10 @@
 
 **Cause.** Until its next lease, a broker is [not sure](ended-room-by-name.md) which room a name meant. So it answered the end with `UNAVAILABLE`, and judged the token afresh 250 ms later.
 
-**Fix.** A broker also becomes sure as it learns of the end, if it holds its lease, lacks no version that it has heard of, and knows no later room of that name.
+**First fix.** A broker also became sure as it learnt of the end, if it knew no later room of that name. A speaker who missed that broker's answer still dialled again with its tentative pass, and got in. Making every pass firm was rejected, since a broker that is cut off would again end the new room's caster.
 
-A smaller case stays. If the end and the new room reach a broker together, it cannot tell which of them the speaker came for, and a speaker who misses the broker's answer dials again. Either then gets in by its token, which must still be valid, as a newcomer would. Making every pass firm was rejected, since a broker that is cut off would again end the new room's caster.
+**Fix.** A broker that holds its lease is sure at once. The registry acknowledges a name's next room 1.6 s after the voters have the end, and a lease lasts 1 s. So a speaker whom a leased broker puts in the old room came before that acknowledgement. Only a broker without a lease gives tentative passes, and the first fix is gone.
 
-**Cost.** None.
+**Cost.** A speaker who dials before its room's creation is answered, and within a second of a broker's being cut off, may be told that the last room has ended.
 
-**Test.** `StaleCatalogTest.norDoesOneWhoHasOnlyJustCome`, and the expected failure beside it.
+**Tests.** `StaleCatalogTest.norDoesOneWhoHasOnlyJustCome…`, and `norDoesOneThatIsStillCutOff…` for the other side.

@@ -6,8 +6,8 @@
 
 **Cause.** The runbook changed the old member's file too soon. The command waited for the newcomer, which cannot catch up before `set-members`.
 
-**Fix.** The command waits only for the log's members. The runbook leaves the old member's host until last, and names `stop-waiting` for one that cannot start.
+**Fix.** The command waits only for the log's members. At first the runbook only told the operator to leave the old member's host until last, which is easy to miss where hosts run several nodes. Now a member keeps the last cluster file that listed it, and starts with that if the present one does not. It is then as if it had never stopped, since a running node outlives being dropped too.
 
-**Cost.** None.
+**Cost.** Taking a member out of the file no longer keeps it from starting. `cluster remove-node` still shuts it out.
 
-**Test.** `StopWaitingTest`.
+**Test.** `StopWaitingTest`, and `EditedFilesTest.aMemberThatTheFileHasDropped…`.

@@ -12,6 +12,9 @@
 
 **Cost.** None.
 
-**Left.** A registry that has heard no broker since it started cannot tell that it is behind, and nor can a directory.
+**A registry that hears no broker** cannot tell that it is behind. It now gives a backup only with `--unconfirmed`.
 
-**Test.** `RestoreTest.aRegistryThatWasPutBackFromAnImageGivesNoBackup`, and `norDoesOneThatHearsNoOtherNode`, which is expected to fail.
+**A directory** whose members were all put back gave a backup that lacked seated listeners, until its voice servers had reported to it. It now gives none until each server has had all its seats committed again, or a bridge has missed that server. So a directory that runs alone needs `--unconfirmed` too.
+The assignments of listeners who had already left, which last for a minute, are lost with the disks. Having the servers remember the log's position would detect that, and was rejected: no later backup could have them either, and a minute later the directory would have forgotten them.
+
+**Tests.** `RestoreTest.aRegistryThatWasPutBackFromAnImageGivesNoBackup`, `RecordsCommandTest.aRegistryThatHearsNoBroker…` and `DirectoryHistoryTest.aDirectoryThatWasPutBack…`.

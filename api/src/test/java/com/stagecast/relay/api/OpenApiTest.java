@@ -49,7 +49,10 @@ class OpenApiTest {
 
         assertThat(documented)
                 .containsExactlyInAnyOrderElementsOf(Stream.concat(
-                                Stream.of("POST " + Enrolment.PATH, "GET " + Enrolment.AUTHORITY_PATH),
+                                Stream.of(
+                                        "POST " + Enrolment.PATH,
+                                        "GET " + Enrolment.AUTHORITY_PATH,
+                                        "GET " + Enrolment.TOKEN_KEYS_PATH),
                                 Endpoints.ALL.stream().map(endpoint -> endpoint.method() + " " + endpoint.path()))
                         .toList());
     }

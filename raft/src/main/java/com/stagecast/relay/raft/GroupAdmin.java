@@ -32,7 +32,7 @@ public final class GroupAdmin implements AutoCloseable {
 
     /** Ends the refusal of a leader that may have started only just now. */
     static final String UNCONFIRMED =
-            " hears no broker, so it cannot tell whether its records are old. Start a broker, or add --unconfirmed to save them as they are";
+            ", so it cannot tell whether its records are old. Start or reconnect those nodes, or add --unconfirmed to save them as they are";
 
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(5);
     private static final Duration ASK_AGAIN = Duration.ofMillis(200);

@@ -259,7 +259,10 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                 } else if (state.isBlank()) {
                     barrier.completeExceptionally(new IOException(group + " has no records to back up"));
                 } else if (testimony.get() == Testimony.NONE && !unconfirmed) {
-                    barrier.completeExceptionally(new IOException(group + GroupAdmin.UNCONFIRMED));
+                    String lack = setup.group().role() == Role.REGISTRY
+                            ? " hears no broker"
+                            : " has not heard from all its voice servers";
+                    barrier.completeExceptionally(new IOException(group + lack + GroupAdmin.UNCONFIRMED));
                 } else if (testimony.get() == Testimony.LACKING) {
                     barrier.completeExceptionally(new IOException(group
                             + " lacks records that other nodes have had, so it gives no backup: use"

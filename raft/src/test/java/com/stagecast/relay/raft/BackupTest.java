@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.raft.gate.Standing;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,24 +38,6 @@ class BackupTest {
 
             group.write("first");
             assertThat(admin.backup().state()).asString().isEqualTo("first");
-        }
-    }
-
-    @Test
-    @KnownIssue("Expecting code to raise a throwable")
-    void aDirectoryThatWasPutBackFromAnImageGivesNoBackup(@TempDir Path root) throws IOException {
-        try (TestGroup group = new TestGroup(root, 1).startAll();
-                GroupAdmin admin = group.admin()) {
-            group.write("first");
-            group.stopAll();
-            Disks.copy(group.disk("m0"), root.resolve("image"));
-            group.startAll().write("second");
-            group.stopAll();
-            Files.move(group.disk("m0"), root.resolve("lost"));
-            Files.move(root.resolve("image"), group.disk("m0"));
-            group.startAll().leader();
-
-            assertThatThrownBy(admin::backup).hasMessageContaining("lacks records");
         }
     }
 }

@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.HostNames;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.join.TokenKeysInUse;
 import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.keys.NodeKeys;
@@ -139,7 +140,7 @@ public record ClusterDir(Path path) {
     }
 
     public Minter minter() throws IOException {
-        return tokenKeys().minter();
+        return tokenKeys().minter(() -> TokenKeysInUse.at(this));
     }
 
     private void requireSecrets() throws IOException {

@@ -23,6 +23,7 @@ public record Enrolment(
     public static final String PATH = "/v1/enrolments";
 
     public static final String AUTHORITY_PATH = PATH + "/authority/{nonce}";
+    public static final String TOKEN_KEYS_PATH = PATH + "/token-keys";
 
     /** One of a member's public files, with the date that it has on that host. */
     public record File(String text, long changedMs) {}

@@ -161,7 +161,8 @@ public final class RecordsCommand {
             @Mixin Target target,
             @Option(
                             names = "--unconfirmed",
-                            description = "Save the records of a registry that hears no broker. They may be old.")
+                            description =
+                                    "Save records for which no broker, or not every voice server, has vouched. They may be old.")
                     boolean unconfirmed,
             @Parameters(
                             paramLabel = "PATH",

@@ -136,6 +136,11 @@ final class Lookout {
                         : seemsDead(server) && !hasGhosts(server) && !hasUnknownListeners(server));
     }
 
+    /** Whether each server that may be running has had all its seats committed. */
+    boolean hasEveryReport() {
+        return names(Role.VOICE).allMatch(server -> hears(server) ? isOnRecord(server) : seemsDead(server));
+    }
+
     /** Whether it is sure that nobody hears without a claim on record. */
     boolean accountsForAll() {
         return names(Role.VOICE)

@@ -19,6 +19,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.log.ReplicatedState.Testimony;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -68,7 +69,7 @@ public final class RoomServer implements Machine, CellRecords {
         cell = context.self().cell();
         mesh = new Mesh(context, Role.DIRECTORY);
         uplink = Uplink.serve(context, mesh, this);
-        directory = new Directory();
+        directory = new Directory(this::testimony);
         log = opener.open(directory);
         committer = new Committer(env, log);
         lookout = new Lookout(context, mesh, server -> era == null ? null : era.table.lease(server));
@@ -210,6 +211,10 @@ public final class RoomServer implements Machine, CellRecords {
     private Entry entry(Seat seat, SeatClaim claim) {
         boolean isRecent = table().roundsSinceArrival(seat) * Upkeep.ROUND_NS < SEAT_LINGERS_NS;
         return new Entry(seat.participant(), claim.generation(), claim.lease().server(), claim.hears(), isRecent);
+    }
+
+    private Testimony testimony() {
+        return ownEra() != null && lookout.hasEveryReport() ? Testimony.WHOLE : Testimony.NONE;
     }
 
     private CellSeats table() {

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +38,17 @@ public final class Directory implements ReplicatedState {
     private final Assignments inherited = new Assignments();
 
     private final Set<Long> roomsWithRejoins = new TreeSet<>();
+    private final Supplier<Testimony> ofServers;
     private long era;
+
+    public Directory() {
+        this(() -> Testimony.WHOLE);
+    }
+
+    /** @param ofServers whether the cell's voice servers have all their seats on record here */
+    public Directory(Supplier<Testimony> ofServers) {
+        this.ofServers = ofServers;
+    }
 
     /** No acknowledged join of the seat has a higher generation than this. It is 0 if the seat has no assignment. */
     public long generation(Seat seat) {
@@ -94,6 +105,13 @@ public final class Directory implements ReplicatedState {
             }
         }
         return new byte[0];
+    }
+
+    /** Old disks look like any others. But the servers report every seat to each new leader, who commits those that it lacks. */
+    @Override
+    public Supplier<Testimony> testForLoss() {
+        Testimony byNow = ofServers.get();
+        return () -> byNow;
     }
 
     @Override

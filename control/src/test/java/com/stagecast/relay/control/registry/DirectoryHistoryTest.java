@@ -4,6 +4,7 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
@@ -15,6 +16,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -166,6 +168,43 @@ class DirectoryHistoryTest {
         }
 
         assertThat(leadersHeardWhenTheOldReturns()).isEmpty();
+    }
+
+    /** Its records lack a listener whose join was acknowledged, and who is still seated. */
+    @Test
+    void aDirectoryThatWasPutBackFromAnImageGivesNoBackupUntilItHasEverySeatAgain() {
+        Node self = node(5, Role.VOICE, "east");
+        ok(new Write.PutNode(self));
+        Directory image = (Directory) run(OLD, 0).state;
+        Seat seat = new Seat(state.catalog().version() + 100, "ann");
+        assertThat(image.testForLoss().get()).as("with no server heard").isEqualTo(ReplicatedState.Testimony.NONE);
+
+        NodeContext context = context(self, List.of(OLD, self));
+        Mesh server = ((SimProcess) context.env()).run(new Mesh(context, Role.VOICE));
+        List<Long> leases = new ArrayList<>(List.of(7L));
+        server.on(Topic.DIRECTORY, (_, in) -> {
+            if (DirectoryMessage.read(in) instanceof DirectoryMessage.Opened opened) {
+                leases.add(opened.lease());
+            }
+        });
+        world.runFor(SECOND);
+        Consumer<DirectoryMessage> tell = message -> {
+            server.links(Role.DIRECTORY).getFirst().send(message.write(new Writer()));
+            world.runFor(SECOND / 10);
+        };
+        Consumer<Boolean> beat = isCaughtUp -> tell.accept(new DirectoryMessage.Heartbeat(
+                Vitals.of(context.env(), true, 0), 1, leases.getLast(), isCaughtUp, false, 0));
+
+        beat.accept(true);
+        assertThat(image.testForLoss().get()).as("under the lost lease").isEqualTo(ReplicatedState.Testimony.NONE);
+        tell.accept(new DirectoryMessage.Open(1, leases.getLast()));
+        beat.accept(false);
+        assertThat(image.testForLoss().get()).as("before its report").isEqualTo(ReplicatedState.Testimony.NONE);
+
+        tell.accept(new DirectoryMessage.Batch(leases.getLast(), 1, List.of(new Seat.Report(seat, 5000, 0, 0))));
+        beat.accept(true);
+        assertThat(image.testForLoss().get()).isEqualTo(ReplicatedState.Testimony.WHOLE);
+        assertThat(image.seats()).containsExactly(seat);
     }
 
     private void letAMemberMakeUpAHistoryAndStop() {

@@ -87,14 +87,16 @@ final class Authentication {
 
     private void judge(Session session, SpeakMessage.Hello hello, SpeakerCheck check) {
         checking--;
+        // The registry acknowledges a name's next room only once every lease that lacks the last one's end is over.
+        boolean isSureOfRoom = check.isSureOfRoom() || lease.isHeld(env.nowNs());
         switch (check.judge(catalog)) {
             case Bearer.Refused(Reason reason) -> {
                 // Cut off, this broker may know the name from an ended room, and a removal from that one.
-                boolean inDoubt = reason == Reason.REMOVED && !check.isSureOfRoom() && !lease.isHeld(env.nowNs());
+                boolean inDoubt = reason == Reason.REMOVED && !isSureOfRoom;
                 statuses.refuse(session, inDoubt ? Reason.UNAVAILABLE : reason);
             }
             case Bearer.Admitted(long room, Claims claims) ->
-                admitter.connect(session, hello, room, dated(room, claims), check.isSureOfRoom());
+                admitter.connect(session, hello, room, dated(room, claims), isSureOfRoom);
         }
     }
 

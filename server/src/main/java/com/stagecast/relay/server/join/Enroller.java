@@ -53,7 +53,12 @@ public final class Enroller {
 
     public void addTo(Routes routes) {
         routes.add("POST", Enrolment.PATH, request -> aside(request, this::answer))
-                .add("GET", Enrolment.AUTHORITY_PATH, request -> aside(request, this::vouchForAuthority));
+                .add("GET", Enrolment.AUTHORITY_PATH, request -> aside(request, this::vouchForAuthority))
+                .add(
+                        "GET",
+                        Enrolment.TOKEN_KEYS_PATH,
+                        _ -> ApiRoutes.respond(200, new Answer.Ok<>(files.jwks().get()))
+                                .now());
     }
 
     private static CompletionStage<Response> aside(

@@ -18,6 +18,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,32 +31,42 @@ public record TokenKeyFiles(Path jwks, Secrets secrets) {
     /** The ids of the keys that went, and of those that stay beside the cluster's own. */
     public record Retirement(List<String> retired, List<String> others) {}
 
-    /** Mints with the cluster's own key, for an audience and an issuer that the set trusts it for. */
-    public Minter minter() throws IOException {
+    /** Mints with the cluster's own key, for an audience and an issuer that the set trusts it for.
+     *
+     * @param inUse asks running nodes for their set
+     */
+    public Minter minter(Supplier<Optional<String>> inUse) throws IOException {
         Minter own = secrets.minter();
         try {
-            return own.claiming(purposes(own, parse(lastGoodSet())).getFirst());
+            return own.claiming(purposes(own, parse(lastGoodSet(inUse))).getFirst());
         } catch (IOException | IllegalArgumentException e) {
             return own; // A host that only runs commands needs no set.
         }
     }
 
     /** Nodes keep their last good set while the file is unusable, and so do the commands. */
-    private String lastGoodSet() throws IOException {
+    private String lastGoodSet(Supplier<Optional<String>> inUse) throws IOException {
         Path copy = secrets.folder().resolve("last-good-jwks.json");
         String kept = Files.isReadable(copy) ? Files.readString(copy) : "";
-        String good = kept;
+        String good = usableSet().or(inUse).orElse(kept);
         try {
-            String set = Files.readString(jwks);
-            check(set);
-            good = set;
             if (!good.equals(kept)) {
                 SafeFiles.writePublic(copy, good);
             }
-        } catch (IOException | IllegalArgumentException _) {
-            // The file is unusable, or the folder is read-only.
+        } catch (IOException _) {
+            // The folder is read-only.
         }
         return good;
+    }
+
+    private Optional<String> usableSet() {
+        try {
+            String set = Files.readString(jwks);
+            check(set);
+            return Optional.of(set);
+        } catch (IOException | IllegalArgumentException _) {
+            return Optional.empty();
+        }
     }
 
     /** Makes a new key, which is trusted before it is used, and for all that the old one is. */

@@ -112,6 +112,8 @@ final class Credentials implements Tokens, AutoCloseable {
                 loaded = current;
                 counters.get("credential_reloads_total").increment();
                 LOG.info("reloaded the keys and the TLS certificate");
+            } else if (readTokenKeys().changedMs() > tokensFile.changedMs()) {
+                followTokenKeys(); // Joined servers go by the date.
             }
             counters.get("credentials_unusable").set(0);
             if (tls != null) {

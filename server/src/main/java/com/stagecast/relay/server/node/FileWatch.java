@@ -35,7 +35,8 @@ final class FileWatch implements AutoCloseable {
 
     private void follow() {
         try {
-            String texts = Files.readString(dir.clusterFile())
+            // Joined servers go by the date, so that counts as a change.
+            String texts = dir.describedAtMs() + "\n" + Files.readString(dir.clusterFile())
                     + (Files.exists(dir.addressesFile()) ? Files.readString(dir.addressesFile()) : "");
             if (!texts.equals(seen)) {
                 seen = texts;

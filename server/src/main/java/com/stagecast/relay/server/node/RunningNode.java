@@ -128,7 +128,7 @@ public final class RunningNode implements AutoCloseable {
 
     /** Returns once every socket is bound. The node is ready when it has also heard from its cluster. */
     public static RunningNode start(ClusterDir dir, String name, Hooks hooks) throws IOException {
-        ClusterFile cluster = dir.read();
+        ClusterFile cluster = LastListing.read(dir, name);
         return start(new RunningNode(dir, cluster, cluster.node(name), dir.keys(name), hooks));
     }
 
@@ -293,7 +293,10 @@ public final class RunningNode implements AutoCloseable {
                         () -> caughtUp.value() == 0 || settled.value() > 0);
             }
         }
+        LastListing listing = keep(new LastListing(dir, config.name()));
+        listing.follow(clusterFile);
         keep(new FileWatch(dir, file -> {
+            listing.follow(file);
             seeds = file.seeds();
             clusterFile = file;
             clusterToml = new Enrolment.File(file.toToml(), dir.describedAtMs());

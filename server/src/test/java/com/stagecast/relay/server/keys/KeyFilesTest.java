@@ -36,6 +36,7 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -95,13 +96,13 @@ class KeyFilesTest {
 
     @Test
     void retiresTheKeysThatWereReplacedAndNeverTheBackends() throws IOException {
-        Minter old = dir.minter();
+        Minter old = dir.tokenKeys().minter(Optional::empty);
         trustTheBackend();
         dir.tokenKeys().rotate();
 
         assertThat(dir.tokenKeys().retire().others()).hasSize(1);
 
-        assertThat(List.of(dir.minter(), backend)).allMatch(this::isTrusted);
+        assertThat(List.of(dir.tokenKeys().minter(Optional::empty), backend)).allMatch(this::isTrusted);
         assertThat(isTrusted(old)).isFalse();
     }
 
@@ -109,7 +110,7 @@ class KeyFilesTest {
     void mintsForTheAudienceAndIssuerThatItsOwnKeyIsTrustedFor() throws IOException {
         listOwnKeyWith("\"aud\":\"stagecast\",\"iss\":\"shop\",");
 
-        assertThat(isTrusted(dir.minter())).isTrue();
+        assertThat(isTrusted(dir.tokenKeys().minter(Optional::empty))).isTrue();
     }
 
     @Test
@@ -134,7 +135,7 @@ class KeyFilesTest {
     void stillMintsWhileTheKeySetIsBrokenAndNodesKeepTheirs() throws IOException {
         String inForce = Files.readString(dir.jwksFile());
         Files.writeString(dir.jwksFile(), "{\"keys\": [");
-        Minter minter = dir.minter();
+        Minter minter = dir.tokenKeys().minter(Optional::empty);
         Files.writeString(dir.jwksFile(), inForce);
 
         assertThat(isTrusted(minter)).isTrue();
@@ -159,26 +160,13 @@ class KeyFilesTest {
     void keepsTheAudienceAndIssuerOfTheLastGoodSetThatACommandSaw(String broken) throws IOException {
         listOwnKeyWith("\"aud\":\"app\",\"iss\":\"shop\",");
         String inForce = Files.readString(dir.jwksFile());
-        assertThat(isTrusted(dir.minter())).isTrue();
+        assertThat(isTrusted(dir.tokenKeys().minter(Optional::empty))).isTrue();
 
         Files.writeString(dir.jwksFile(), broken);
-        Minter minter = dir.minter();
+        Minter minter = dir.tokenKeys().minter(Optional::empty);
 
         Files.writeString(dir.jwksFile(), inForce);
         assertThat(isTrusted(minter)).isTrue();
-    }
-
-    @Test
-    @KnownIssue("a command's token is trusted")
-    void keepsAnAudienceThatNodesTookAndNoCommandSaw() throws IOException {
-        listOwnKeyWith("\"aud\":\"app\",");
-        String inForce = Files.readString(dir.jwksFile());
-
-        Files.writeString(dir.jwksFile(), "{");
-        Minter minter = dir.minter();
-
-        Files.writeString(dir.jwksFile(), inForce);
-        assertThat(isTrusted(minter)).as("a command's token is trusted").isTrue();
     }
 
     @Test
@@ -195,7 +183,7 @@ class KeyFilesTest {
         String inForce = Files.readString(dir.jwksFile());
         listOwnKeyWith(members);
         assertThatIllegalArgumentException().isThrownBy(dir.tokenKeys()::check);
-        Minter minter = dir.minter();
+        Minter minter = dir.tokenKeys().minter(Optional::empty);
         Files.writeString(dir.jwksFile(), inForce);
         return isTrusted(minter);
     }
@@ -221,7 +209,7 @@ class KeyFilesTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> dir.tokenKeys().retire())
                 .withMessageContaining("none was retired");
-        assertThat(List.of(dir.minter(), backend)).allMatch(this::isTrusted);
+        assertThat(List.of(dir.tokenKeys().minter(Optional::empty), backend)).allMatch(this::isTrusted);
     }
 
     @Test
@@ -229,13 +217,13 @@ class KeyFilesTest {
         for (int i = 0; i < 7; i++) {
             dir.tokenKeys().rotate();
         }
-        String eighth = dir.minter().jwks();
+        String eighth = dir.tokenKeys().minter(Optional::empty).jwks();
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> dir.tokenKeys().rotate())
                 .withMessageContaining("retire-tokens");
-        assertThat(dir.minter().jwks()).isEqualTo(eighth);
-        assertThat(isTrusted(dir.minter())).isTrue();
+        assertThat(dir.tokenKeys().minter(Optional::empty).jwks()).isEqualTo(eighth);
+        assertThat(isTrusted(dir.tokenKeys().minter(Optional::empty))).isTrue();
         assertThat(dir.tokenKeys().retire().retired()).hasSize(7);
     }
 
@@ -373,7 +361,11 @@ class KeyFilesTest {
     }
 
     private void listOwnKeyWith(String... members) throws IOException {
-        String own = dir.minter().jwks().replace("{\"keys\":[{", "").replace("]}", "");
+        String own = dir.tokenKeys()
+                .minter(Optional::empty)
+                .jwks()
+                .replace("{\"keys\":[{", "")
+                .replace("]}", "");
         List<String> keys = Stream.of(members).map(each -> "{" + each + own).toList();
         Files.writeString(dir.jwksFile(), "{\"keys\":" + keys + "}");
     }

@@ -100,6 +100,29 @@ class SecondDeviceTest {
     }
 
     @Test
+    void theNewerStaysThoughItCameAMomentLaterAndClocksDifferAsMuchAsTheyMay() {
+        assertThatTheNewerStaysIfTheOldersCellIsAheadBy(20);
+    }
+
+    @Test
+    @KnownIssue("the newer device hears")
+    void theNewerStaysThoughTheOldersCellHasWrongClocks() {
+        assertThatTheNewerStaysIfTheOldersCellIsAheadBy(400);
+    }
+
+    private void assertThatTheNewerStaysIfTheOldersCellIsAheadBy(long ms) {
+        show.stepServersClocks(ONE, ms);
+        Fan older = show.join("ann", ListenerOptions.DEFAULT.preferring(ONE));
+        show.cluster.world().runUntil(() -> older.machine.state() == ListenerState.LISTENING, 3 * SECOND);
+        show.runFor(SECOND / 50);
+        show.stepServersClocks(ONE, -ms);
+
+        assertThat(drainIntoTheCellOfANewerDevice(older).hears())
+                .as("the newer device hears")
+                .isTrue();
+    }
+
+    @Test
     void anOlderDeviceThatComesToTheNewersCellOnAWebSocketIsRefusedAsReplaced() {
         Fan older = show.seat(1, ONE).getFirst();
         Fan newer = show.join(older.name, ListenerOptions.DEFAULT.preferring(TWO));

@@ -13,14 +13,17 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,7 +78,8 @@ class RegistryOverloadTest {
         assertThat(refusalsNs).hasSizeGreaterThan(1000);
         assertThat(refusalsNs.stream().filter(tookNs -> tookNs < MS).count())
                 .as("refused at once")
-                .isGreaterThan(refusalsNs.size() / 2);
+                .isGreaterThan(refusalsNs.size() / 2)
+                .isGreaterThan(Math.min(20_000 * 3 / 10, refusalsNs.size() * 9 / 10));
         assertOnlyTheExcessWasRefused();
 
         problems.clear();
@@ -115,6 +119,26 @@ class RegistryOverloadTest {
         offer(4000, 6, read);
 
         assertOnlyTheExcessWasRefused();
+    }
+
+    @Test
+    @Slow
+    @KnownIssue("what a longer way cost")
+    void aLoadThatFitsIsNotRefusedWhenTheWayToTheCellsGrowsLonger() {
+        IntFunction<Request<?>> write = call -> new Write.AssignCells(room(call), List.of());
+        offer(2000, 2, write);
+        assertThat(problems).as("before").isEmpty();
+
+        Set<Address> cells = cluster.layout().nodes().stream()
+                .filter(node -> !node.cell().isEmpty())
+                .map(node -> node.addressOf(node.roles().getFirst()))
+                .collect(Collectors.toSet());
+        world.setNetwork((from, to, _, arrive) ->
+                arrive.accept(cells.contains(from) == cells.contains(to) ? MS / 10 : 200 * MS));
+        offer(2000, 4, write);
+        world.runFor(5 * SECOND);
+
+        assertThat(problems).as("what a longer way cost").doesNotContain(Problem.OVERLOADED);
     }
 
     private void assertOnlyTheExcessWasRefused() {

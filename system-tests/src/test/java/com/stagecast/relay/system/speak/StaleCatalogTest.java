@@ -23,7 +23,6 @@ import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -244,6 +243,26 @@ class StaleCatalogTest {
     }
 
     @Test
+    void norDoesOneThatIsStillCutOffWhenTheNewRoomIsAcknowledged() {
+        stage.cluster.ok(new Write.RevokeFloor(Stage.ROOM));
+        Node stale = stage.broker(Lane.A);
+        Set<Address> it = addresses(stale::equals);
+        Set<Address> others = addresses(node -> !node.equals(stale));
+        stage.lost = (from, to) -> others.contains(from) && it.contains(to);
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+
+        Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
+        stage.delayNs = (from, to) -> from.equals(ann.device.address()) && !it.contains(to) ? 30 * MS : MS;
+        stage.run(300 * MS);
+        stage.lost = (_, _) -> false;
+        stage.run(4 * SECOND);
+
+        assertThat(ann.ended).isNull();
+        assertThat(ann.lanes).isEqualTo(2);
+    }
+
+    @Test
     void aSpeakerWhoseOwnRoomEndsDoesNotFollowItsName() {
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
         stage.run(SECOND);
@@ -270,7 +289,6 @@ class StaleCatalogTest {
     }
 
     @Test
-    @KnownIssue("the end of a speaker who missed the first word of it")
     void norDoesOneWhoHasOnlyJustComeAndMissesTheEnd() {
         stage.cluster.ok(new Write.RevokeFloor(Stage.ROOM));
         Stage.Caster ann = stage.ann(SpeakerOptions.DEFAULT);
