@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ public final class IceAgent {
     private @Nullable Address path;
     private @Nullable Probe trial; // of an address that may become the path
     private @Nullable Probe consent; // of the path
+    private @Nullable Probe timed; // of the path
+    private LongConsumer onTimed = _ -> {};
     private int creditBytes = MAX_CREDIT_BYTES;
     private long heardNs;
 
@@ -89,6 +92,15 @@ public final class IceAgent {
             probe.triesLeft = PROBES_FOR_A_NEW_ADDRESS;
             probe.send();
             sought.add(probe);
+        }
+    }
+
+    /** Checks the path. If the client answers, the callback is told when it was asked. */
+    public void time(LongConsumer onAnswer) {
+        if (path != null) {
+            timed = timed != null && timed.to.equals(path) ? timed : new Probe(path);
+            onTimed = onAnswer;
+            timed.send();
         }
     }
 
@@ -163,6 +175,8 @@ public final class IceAgent {
             path = from;
             trial = null;
             sought.clear();
+        } else if (timed != null && timed.isAnsweredBy(from, response)) {
+            onTimed.accept(timed.answeredNs);
         } else if (consent == null || !consent.isAnsweredBy(from, response)) {
             return;
         }
@@ -174,7 +188,10 @@ public final class IceAgent {
     private final class Probe {
         final Address to;
         int triesLeft;
-        private final Queue<byte[]> unanswered = new ArrayDeque<>();
+        /** When the check left that was answered last. */
+        long answeredNs;
+
+        private final Queue<Check> unanswered = new ArrayDeque<>();
         private long dueNs;
 
         Probe(Address to) {
@@ -197,14 +214,21 @@ public final class IceAgent {
             if (unanswered.size() == MAX_UNANSWERED) {
                 unanswered.remove();
             }
-            unanswered.add(transaction);
+            unanswered.add(new Check(transaction, env.nowNs()));
             Writer request = Stun.request(transaction, credentials, false);
             IceAgent.this.send(to, request.array(), request.length());
         }
 
         boolean isAnsweredBy(Address from, Stun response) {
-            return from.equals(to)
-                    && unanswered.stream().anyMatch(asked -> Arrays.equals(response.transaction(), asked));
+            for (Check check : unanswered) {
+                if (from.equals(to) && Arrays.equals(response.transaction(), check.transaction())) {
+                    answeredNs = check.sentNs();
+                    return true;
+                }
+            }
+            return false;
         }
     }
+
+    private record Check(byte[] transaction, long sentNs) {}
 }

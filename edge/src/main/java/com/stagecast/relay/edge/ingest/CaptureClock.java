@@ -18,11 +18,12 @@ final class CaptureClock {
     private long probationEndsNs = Long.MIN_VALUE;
     private boolean leapt;
 
-    /** Returns the packet's capture time. */
-    long date(RtpPacket packet) {
+    /** Returns the packet's capture time. Lag is put down to the encoder's clock only beyond the route's delay. */
+    long date(RtpPacket packet, long routeNs) {
         long nowNs = packet.arrivalNs();
         long stepNs = last == null ? 0 : packet.afterNs(last);
-        long dueNs = last == null ? nowNs : captureNs + stepNs + stepNs / DRIFT_DIVISOR;
+        long driftNs = Math.min(stepNs / DRIFT_DIVISOR, Math.max(0, nowNs - routeNs - captureNs - stepNs));
+        long dueNs = last == null ? nowNs : captureNs + stepNs + driftNs;
         long earlyNs = Math.max(0, dueNs - nowNs);
         last = packet;
         captureNs = dueNs - earlyNs;
@@ -40,11 +41,22 @@ final class CaptureClock {
         return leapt;
     }
 
-    /** Takes a packet that was dated before as captured when it came. Date it and its successors again. */
-    void restartAt(RtpPacket packet) {
-        forgivenNs = packet.arrivalNs() - (last == null ? captureNs : captureNs + packet.afterNs(last));
+    /** Makes the packets to come older. */
+    void setBack(long byNs) {
+        captureNs -= byNs;
+    }
+
+    /**
+     * Takes a packet that was dated before as only so old as its route made it. Date it and its successors again. Returns how
+     * much younger that makes them.
+     */
+    long restartAt(RtpPacket packet, long routeNs) {
+        long anewNs = packet.arrivalNs() - routeNs;
+        forgivenNs = anewNs - (last == null ? captureNs : captureNs + packet.afterNs(last));
         gainedNs = 0;
         probationEndsNs = packet.arrivalNs() + PROBATION_NS;
-        last = null;
+        last = packet;
+        captureNs = anewNs;
+        return Math.max(0, forgivenNs);
     }
 }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.ingest;
 
+import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
@@ -232,17 +233,29 @@ public final class RtpPort implements Machine {
             return;
         }
         try {
+            if (RtpHeader.isRtcp(packet)) {
+                Rtcp.read(packet.raw(packet.remaining())).forEach(this::onReport);
+                return;
+            }
             RtpHeader header = RtpHeader.read(packet);
             Input input = bySsrc.get(header.ssrc());
-            if (input != null && !header.isRtcp()) {
+            if (input != null) {
                 input.heardNs = env.nowNs();
                 byte[] payload = header.withoutPadding(packet.raw(packet.remaining()));
                 input.senders.offer(from, new RtpPacket(header, payload, input.heardNs - env.waitedNs()));
-            } else if (!header.isRtcp()) {
+            } else {
                 env.counters().dropped("rtp_unregistered_ssrc").increment();
             }
         } catch (MalformedException e) {
             env.counters().dropped("malformed").increment();
+        }
+    }
+
+    private void onReport(Rtcp report) {
+        Input input = bySsrc.get(report.ssrc());
+        Rtcp.Sent sent = report.sent();
+        if (input != null && sent != null) {
+            input.source.stream().onReport(sent, env.nowNs() - env.waitedNs());
         }
     }
 

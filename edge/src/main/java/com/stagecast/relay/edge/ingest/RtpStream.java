@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.edge.ingest.Stragglers.Onset;
 import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.speak.Aired;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RtpStream {
     private static final long WRAP = 1 << 16;
-    private static final long BEHIND_NS = 100 * Timing.MS;
+    static final long BEHIND_NS = 100 * Timing.MS;
 
     /** A packet that is further out of line than this was not merely overtaken. */
     private static final long REORDERED_PACKETS = 25;
@@ -32,15 +33,21 @@ final class RtpStream {
     /** Encoders draw their first timestamp at random, out of a day's worth. A twin's is this near to the one on air. */
     private static final long TWINS_APART_US = 1_000_000;
 
+    /** The timestamp in an encoder's reports runs on through its pauses, so it may be this far from its packets'. */
+    private static final long REPORT_APART_US = 60_000_000;
+
     private static final long SHORTEST_PACKET_US = 2500;
     private static final long MOST_HELD = STOPPED_NS / 1000 / SHORTEST_PACKET_US;
 
     private CaptureClock clock = new CaptureClock();
+    private Route route = new Route();
+    private final Breaks breaks = new Breaks();
     private final Stragglers stragglers = new Stragglers();
     private final List<RtpPacket> held = new ArrayList<>();
     private @Nullable RtpPacket newest;
     private long highest = -1;
     private long lastAgeNs;
+    private @Nullable Integer lastTimestamp;
     private boolean fellBehindAtOnce;
     private boolean beginsAnew;
     private boolean waiting;
@@ -60,6 +67,27 @@ final class RtpStream {
     /** Whether the last packet was withheld, because another encoder is on air. */
     boolean isWaiting() {
         return waiting;
+    }
+
+    /** How much later the last packet came than its timestamp says. */
+    long lagNs() {
+        return lastAgeNs;
+    }
+
+    /** The sender has answered a check, by the way that its packets take. */
+    void onRoundTrip(long roundTripNs) {
+        route.onRoundTrip(roundTripNs, lastAgeNs);
+    }
+
+    /** Takes a sender's report, which may be that of another encoder with the same SSRC. */
+    void onReport(Rtcp.Sent report, long arrivalNs) {
+        if (lastTimestamp != null
+                && Math.abs(Opus.microsecondsOf(report.timestamp() - lastTimestamp)) > REPORT_APART_US) {
+            return;
+        }
+        long olderNs = route.onReport(arrivalNs - report.wallNs(), lastAgeNs);
+        clock.setBack(olderNs);
+        lastAgeNs += olderNs;
     }
 
     /** {@code missedNs} is for how long another encoder could have been aired, and was not. */
@@ -114,16 +142,18 @@ final class RtpStream {
                 count += WRAP; // well clear of the other, should that one come back
             }
         }
-        long captureNs = clock.date(packet);
+        long captureNs = clock.date(packet, route.delayNs());
 
         long ageNs = packet.arrivalNs() - captureNs;
         fellBehindAtOnce = ageNs > BEHIND_NS && (fellBehindAtOnce || ageNs - lastAgeNs > BEHIND_NS);
+        boolean isSudden = breaks.explain(ageNs) || fellBehindAtOnce;
         lastAgeNs = ageNs;
-        if (!renumbered && ageNs <= BEHIND_NS) {
+        lastTimestamp = packet.header().timestamp();
+        if (!renumbered && ageNs <= Math.max(BEHIND_NS, route.delayNs() + Route.JITTER_NS)) {
             stragglers.clear();
         } else {
-            Onset onset = renumbered ? Onset.RENUMBERED : fellBehindAtOnce ? Onset.SUDDEN : Onset.GRADUAL;
-            List<RtpPacket> run = stragglers.add(packet, onset);
+            Onset onset = renumbered ? Onset.RENUMBERED : isSudden ? Onset.SUDDEN : Onset.GRADUAL;
+            List<RtpPacket> run = stragglers.add(packet, onset, renumbered || route.allowsSlip(ageNs));
             if (!run.isEmpty()) {
                 startOver(run, renumbered ? count + WRAP : count, sink);
                 return;
@@ -148,6 +178,7 @@ final class RtpStream {
     /** The next packet is another encoder's. It is counted as it is by a twin that has been waiting with that one. */
     void onNewEncoder() {
         newEncoder = true;
+        route = new Route();
     }
 
     /** Leaves the encoder that it waits with for this packet's, if that is the one on air. */
@@ -156,6 +187,7 @@ final class RtpStream {
             return false;
         }
         clock = new CaptureClock();
+        route = new Route();
         stragglers.clear();
         return true;
     }
@@ -205,12 +237,13 @@ final class RtpStream {
     }
 
     private void startOver(List<RtpPacket> run, long lastCount, Consumer<Place> sink) {
-        clock.restartAt(run.getFirst());
+        route.onForgiven(clock.restartAt(run.getFirst(), route.delayNs()));
         fellBehindAtOnce = false;
-        lastAgeNs = 0;
+        lastAgeNs = route.delayNs();
+        breaks.restartAt(lastAgeNs);
         for (int i = 0; i < run.size(); i++) {
             RtpPacket packet = run.get(i);
-            place(packet, packet.header().indexNear(lastCount), clock.date(packet), i == 0, sink);
+            place(packet, packet.header().indexNear(lastCount), clock.date(packet, route.delayNs()), i == 0, sink);
         }
     }
 

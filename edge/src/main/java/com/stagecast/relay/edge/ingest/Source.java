@@ -136,6 +136,11 @@ public final class Source implements Session, SpeakerEvents {
         onFloor(speaker.grant());
     }
 
+    /** For whoever can measure the way that its packets take. */
+    RtpStream stream() {
+        return stream;
+    }
+
     /** See {@link RtpStream#turnsTo}. */
     boolean turnsTo(RtpPacket packet) {
         return stream.turnsTo(packet, aired());

@@ -38,8 +38,11 @@ final class Stragglers {
         GRADUAL
     }
 
-    /** Returns the run, this packet included, once it has kept to real time for a watch. Until then it returns nothing. */
-    List<RtpPacket> add(RtpPacket packet, Onset onset) {
+    /**
+     * Returns the run, this packet included, once it has kept to real time for a watch and its route is known not to be the
+     * cause. Until then it returns nothing.
+     */
+    List<RtpPacket> add(RtpPacket packet, Onset onset, boolean routeIsClear) {
         first = first == null ? packet : first;
         run.add(packet);
         if (run.size() > MOST_KEPT) {
@@ -51,11 +54,15 @@ final class Stragglers {
         if (elapsedNs < watchNs << failures) {
             return List.of();
         }
-        long leewayNs = onset == Onset.GRADUAL ? Timing.MS + elapsedNs / 100 : elapsedNs / 3;
+        long watchedNs = Math.min(elapsedNs, WATCH_NS << MOST_DOUBLINGS);
+        long leewayNs = onset == Onset.GRADUAL ? Timing.MS + watchedNs / 100 : watchedNs / 3;
         // A queue that has filled keeps the pace, by losing packets.
         boolean isOverflow = onset == Onset.GRADUAL
                 && ((packet.header().sequence() - run.getFirst().header().sequence()) & 0xffff) >= run.size();
         if (Math.abs(packet.afterNs(first) - elapsedNs) < leewayNs && !isOverflow) {
+            if (!routeIsClear) {
+                return List.of();
+            }
             List<RtpPacket> watched = List.copyOf(run);
             clear();
             return watched;

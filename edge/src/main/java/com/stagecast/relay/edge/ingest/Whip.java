@@ -4,6 +4,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.rtp.Reception;
 import com.stagecast.relay.edge.rtp.Reports;
+import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.edge.sdp.Description;
@@ -13,12 +14,18 @@ import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.secure.ReplayWindow;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** A WebRTC encoder's connection: it opens the audio packets, reports on how they arrive, and drops the rest. */
 public final class Whip implements Connection.Events {
+    /** A stream that has fallen behind waits for the answer to a check. Each further one waits twice as long, up to the usual. */
+    private static final long QUICK_CHECK_NS = 40 * Timing.MS;
+
+    private static final long USUAL_CHECK_NS = Timing.SECOND;
+
     private final Source source;
     private final WebRtcPort port;
     private final Counters counters;
@@ -30,6 +37,9 @@ public final class Whip implements Connection.Events {
     private @Nullable Srtp srtp;
     private @Nullable Reports reports;
     private boolean started;
+    private long checkAtNs;
+    private long checkedLagNs;
+    private long checkAfterNs = QUICK_CHECK_NS;
 
     private Whip(Source source, WebRtcPort port, Description offer, Counters counters) {
         this.source = source;
@@ -78,7 +88,7 @@ public final class Whip implements Connection.Events {
     public void onPacket(Reader packet) {
         if (RtpHeader.isRtcp(packet)) {
             if (reports != null && reception.isReportedBy(packet)) {
-                reports.open(packet).forEach(report -> reception.onReport(report, source.nowNs()));
+                reports.open(packet).forEach(this::onReport);
             }
             return;
         }
@@ -103,6 +113,26 @@ public final class Whip implements Connection.Events {
         reception.onPacket(header, index, source.nowNs());
         connection.ice().heard();
         source.send(new RtpPacket(header, header.withoutPadding(body), port.arrivalNs()));
+        timeRoute(source.stream().lagNs());
+    }
+
+    private void timeRoute(long lagNs) {
+        boolean hasFallenBehind = lagNs > Math.max(RtpStream.BEHIND_NS, checkedLagNs + Route.JITTER_NS);
+        if (hasFallenBehind || source.nowNs() >= checkAtNs) {
+            checkAfterNs = hasFallenBehind ? QUICK_CHECK_NS : Math.min(2 * checkAfterNs, USUAL_CHECK_NS);
+            checkedLagNs = lagNs;
+            checkAtNs = source.nowNs() + checkAfterNs;
+            connection.ice().time(askedNs -> source.stream().onRoundTrip(port.arrivalNs() - askedNs));
+        }
+        checkedLagNs = Math.min(checkedLagNs, lagNs);
+    }
+
+    private void onReport(Rtcp report) {
+        reception.onReport(report, source.nowNs());
+        Rtcp.Sent sent = report.sent();
+        if (sent != null) {
+            source.stream().onReport(sent, port.arrivalNs());
+        }
     }
 
     @Override

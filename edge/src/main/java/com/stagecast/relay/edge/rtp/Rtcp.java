@@ -25,7 +25,12 @@ public record Rtcp(int ssrc, @Nullable Sent sent, List<Received> received) {
     private static final long SECONDS_FROM_1900_TO_1970 = 2_208_988_800L;
 
     /** Totals so far. {@code ntp} is the wall clock at the moment when the stream's clock reads {@code timestamp} */
-    public record Sent(long ntp, int timestamp, int packets, int bytes) {}
+    public record Sent(long ntp, int timestamp, int packets, int bytes) {
+        /** Since 1900. */
+        public long wallNs() {
+            return (ntp >>> 32) * Timing.SECOND + (((ntp & 0xffffffffL) * Timing.SECOND) >>> 32);
+        }
+    }
 
     /**
      * How one source arrives.

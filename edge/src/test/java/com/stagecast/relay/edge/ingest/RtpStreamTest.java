@@ -4,6 +4,7 @@ import static com.stagecast.relay.protocol.wire.Timing.MAX_AGE_NS;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.sdk.speak.Aired;
 import com.stagecast.relay.testing.KnownIssue;
@@ -150,6 +151,61 @@ class RtpStreamTest {
         assertThat(fresh().stream().map(RtpStreamTest::number).distinct()).hasSize(1000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void norDoTheyOnALinkThatLosesPacketsAndHasJitter(int seed) {
+        Random random = new Random(seed);
+        int sent = 0;
+        for (int i = 0; i < 1000; i++) {
+            if (random.nextInt(20) > 0) {
+                send(i, i + 1, n -> 20L * n + 60L * Math.min(15, n / 10) + random.nextInt(2 * seed));
+                sent++;
+            }
+        }
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct().count())
+                .isEqualTo(sent);
+    }
+
+    @Test
+    void aFullLinkThatSendsInTurnsIsNotTakenForBreaks() {
+        send(0, 1000, i -> 118L * (i / 5));
+
+        assertThat(stale()).isEmpty();
+    }
+
+    @Test
+    void aReportShowsThatALagWasTheRoutes() {
+        for (int i = 0; i < 1000; i += 100) {
+            long delayMs = i == 0 ? 0 : 1000;
+            report(i, 20L * i, 20L * i + delayMs);
+            send(i, i + 100, n -> 20L * n + (n < 50 ? 0 : 1000));
+        }
+
+        assertThat(stale()).allMatch(place -> number(place) < 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-5000, 5000})
+    void aStepOfTheSendersClockCostsNoAudio(long stepMs) {
+        for (int i = 0; i < 1000; i += 100) {
+            report(i, 20L * i + (i < 500 ? 0 : stepMs) + (i < 100 ? 0 : 1000), 20L * i + (i < 100 ? 0 : 1000));
+            send(i, i + 100, n -> 20L * n + (n < 50 ? 0 : 1000));
+        }
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct()).hasSize(1000);
+    }
+
+    /** An encoder that reads the first seconds of a file at once sends just the same. */
+    @Test
+    @KnownIssue("played late")
+    void audioThatBeginsInABacklogKeepsItsAge() {
+        send(0, 200, i -> Math.max(20L * i, 2000));
+
+        assertThat(stale()).as("played late").isEmpty();
+    }
+
+    /** Its sender makes no reports, so it sends just what one that has paused would. */
     @Test
     @KnownIssue("played late")
     void audioOnARouteThatGainsASecondKeepsItsAge() {
@@ -214,6 +270,11 @@ class RtpStreamTest {
         for (int i = from; i < to; i++) {
             stream.offer(packet(i, arrivalMs.applyAsLong(i)), null, 0, places::add);
         }
+    }
+
+    private void report(int number, long sentMs, long arrivalMs) {
+        stream.onReport(
+                new Rtcp.Sent(Rtcp.ntpOf(1_800_000_000_000L + sentMs), number * 960, number, 0), arrivalMs * MS);
     }
 
     private static Aired aired(int number, long stillMs) {

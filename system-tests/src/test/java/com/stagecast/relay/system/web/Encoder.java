@@ -10,6 +10,8 @@ import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.ice.Stun;
 import com.stagecast.relay.edge.ingest.Declaration;
+import com.stagecast.relay.edge.rtp.Reports;
+import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.edge.sdp.Description;
@@ -23,8 +25,9 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
+import java.util.List;
 
-/** A WHIP client that does the least it can: one check, and the handshake. It answers none of the server's checks. */
+/** A WHIP client that does the least it can: one check, and the handshake. It answers the server's checks only if told to. */
 final class Encoder implements Machine, Client, DtlsSession.Events {
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();
 
@@ -32,6 +35,7 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     Session session;
     Reason ended;
     boolean deaf;
+    boolean answersChecks;
     long sentBytes;
     long receivedBytes;
 
@@ -41,6 +45,7 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     private final boolean passive;
     private String answer;
     private SrtpKeys keys;
+    private Reports reports;
 
     Encoder(Show show, String participant) throws SdpException {
         this(show, participant, false);
@@ -59,7 +64,8 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
         assertThat(show.cluster.world().runUntil(() -> answer != null, Timing.SECOND))
                 .isTrue();
         Description answered = new Description(answer);
-        ice = new IceCredentials(1, "unused", answered.iceFragment(), answered.icePassword());
+        ice = new IceCredentials(
+                1, new Description(offer).icePassword(), answered.iceFragment(), answered.icePassword());
         server = Show.portOf(show.owner);
         process = show.cluster.client();
         dtls = new DtlsSession(show.edges.client(process)::post, this);
@@ -85,6 +91,12 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
         return packet.toBytes();
     }
 
+    /** A sender's report, as of now. */
+    byte[] report(int sequence) {
+        Rtcp report = new Rtcp(7, new Rtcp.Sent(Rtcp.ntpOf(process.wallMs()), 960 * sequence, sequence, 0), List.of());
+        return reports.seal(report, false).toBytes();
+    }
+
     @Override
     public void send(byte[] datagram) {
         sentBytes += datagram.length;
@@ -94,7 +106,9 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     @Override
     public void onDatagram(Address from, Reader datagram) {
         receivedBytes += datagram.remaining();
-        if (!deaf && datagram.array()[0] >= 20) {
+        if (answersChecks && datagram.array()[0] == 0) {
+            send(Stun.read(datagram).response(from, ice.localPassword()).toBytes());
+        } else if (!deaf && datagram.array()[0] >= 20) {
             dtls.onDatagram(datagram.raw(datagram.remaining()));
         }
     }
@@ -107,6 +121,8 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     @Override
     public void onKeys(SrtpKeys negotiated) {
         keys = negotiated;
+        reports =
+                new Reports(process, keys.sending(), keys.receiving(), Reports.Share.first(process.nowNs()), "encoder");
     }
 
     @Override
