@@ -21,5 +21,5 @@ On a route that takes 300 ms one way and nothing back, the former speaker's last
 |---|---|---|---|---|---|
 | Margin | 80 ms | 60 ms | 40 ms | -80 ms | 80 ms |
 
-Players stop 20 ms early and the barrier waits 20 ms more, so the two margins add up. A skew of 150 ms is one that this route hides, and remains a known issue.
+Players stop 20 ms early and the barrier waits 20 ms more, so the two margins add up. A skew of 150 ms is one that this route hides, and [the barrier now waits that out](../floor/fence-rests-on-wall-clocks.md).
 Since the merge now prefers the copy that looks younger, it also prefers such a lane.

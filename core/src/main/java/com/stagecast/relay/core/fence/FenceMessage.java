@@ -70,7 +70,8 @@ public sealed interface FenceMessage {
     record Query(long room, long version) implements FenceMessage {}
 
     /**
-     * The broker has reached the version, and captured nothing it admitted for the room in the last {@code quietNs}.
+     * The broker has reached the version, and captured nothing it admitted for the room in the last {@code quietNs}. That
+     * is negative if a bridge may date a frame later than now.
      *
      * @param missedUpTo it may let nobody talk on under a notice up to this version, and would under a new one; or 0
      */
@@ -132,7 +133,7 @@ public sealed interface FenceMessage {
                 out.u8(10).varint(room).varint(version).varint(leftNs);
             case Query(long room, long version) -> out.u8(4).varint(room).varint(version);
             case Ack(long room, long version, long quietNs, long missedUpTo) ->
-                out.u8(5).varint(room).varint(version).varint(quietNs).varint(missedUpTo);
+                out.u8(5).varint(room).varint(version).u64(quietNs).varint(missedUpTo);
             case Close(long room, long version, long asker, long untilNs) ->
                 out.u8(6).varint(room).varint(version).u64(asker).u64(untilNs);
             case Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn, boolean mayHoldOver) ->
@@ -166,7 +167,7 @@ public sealed interface FenceMessage {
             case 2 -> new LeaseGrant(in.u64(), in.varint());
             case 3 -> Progress.readFields(in);
             case 4 -> new Query(in.varint(), in.varint());
-            case 5 -> new Ack(in.varint(), in.varint(), in.varint(), in.varint());
+            case 5 -> new Ack(in.varint(), in.varint(), in.u64(), in.varint());
             case 6 -> new Close(in.varint(), in.varint(), in.u64(), in.u64());
             case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool(), in.bool());
             case 8 -> new Sight(Progress.readFields(in), in.list(each -> new Sight.Heard(each.text(), each.bool())));

@@ -130,6 +130,11 @@ public final class Link {
         return creditNs;
     }
 
+    /** The most credit that the other end could have use for. */
+    public long mostCreditNs() {
+        return wall.mostCreditNs();
+    }
+
     public ClockHistory history() {
         return history;
     }
@@ -143,7 +148,7 @@ public final class Link {
         clock.onAnswer(askedNs, peerUs, nowNs);
         wall.onAnswer(peerUs, peerWallMs, 0, nowNs, env.wallMs());
         creditNs = bothTrusted ? wall.creditNs() : 0;
-        history.onAnswer(run, peerUs, clock.earliestLocalNs(peerUs, nowNs) + creditNs);
+        history.onAnswer(run, peerUs, clock.earliestLocalNs(peerUs, nowNs));
     }
 
     /** The catalog version that the other end last claimed to have. */

@@ -130,6 +130,7 @@ public final class Broker implements Machine {
             return refuse("fenced");
         }
         Slot slot = mesh.catalog().slot(room.slot(self.lane()));
+        Leeway.give(frame, Leeway.wantedNs(bridges.subscribers(roomId)), lease.askedNs());
         Tenures.Tenure tenure = slot == null ? null : tenures.admit(slot, frame, now);
         if (tenure == null) {
             return refuse("not_our_slot");
@@ -153,8 +154,8 @@ public final class Broker implements Machine {
             stages.toMixers(room, voice, mixedUnder, frame);
             return true;
         }
-        witness.onAdmitted(roomId, frame.expiresNs());
-        tenure.onAdmitted(frame.expiresNs());
+        witness.onAdmitted(roomId, frame.silentAtNs());
+        tenure.onAdmitted(frame.silentAtNs());
         if (forVoice != Uplinks.FOR_LISTENERS) {
             stages.toVoice(room, forVoice, frame);
             return true;

@@ -55,6 +55,7 @@ final class Flow {
 
     private long grant;
     private long creditNs;
+    private long leewayNs;
     private long heardNs;
     private long newestMediaUs;
     private long expiresNs;
@@ -103,6 +104,7 @@ final class Flow {
     void resume() {
         if (isPermitted) {
             creditNs = connection.wall.creditNs();
+            leewayNs = Leeway.wantedNs(bridges);
             connection.microphone.copyAdmittedTo(admitted);
             state.set(State.OPEN);
         }
@@ -120,7 +122,7 @@ final class Flow {
     boolean suspend() {
         if (state.updateAndGet(old -> old == State.OPEN || old == State.CLOSED ? State.CLOSED : State.CLOSING)
                 == State.CLOSING) {
-            mayPlayUntil(env.nowNs() + Timing.MAX_AGE_NS);
+            mayPlayUntil(env.nowNs() + Timing.MAX_AGE_NS + leewayNs);
             return false;
         }
         report();
@@ -209,6 +211,7 @@ final class Flow {
                     thread.hub.onHole(connection, admitted.highest() + 1, frame.sequence() - 1);
                 }
                 frame.eraseTalking(); // no mixer has a flow
+                Leeway.give(frame, leewayNs, thread.leaseAskedNs());
                 onAdmitted(frame);
                 thread.send(room, frame, Objects.requireNonNull(tenure).epoch, bridges, nowNs);
             }
@@ -230,7 +233,7 @@ final class Flow {
         }
         admitted.add(frame.sequence());
         newestMediaUs = frame.sequence() == admitted.highest() ? frame.mediaUs() : newestMediaUs;
-        expiresNs = Math.max(expiresNs, frame.expiresNs());
+        expiresNs = Math.max(expiresNs, frame.silentAtNs());
         bytes += frame.payloadBytes();
         sounded = sounded || !frame.isSilent();
         hasForwarded = true;

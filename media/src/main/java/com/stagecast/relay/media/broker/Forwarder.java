@@ -55,8 +55,13 @@ final class Forwarder implements Machine {
         this.lease = lease;
         this.triage = triage;
         this.hub = hub;
-        batches = new FrameBatches(env, () -> leaseAskedNs, (link, frames) -> link.sendBulk(thread, env, frames));
+        batches = new FrameBatches(env, this::leaseAskedNs, (link, frames) -> link.sendBulk(thread, env, frames));
         admitted = env.counters().get("frames_admitted_total");
+    }
+
+    /** Of the lease under which the present datagram is forwarded. */
+    long leaseAskedNs() {
+        return leaseAskedNs;
     }
 
     void add(long session, Flow flow) {

@@ -39,7 +39,7 @@ final class Witness {
         startedNs = env.nowNs();
     }
 
-    /** A frame that was cut short counts as one that was captured that much earlier. */
+    /** A frame that was cut short counts as one that was captured that much earlier, and one with leeway as that much later. */
     void onAdmitted(long room, long expiresNs) {
         long captureNs = expiresNs - Timing.MAX_AGE_NS;
         lastOfAllNs = Math.max(lastOfAllNs, captureNs);
@@ -118,8 +118,8 @@ final class Witness {
                         airtime.mayHoldOver(close.room()))::append);
     }
 
-    /** This broker's previous run may have admitted frames right up to this one's start. */
+    /** This broker's previous run may have admitted frames right up to this one's start, with any leeway. */
     private long orStart(long lastCaptureNs) {
-        return Math.max(lastCaptureNs, startedNs);
+        return Math.max(lastCaptureNs, startedNs + Timing.MAX_LEEWAY_NS);
     }
 }

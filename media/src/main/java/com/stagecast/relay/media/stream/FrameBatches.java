@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class FrameBatches {
 
     /** The frame leaves when its datagram is full, or with the first tick from the given time. */
     public void add(long room, FrameBuffer frame, Link[] links, long byNs) {
-        frame.write(written.clear().varint(room));
+        frame.write(written.clear().varint(room).varint(frame.leewayNs() / Timing.MS));
         for (Link link : links) {
             Writer batch = unsent.get(link);
             if (batch == null) {

@@ -129,7 +129,7 @@ public final class Subscriber {
             }
             case LAST_FRAME -> {
                 long room = in.varint();
-                readFrame(from, Publisher.NO_LEASE, in, env.nowNs());
+                frame.read(in, from.clock(), env.nowNs()).shiftCapture(from.creditNs(), env.nowNs()); // nobody plays it
                 sink.onLastFrame(room, frame);
             }
             case HOLDER -> sink.onHolder(in.varint(), in.varint(), in.text());
@@ -188,11 +188,13 @@ public final class Subscriber {
      * broker cannot see lengthens no lease. The deadline of a frame that is cut short may have been promised earlier still.
      */
     private void readFrame(Link from, long leaseAskedUs, Reader in, long nowNs) {
-        frame.read(in, from.clock(), nowNs).shiftCapture(from.creditNs(), nowNs);
+        long leewayNs = in.count() * Timing.MS;
+        frame.read(in, from.clock(), nowNs).setLeeway(leewayNs);
         if (leaseAskedUs != Publisher.NO_LEASE) {
             long earlierUs = frame.lifeUs() < Frame.FULL_LIFE_US ? Timing.BROKER_LEASE_NS / 1000 : 0;
             frame.shiftCapture(-from.history().gainSinceNs(leaseAskedUs - earlierUs), nowNs);
         }
+        frame.credit(from.creditNs(), nowNs);
     }
 
     /** A bug that one room's frame reaches must not cost the other rooms in its datagram theirs. */

@@ -57,8 +57,12 @@ public final class WallCredit {
 
     /** How much later than its bound a moment on the neighbour's clock may be taken to be. */
     public long creditNs() {
-        long mostNs = (doubtNs - secondHandNs) / 2;
-        return !compared || isSurelySkewed() ? 0 : Math.max(0, Math.min(questionNs - ROUNDING_NS, mostNs));
+        return !compared || isSurelySkewed() ? 0 : Math.max(0, Math.min(questionNs - ROUNDING_NS, mostCreditNs()));
+    }
+
+    /** What it can be at most, at either end of the link. No wall clock goes into this. */
+    public long mostCreditNs() {
+        return (doubtNs - secondHandNs) / 2;
     }
 
     /** Whether the round trips prove that the wall clocks are further apart than is assumed. */

@@ -24,6 +24,7 @@ public final class FrameBuffer implements FrameHead {
     private int durationUs;
     private long captureNs;
     private int lifeUs;
+    private long leewayNs;
     private Lane lane = Lane.A;
     private long brokerEpoch;
     private byte[] payload = EMPTY;
@@ -41,6 +42,7 @@ public final class FrameBuffer implements FrameHead {
         captureNs = sender.earliestLocalNs(in.varint(), nowNs);
         brokerEpoch = in.varint();
         lifeUs = (flags & CUT_SHORT) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
+        leewayNs = 0;
         int length = in.count();
         Frame.checkRead(sequence, mediaUs, durationUs, length);
         return setPayload(in.array(), in.skip(length), length);
@@ -71,10 +73,34 @@ public final class FrameBuffer implements FrameHead {
         captureNs = Math.min(nowNs, captureNs + byNs);
     }
 
-    /** Shortens its life, if need be, so that it is played nowhere from that moment. */
+    /** How much later than {@link #expiresNs} the next hop may let it expire, on the word of wall clocks. The barrier waits for that. */
+    public long leewayNs() {
+        return leewayNs;
+    }
+
+    public void setLeeway(long ns) {
+        leewayNs = ns;
+    }
+
+    /** From this moment it is played nowhere, whatever wall clocks say. */
+    public long silentAtNs() {
+        return expiresNs() + leewayNs;
+    }
+
+    /** Spends the leeway on a credit from wall clocks. A frame that is cut short takes all the credit, and pays the rest with its life. */
+    public void credit(long creditNs, long nowNs) {
+        long silentAtNs = silentAtNs();
+        shiftCapture(lifeUs < Frame.FULL_LIFE_US ? creditNs : Math.min(creditNs, leewayNs), nowNs);
+        leewayNs = 0;
+        expireBy(silentAtNs);
+    }
+
+    /** Cuts it short, if need be, so that it is played nowhere from that moment. Its leeway goes before its life. */
     public void expireBy(long deadlineNs) {
-        if (deadlineNs < expiresNs()) {
-            lifeUs = (int) (Math.max(0, deadlineNs - captureNs) / 1000);
+        if (deadlineNs < silentAtNs()) {
+            leewayNs = Math.max(0, deadlineNs - expiresNs());
+            long leftUs = Math.max(0, deadlineNs - leewayNs - captureNs) / 1000;
+            lifeUs = (int) Math.min(leftUs, Frame.FULL_LIFE_US - 1);
         }
     }
 
@@ -191,6 +217,7 @@ public final class FrameBuffer implements FrameHead {
         durationUs = head.durationUs();
         captureNs = head.captureNs();
         lifeUs = head.lifeUs();
+        leewayNs = 0;
         return via(head.lane(), head.brokerEpoch());
     }
 

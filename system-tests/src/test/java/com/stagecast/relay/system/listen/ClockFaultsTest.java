@@ -195,7 +195,6 @@ class ClockFaultsTest {
     }
 
     @Test
-    @KnownIssue(FENCED)
     void aHandOffIsFencedThoughALopsidedRouteHidesARegionsSkew() {
         layRegions(300, 0);
         step(node -> node.region().equals("near"), 150);

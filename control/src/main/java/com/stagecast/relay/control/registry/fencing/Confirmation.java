@@ -65,7 +65,8 @@ public final class Confirmation {
     void onAck(Link broker, FenceMessage.Ack ack, long now) {
         for (Watch watch : watches) {
             if (ack.room() == fence.roomId() && watch.asked.equals(broker.node())) {
-                watch.silentAtNs = Math.min(watch.silentAtNs, now + Math.max(0, quietWaitNs() - ack.quietNs()));
+                watch.silentAtNs =
+                        Math.min(watch.silentAtNs, now + (fence.fast() ? 0 : Math.max(0, QUIET_NS - ack.quietNs())));
                 watch.queryAtNs = NEVER;
             }
         }

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.registry.state.RestoreBarrier;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 
 /** Runs the {@link RestoreBarrier} on the leader: it logs each broker's answer, and then waits out the frames on their way. */
 public final class RestoreWatch {
@@ -35,7 +36,7 @@ public final class RestoreWatch {
         }
         if (answeredVersion != version) {
             answeredVersion = version;
-            passAtNs = nowNs + Confirmation.QUIET_NS;
+            passAtNs = nowNs + Confirmation.QUIET_NS + Timing.MAX_LEEWAY_NS;
         }
         if (nowNs >= passAtNs) {
             proposer.propose(new Command.PassRestore(version));
