@@ -6,7 +6,12 @@
 
 **Cause.** A broker repeats a removal every 20 ms, and sends a frame as often. Whichever is next when the link comes back arrives first.
 
-**Still open.** Sending the removal ahead of each frame would only make it rarer: the cut can end between the two, or lose the first. To close it, each frame must name the catalog's version, and a server that lacks that version must hold back the room's audio from everybody,
-since it cannot know who was removed. That changes the audio's format, and silences a room for another's removal. Neither was built.
+**Fix.** Each datagram of frames between servers names the last removal that its sender had, and each urgent removal names the one before it. A bridge or a voice server holds frames back until that chain is whole.
+It is the chain and not the catalog that must be whole, so a cell that hears but is not heard plays on for everybody else.
 
-**Test.** `EndingTest.norDoesAFrameOvertakeItAsTheCutEnds` is expected to fail. `aRemovalOutlastsALongDeafnessThatTurnsToMuteness` holds it to one frame.
+**What we did not do.** Sending the removal ahead of each frame would only make it rarer: the cut can end between the two. Naming the catalog's version would hold audio for every change of any room.
+
+**Cost.** A few bytes in each such datagram. Removals that come under 10 ms apart are gathered, so frames wait up to that long at each of two hops. A removal that is lost holds one lane for 20 ms.
+A cell that has fetched a whole catalog with new removals in it plays only once its voice servers have that too.
+
+**Tests.** `EndingTest.norDoesAFrameOvertakeItAsTheCutEnds` and `aRemovalOutlastsALongDeafnessThatTurnsToMuteness`.

@@ -50,6 +50,7 @@ public final class CatalogFeed {
     private final KeptRemovals keptRemovals;
     private final UrgentRemovals urgentRemovals;
 
+    private final RemovalChain removals;
     private final List<Consumer<Change>> watchers = new ArrayList<>();
 
     private final Counter versionGauge;
@@ -110,6 +111,7 @@ public final class CatalogFeed {
         keptRemovals = new KeptRemovals(role, catalog, links);
         onKeptRemoval = role == Role.DIRECTORY ? (_, removed) -> keptRemovals.passOn(removed) : (_, _) -> {};
         urgentRemovals = new UrgentRemovals(role, links);
+        removals = new RemovalChain(catalog);
     }
 
     Catalog catalog() {
@@ -119,6 +121,10 @@ public final class CatalogFeed {
     /** For a voice server. Every other role has all floors. */
     public FollowedFloors floors() {
         return floors;
+    }
+
+    public RemovalChain removals() {
+        return removals;
     }
 
     /** Calls back after each change. */
@@ -240,13 +246,14 @@ public final class CatalogFeed {
         long newest = 0;
         while (in.remaining() > 0) {
             long version = in.varint();
+            long previous = in.varint();
             newest = Math.max(newest, version);
-            if (Entry.read(in) instanceof RemovedParticipant removed
-                    && version > catalog.version()
-                    && catalog.lacks(removed)) {
-                keptRemovals.keep(removed);
-                urgentRemovals.add(removed, version);
-                changed(removed, null);
+            if (Entry.read(in) instanceof RemovedParticipant removed && removals.onUrgent(version, previous)) {
+                urgentRemovals.add(removed, version, previous);
+                if (catalog.lacks(removed)) {
+                    keptRemovals.keep(removed);
+                    changed(removed, null);
+                }
             }
         }
         if (newest <= catalog.version()) {
@@ -259,7 +266,12 @@ public final class CatalogFeed {
             followers.copies().passOn(copy, packed);
         }
         List<Node> atWork = joinedServersAtWork();
+        Set<RemovedParticipant> known = Set.copyOf(catalog.removedParticipants());
         keptRemovals.restore(copy.version(), copy.records());
+        if (!known.containsAll(catalog.removedParticipants())) {
+            removals.onTaken();
+        }
+        removals.linkEarly();
         atWork.stream().filter(server -> catalog.node(server.name()) == null).forEach(catalog::keep);
         unlistedUntilNs = env.nowNs() + Joined.LAPSES_AFTER_NS;
         onReplaced(copy.sealedEntries());
@@ -342,8 +354,9 @@ public final class CatalogFeed {
             floors.leavers.onChanged(before);
         }
         keptRemovals.onAppended(entry);
-        if (entry instanceof RemovedParticipant removed) {
-            urgentRemovals.add(removed, catalog.version());
+        if (entry instanceof RemovedParticipant removed && catalog.version() > removals.last()) {
+            urgentRemovals.add(removed, catalog.version(), removals.last());
+            removals.onTaken();
         }
         changed(entry, before);
     }

@@ -48,9 +48,10 @@ final class UrgentRemovals {
         this.links = links;
     }
 
-    void add(RemovedParticipant removed, long version) {
+    /** @param previous no other removal lies between that version and this one */
+    void add(RemovedParticipant removed, long version, long previous) {
         if (role == Role.BROKER || role == Role.BRIDGE) {
-            Entry.write(out.clear().varint(version), removed);
+            Entry.write(out.clear().varint(version).varint(previous), removed);
             news.put(version, out.toBytes());
         }
     }

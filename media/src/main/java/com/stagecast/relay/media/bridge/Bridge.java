@@ -72,7 +72,7 @@ public final class Bridge implements Machine, FrameSink {
         brokers = new Subscriber(env, mesh, bookmarks, Role.BROKER, self.lane(), this::brokerOf, this);
         voiceServers = new Publisher(
                 env,
-                mesh.catalog(),
+                mesh,
                 bookmarks,
                 CellFeed.LONGEST_QUIET_NS,
                 this::liveSlots,
@@ -113,7 +113,7 @@ public final class Bridge implements Machine, FrameSink {
             censusAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             takeCensus();
         }
-        long audioNs = Math.min(voiceServers.onTick(), brokers.onTick());
+        long audioNs = Math.min(brokers.onTick(), voiceServers.onTick()); // the first may pass frames to the second
         long callsNs = Math.min(rollCall.onTick(), deadCells.onTick());
         return Math.min(Math.min(audioNs, callsNs), Math.min(teller.onTick(), mesh.onTick()));
     }

@@ -68,8 +68,7 @@ public final class Broker implements Machine {
         filing = new Filing(mesh, self);
         CellCopies cells = new CellCopies(context, mesh);
         RoomSizes sizes = new RoomSizes(env, mesh);
-        bridges = new Publisher(
-                env, mesh.catalog(), cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
+        bridges = new Publisher(env, mesh, cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
         lastFrames = new LastFrames(mesh.catalog(), bridges);
         flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, lastFrames);
         Microphones microphones = new Microphones(env, mesh, filing, cells);

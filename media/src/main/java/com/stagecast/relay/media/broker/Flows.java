@@ -73,7 +73,8 @@ final class Flows {
         Triage triage = new Triage(env);
         if (threads == 1) {
             env.readNodesFirst();
-            onHubThread = new Forwarder(env, 0, lane, lease, triage, new ToHub(env, () -> Mailbox.DIRECT));
+            onHubThread = new Forwarder(
+                    env, 0, lane, lease, mesh.feed().removals(), triage, new ToHub(env, () -> Mailbox.DIRECT));
             shards.add(new Shard(onHubThread, Mailbox.DIRECT));
         } else {
             onHubThread = null;
@@ -83,6 +84,7 @@ final class Flows {
                         shards.size() + 1,
                         lane,
                         lease,
+                        mesh.feed().removals(),
                         triage.on(branch.env()),
                         new ToHub(branch.env(), () -> Mailbox.to(env)));
                 shards.add(new Shard(forwarder, Mailbox.to(branch.env())));

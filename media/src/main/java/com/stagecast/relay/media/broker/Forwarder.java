@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.RemovalChain;
 import com.stagecast.relay.media.stream.FrameBatches;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -49,13 +50,14 @@ final class Forwarder implements Machine {
     }
 
     /** @param thread for {@link Link#sendBulk} */
-    Forwarder(Env env, int thread, Lane lane, Lease lease, Triage triage, Hub hub) {
+    Forwarder(Env env, int thread, Lane lane, Lease lease, RemovalChain removals, Triage triage, Hub hub) {
         this.env = env;
         this.lane = lane;
         this.lease = lease;
         this.triage = triage;
         this.hub = hub;
-        batches = new FrameBatches(env, this::leaseAskedNs, (link, frames) -> link.sendBulk(thread, env, frames));
+        batches = new FrameBatches(
+                env, this::leaseAskedNs, removals, (link, frames) -> link.sendBulk(thread, env, frames));
         admitted = env.counters().get("frames_admitted_total");
     }
 

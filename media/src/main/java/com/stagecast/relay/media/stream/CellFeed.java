@@ -83,7 +83,7 @@ public final class CellFeed {
     }
 
     public long onTick() {
-        return Math.min(deposed.onTick(), Math.min(laneA.onTick(), laneB.onTick()));
+        return Math.min(Math.min(laneA.onTick(), laneB.onTick()), deposed.onTick());
     }
 
     /** Rendezvous hashing, so that every server of the cell picks the same bridge and one copy crosses for each lane. */

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.RemovalChain;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Datagram;
@@ -20,6 +21,7 @@ import java.util.function.LongSupplier;
 public final class FrameBatches {
     private final Env env;
     private final LongSupplier leaseAskedNs;
+    private final RemovalChain removals;
     private final BiConsumer<Link, Writer> send;
     private final IdentityHashMap<Link, Writer> unsent = new IdentityHashMap<>(); // it makes no garbage
     private final List<Link> waiting = new ArrayList<>();
@@ -28,11 +30,13 @@ public final class FrameBatches {
     private final Counter framesSent;
     private final Counter datagramsSent;
     private long flushAtNs = Long.MAX_VALUE;
+    private long lastRemoval;
 
     /** @param leaseAskedNs when a broker asked for the lease under which it forwards now */
-    public FrameBatches(Env env, LongSupplier leaseAskedNs, BiConsumer<Link, Writer> send) {
+    public FrameBatches(Env env, LongSupplier leaseAskedNs, RemovalChain removals, BiConsumer<Link, Writer> send) {
         this.env = env;
         this.leaseAskedNs = leaseAskedNs;
+        this.removals = removals;
         this.send = send;
         framesSent = env.counters().get("frames_sent_total");
         datagramsSent = env.counters().get("frame_datagrams_total");
@@ -40,6 +44,10 @@ public final class FrameBatches {
 
     /** The frame leaves when its datagram is full, or with the first tick from the given time. */
     public void add(long room, FrameBuffer frame, Link[] links, long byNs) {
+        if (lastRemoval != removals.last()) {
+            flush();
+            lastRemoval = removals.last();
+        }
         frame.write(written.clear().varint(room).varint(frame.leewayNs() / Timing.MS));
         for (Link link : links) {
             Writer batch = unsent.get(link);
@@ -62,19 +70,26 @@ public final class FrameBatches {
 
     public long onTick(long nowNs) {
         if (nowNs >= flushAtNs) {
-            flushAtNs = Long.MAX_VALUE;
-            for (int i = 0; i < waiting.size(); i++) {
-                Writer batch = Objects.requireNonNull(unsent.remove(waiting.get(i)));
-                send(waiting.get(i), batch);
-                spare.add(batch);
-            }
-            waiting.clear();
+            flush();
         }
         return flushAtNs;
     }
 
+    private void flush() {
+        flushAtNs = Long.MAX_VALUE;
+        for (int i = 0; i < waiting.size(); i++) {
+            Writer batch = Objects.requireNonNull(unsent.remove(waiting.get(i)));
+            send(waiting.get(i), batch);
+            spare.add(batch);
+        }
+        waiting.clear();
+    }
+
     private Writer start(Writer batch) {
-        return StreamMessage.FRAMES.start(batch).varint(leaseAskedNs.getAsLong() / 1000);
+        return StreamMessage.FRAMES
+                .start(batch)
+                .varint(leaseAskedNs.getAsLong() / 1000)
+                .varint(lastRemoval);
     }
 
     private void send(Link link, Writer batch) {

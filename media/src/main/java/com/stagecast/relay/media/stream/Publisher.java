@@ -3,6 +3,8 @@ package com.stagecast.relay.media.stream;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.RemovalChain;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -110,14 +112,15 @@ public final class Publisher {
      */
     public Publisher(
             Env env,
-            Catalog catalog,
+            Mesh mesh,
             Bookmarks bookmarks,
             long longestQuietNs,
             Supplier<IntCollection> liveSlots,
             LongSupplier leaseAskedNs,
             Demand demand) {
         this.env = env;
-        this.catalog = catalog;
+        catalog = mesh.catalog();
+        RemovalChain removals = mesh.feed().removals();
         this.bookmarks = bookmarks;
         bookmarks.watch(room ->
                 leasesByRoom.getOrDefault(room, List.of()).forEach(lease -> sendBookmark(lease.outlet.link, room)));
@@ -127,9 +130,9 @@ public final class Publisher {
         this.demand = demand;
         homecoming = new Homecoming(env, catalog);
         urgent = new FrameBatches(
-                env, leaseAskedNs, (link, frames) -> onSending(link).send(frames));
+                env, leaseAskedNs, removals, (link, frames) -> onSending(link).send(frames));
         bulk = new FrameBatches(
-                env, leaseAskedNs, (link, frames) -> onSending(link).sendBulk(0, env, frames));
+                env, leaseAskedNs, removals, (link, frames) -> onSending(link).sendBulk(0, env, frames));
         linksByRoom.defaultReturnValue(new Link[0]);
     }
 

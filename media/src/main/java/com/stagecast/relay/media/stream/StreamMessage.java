@@ -8,7 +8,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 enum StreamMessage {
     /** Upstream: room ids, each with the digest of its {@link Bookmark} and its listeners. Each starts or renews a lease. */
     SUBSCRIBE,
-    /** Downstream: when the sender asked for its lease, in microseconds; then a room id and a frame, for any mix of rooms. */
+    /** Downstream: when the sender asked for its lease, in microseconds, and its last removal; then a room id, a leeway in milliseconds and a frame, for any mix of rooms. */
     FRAMES,
     /** Downstream: how many frames were sent in good time since the last pulse, then the slots whose audio would get through. */
     PULSE,

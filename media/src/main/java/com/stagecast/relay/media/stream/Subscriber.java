@@ -35,6 +35,7 @@ public final class Subscriber {
     private final Lane lane;
     private final Router router;
     private final FrameSink sink;
+    private final EarlyFrames early;
     private final LongSet wanted = new LongLinkedOpenHashSet();
     private final LongSet unasked = new LongLinkedOpenHashSet();
     private final LongSet unconfirmed = new LongLinkedOpenHashSet();
@@ -69,6 +70,7 @@ public final class Subscriber {
         this.lane = lane;
         this.router = router;
         this.sink = sink;
+        early = new EarlyFrames(env, mesh.feed().removals(), this::pass);
         String label = lane.name().toLowerCase(Locale.ROOT);
         framesReceived = env.counters().get("frames_received_total:" + label);
         expired = env.counters().dropped("too_old_on_lane_" + label);
@@ -144,6 +146,7 @@ public final class Subscriber {
     }
 
     public long onTick() {
+        early.release();
         long now = env.nowNs();
         if (now >= repeatAtNs) {
             repeatAtNs = now + REPEAT_INTERVAL_NS;
@@ -167,6 +170,7 @@ public final class Subscriber {
     private void onFrames(Link from, SourceHealth health, Reader in) {
         long now = env.nowNs();
         long leaseAskedUs = in.varint();
+        long lastRemoval = in.varint();
         while (in.remaining() > 0) {
             long room = in.varint();
             readFrame(from, leaseAskedUs, in, now);
@@ -178,7 +182,7 @@ public final class Subscriber {
             }
             health.onTimelyFrame();
             if (wanted.contains(room)) {
-                pass(room);
+                early.offer(room, frame, lastRemoval);
             }
         }
     }
@@ -198,9 +202,9 @@ public final class Subscriber {
     }
 
     /** A bug that one room's frame reaches must not cost the other rooms in its datagram theirs. */
-    private void pass(long room) {
+    private void pass(FrameBuffer passed, long room) {
         try {
-            sink.onFrame(room, frame);
+            sink.onFrame(room, passed);
         } catch (RuntimeException bug) {
             env.post(() -> {
                 throw bug;

@@ -13,7 +13,6 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -154,12 +153,11 @@ class EndingTest {
 
     @Test
     void aRemovalOutlastsALongDeafnessThatTurnsToMuteness() {
-        assertThat(framesPlayedWhenDeafnessTurnsToMuteness(stage, 7 * SECOND)).isLessThanOrEqualTo(1);
+        assertThat(framesPlayedWhenDeafnessTurnsToMuteness(stage, 7 * SECOND)).isZero();
     }
 
     /** Frames and repeats both come every 20 ms, so the cut must end at the right moment between them. */
     @Test
-    @KnownIssue("frames played after the removal")
     void norDoesAFrameOvertakeItAsTheCutEnds() {
         for (int laterMs = 0; laterMs < 20; laterMs += 2) {
             assertThat(framesPlayedWhenDeafnessTurnsToMuteness(new Stage(3, laterMs), 3 * SECOND + laterMs * MS))

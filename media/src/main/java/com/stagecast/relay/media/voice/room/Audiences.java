@@ -109,7 +109,7 @@ public final class Audiences implements FrameSink {
     }
 
     public long onTick(long nowNs) {
-        return Math.min(timetable.onTick(nowNs), feed.onTick());
+        return Math.min(feed.onTick(), timetable.onTick(nowNs)); // the feed may pass on frames that it held
     }
 
     @Override
