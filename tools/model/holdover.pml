@@ -1,23 +1,25 @@
 /*
- * A hand-off whose wait the registry is slow to commit, for Spin: the two brokers let each other carry the holder past their
- * promises, and still nothing of the holder's can be played once the successor is.
+ * A hand-off whose wait is slow to reach the brokers, for Spin: each carries the holder past its promise, under leases that lack
+ * the wait, and still nothing of the holder's can be played once the successor is.
  *
- * It begins with both brokers under notice. The leader's moving of deadlines, and leases, are in handoff.pml.
- * Any step may be put off for ever. Brokers are alike, so it is the second that restarts or loses its slot.
+ * It begins with both brokers under notice. The leader's moving of deadlines, and how voters block a lease, are in handoff.pml.
+ * Any step may be put off for ever. Brokers are alike, so only the first holds over, and either may start the successor.
  */
 #define NO_FAULT 0
-#define GRANTOR_OPENS 1         /* a broker starts the successor during a holdover that it has granted */
-#define ASKER_OPENS 2           /* or during its own */
-#define GRANTS_WHEN_SCHEDULED 3 /* it grants one though it has the wait */
-#define TAKES_WHEN_SCHEDULED 4  /* or takes one */
-#define RUNS_FROM_ARRIVAL 5     /* a holdover runs from the answer, and not from the asking */
-#define RESTART_FORGETS 6       /* a restarted broker takes the holdovers of its last run to be over */
-#define PASSES_UNSETTLED 7      /* the registry ends the notice without a broker's word on holdovers */
-#define SETTLES_EARLY 8         /* a broker gives that word before it has the wait */
-#define SLOT_IGNORES 9          /* a slot's barrier does not wait for a holdover that its broker has granted */
-#define NEVER_FINISHES 10       /* no fault: it asserts that the successor is never played after a holdover */
+#define OPENS_UNTOLD 1         /* a broker starts the successor with no word on the other lane's holdovers */
+#define OPENS_IN_OWN 2         /* or during its own */
+#define TAKES_WHEN_SCHEDULED 3 /* it takes one though it has the wait */
+#define TAKES_WHEN_FORGONE 4   /* or though it has said that it would not */
+#define TAKES_TOO_SOON 5       /* or under an earlier lease than it has promised */
+#define RUNS_FROM_ARRIVAL 6    /* a holdover runs from the lease's arrival, and not from the asking */
+#define RESTART_FORGETS 7      /* a restarted broker takes the holdovers of its last run to be over */
+#define PASSES_UNSETTLED 8     /* the registry ends the notice with no word on holdovers */
+#define SETTLES_EARLY 9        /* a broker gives that word before it has the wait */
+#define VOTERS_UNHEARD 10      /* the registry gives it before the lane's voters have the wait */
+#define NEVER_FINISHES 11      /* no fault: it asserts that the successor is never played after a holdover */
 
-#define AGE 2
+#define AGE 3
+#define LEAD 2
 #define NONE 9
 
 /* Catalog versions. */
@@ -29,50 +31,49 @@
 #define TICK(t) t = (t > 0 && t != NONE -> t - 1 : t)
 
 byte committed, playable;
-bit succeeded, heldOver, restarted, deposed, replaced;
+bit succeeded, heldOver;
 
-/* The brokers. One that has restarted no longer has the holder's turn. */
-byte version[2], admitted[2], hold[2], deadline[2] = NONE;
-#define HAS_TURN(i) (i == 0 || !restarted)
-#define CARRIES(i) (HAS_TURN(i) && (i == 0 || !deposed))
+/* The broker that holds over. After a restart it no longer has the holder's turn. */
+byte version, admitted, hold, deadline = NONE, holdsOverIn = NONE;
+bit restarted, forgone, promised;
 
-/* What is left of each one's last request, and whether the other has granted it. */
-byte asked[2];
-bit granted[2];
+/* Its voters' version, what is left of a frame's life since its last request, and what became of that request. */
+byte voters, asked;
+bit granted, lateEnough;
 
-/* The leader. Brokers count the wait from no earlier than it does. */
-bit promised[2];
-byte wait, settledIn = NONE;
-
-#define BROKER(i) \
-  :: d_step { CARRIES(i) && deadline[i] > 0 -> \
-       admitted[i] = MAX(admitted[i], MIN(AGE, deadline[i])); playable = MAX(playable, MIN(AGE, deadline[i])) } \
-  :: d_step { !promised[i] -> promised[i] = 1; deadline[i] = admitted[i]; wait = MAX(wait, deadline[i]) } \
-  :: d_step { version[i] < committed -> version[i]++ } \
-  :: d_step { CARRIES(i) && promised[i] && version[i] == NOTICE -> asked[i] = AGE; granted[i] = 0 } \
-  :: d_step { CARRIES(i) && asked[1 - i] > 0 && (version[i] == NOTICE || FAULT == GRANTS_WHEN_SCHEDULED) -> \
-       granted[1 - i] = 1; hold[i] = (FAULT == GRANTOR_OPENS -> hold[i] : AGE) } \
-  :: d_step { CARRIES(i) && granted[i] && (version[i] == NOTICE || FAULT == TAKES_WHEN_SCHEDULED) -> \
-       asked[i] = (FAULT == RUNS_FROM_ARRIVAL -> AGE : asked[i]); granted[i] = 0; heldOver = FAULT == NEVER_FINISHES; \
-       deadline[i] = MAX(deadline[i], asked[i]); hold[i] = (FAULT == ASKER_OPENS -> hold[i] : MAX(hold[i], asked[i])) } \
-  :: d_step { version[i] == SCHEDULED && wait == 0 && hold[i] == 0 -> succeeded = 1 } \
-  :: d_step { committed == SCHEDULED && (version[i] == SCHEDULED || FAULT == SETTLES_EARLY) -> \
-       settledIn = MIN(settledIn, hold[i]) }
-
-#define TICK_BROKER(i) TICK(admitted[i]); TICK(hold[i]); TICK(deadline[i]); TICK(asked[i])
+/* The leader's wait, and what is known elsewhere: when the lane's holdovers end, and when all of its frames do. */
+byte wait, settledIn = NONE, silentIn = NONE;
 
 active proctype world() {
   do
-  :: d_step { TICK(playable); TICK(wait); TICK(settledIn); TICK_BROKER(0); TICK_BROKER(1) }
-  BROKER(0) BROKER(1)
-  :: d_step { promised[0] && (promised[1] || replaced) -> committed = SCHEDULED }
+  :: d_step { TICK(playable); TICK(wait); TICK(settledIn); TICK(silentIn);
+       TICK(admitted); TICK(hold); TICK(deadline); TICK(asked); TICK(holdsOverIn) }
+  :: d_step { !restarted && deadline > 0 ->
+       admitted = MAX(admitted, MIN(AGE, deadline)); playable = MAX(playable, MIN(AGE, deadline)) }
+  :: d_step { !promised -> promised = 1; deadline = admitted; wait = deadline; holdsOverIn = (restarted -> 0 : LEAD) }
+  :: d_step { promised -> committed = SCHEDULED }
+  :: d_step { version = committed }
+  :: d_step { voters = committed }
 
-  :: d_step { !restarted -> restarted = 1; version[1] = NOTICE; admitted[1] = AGE; hold[1] = (FAULT == RESTART_FORGETS -> 0 : AGE) }
-  :: d_step { deposed = 1 }
-  :: d_step { deposed && admitted[1] == 0 && (hold[1] == 0 || FAULT == SLOT_IGNORES) -> replaced = 1 }
+  :: d_step { asked = AGE; granted = 0; lateEnough = holdsOverIn == 0 }
+  :: d_step { voters <= version -> granted = 1 }
+  :: d_step { !restarted && promised && granted && (lateEnough || FAULT == TAKES_TOO_SOON) &&
+       (version == NOTICE || FAULT == TAKES_WHEN_SCHEDULED) && (!forgone || FAULT == TAKES_WHEN_FORGONE) ->
+       asked = (FAULT == RUNS_FROM_ARRIVAL -> AGE : asked); granted = 0; heldOver = FAULT == NEVER_FINISHES;
+       deadline = MAX(deadline, asked); hold = MAX(hold, asked) }
+  :: d_step { !restarted -> restarted = 1; version = NOTICE; admitted = AGE; hold = (FAULT == RESTART_FORGETS -> 0 : AGE) }
 
-  /* The notice passes, or the slot's next broker starts the successor. */
-  :: d_step { committed == SCHEDULED && wait == 0 && (settledIn == 0 || replaced || FAULT == PASSES_UNSETTLED) -> succeeded = 1 }
+  /* The broker's words, and the registry's for it. */
+  :: d_step { forgone = 1; settledIn = MIN(settledIn, hold) }
+  :: d_step { version == SCHEDULED || FAULT == SETTLES_EARLY ->
+       settledIn = MIN(settledIn, hold); silentIn = (restarted -> silentIn : MIN(silentIn, deadline)) }
+  :: d_step { committed == SCHEDULED && (voters == SCHEDULED || FAULT == VOTERS_UNHEARD) ->
+       settledIn = MIN(settledIn, (holdsOverIn > 0 -> 0 : AGE)) }
+
+  /* It starts the successor, or the other broker does, or the notice passes. */
+  :: d_step { version == SCHEDULED && wait == 0 && (hold == 0 || FAULT == OPENS_IN_OWN) -> succeeded = 1 }
+  :: d_step { committed == SCHEDULED && (silentIn == 0 || (wait == 0 && (settledIn == 0 || FAULT == OPENS_UNTOLD))) -> succeeded = 1 }
+  :: d_step { committed == SCHEDULED && wait == 0 && (settledIn == 0 || FAULT == PASSES_UNSETTLED) -> succeeded = 1 }
   :: d_step { succeeded && (playable > 0 || heldOver) -> assert(false) }
   od
 }

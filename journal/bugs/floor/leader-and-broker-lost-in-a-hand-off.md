@@ -12,13 +12,11 @@ order among leaders beyond the log's.
 That left 420 ms in the simulation when the wait was already in the log: brokers counted all of it from after the election. The leader now also tells them
 the wait as it proposes it, and once it is committed they count from then.
 
-**Still open.** The room is silent from the deadline, 0.4 s after the promise, until there is a leader. That passes 500 ms if an election takes over about 0.85 s, or the registry
-loses its majority. A broker that has promised cannot tell whether the other lane has started the successor, and only the log can say.
-Another protocol would only move that moment. The lanes must agree on the switch, so there is a time at which one has promised and does not know what the other was told. If the other lane and the registry both fall silent then,
-it can play neither speaker. A later first deadline would cover a longer election, but makes every hand-off that much slower than the promised 500 ms.
+**What that left.** The room was silent from the deadline, 0.4 s after the promise, until there was a leader. A model-run test froze one host with both roles, and heard gaps of 904 ms.
+We had argued that no protocol could help, since a broker that has promised cannot tell what the other was told. That is so for two parties, but the voters are a third.
 
-**Cost.** One more message to each broker for each hand-off.
+**Second fix.** A broker now holds over on its own lease, and any member of the registry can say when a lost broker's holdovers end. [The decision](../../decisions/holdover-by-lease.md) has the options.
 
-**Test.** `HandoffSilenceTest.lastsOnlyFromTheDeadlineToTheElectionWhenTheLeaderIsLostWithABroker`.
+**Cost.** One more message to each broker for each hand-off, and one or two between the brokers.
 
-**Since then.** [A later decision](../../decisions/silence-in-a-hand-off.md) deals with what this entry leaves open.
+**Tests.** `HoldoverTest.staysUnder500MsWhenABrokerIsLostWhileTheRegistryIsUnheard` and `staysUnder200MsWheneverTheLeadersMachineIsLostWithItsBroker`.

@@ -420,6 +420,7 @@ public final class Registry implements Machine, Operations {
                 barrier.onAck(from, ack);
                 diagnoses.onAck(from, ack);
             }
+            case FenceMessage.Settle settle when from.role() == Role.BROKER -> barrier.onSettle(from, settle);
             case FenceMessage.Settled settled when from.role() == Role.BROKER -> barrier.onSettled(from, settled);
             case FenceMessage.Promise promise when from.role() == Role.BROKER -> barrier.onPromise(from, promise);
             default -> throw new MalformedException("not a fence message for the registry");

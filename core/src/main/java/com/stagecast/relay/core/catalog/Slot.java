@@ -30,6 +30,11 @@ public record Slot(int id, Lane lane, String broker, long epoch, String deposed,
         return deposed.isEmpty() ? broker : deposed;
     }
 
+    /** Whether all who held it at that version of the catalog have since been through a barrier. */
+    public boolean isPast(long version) {
+        return deposed.isEmpty() && (broker.isEmpty() || epoch > version);
+    }
+
     public boolean isHeldBy(String name) {
         return broker.equals(name) && deposed.isEmpty();
     }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.fence;
 
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -90,9 +91,17 @@ public sealed interface FenceMessage {
      *
      * @param clockNs the broker's clock
      * @param talkingOn whether the speaker has use for a later deadline
-     * @param mayHoldOver whether the other lane's broker may allow it too, so that the notice must be {@linkplain Settle settled}
+     * @param mayHoldOver whether its lease may allow it too, so that the notice must be {@linkplain Settle settled}
+     * @param holdoverInNs no lease that it asks for sooner than this does
      */
-    record Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn, boolean mayHoldOver)
+    record Promise(
+            long version,
+            long asker,
+            long clockNs,
+            long leftNs,
+            boolean talkingOn,
+            boolean mayHoldOver,
+            long holdoverInNs)
             implements FenceMessage {}
 
     /**
@@ -101,17 +110,20 @@ public sealed interface FenceMessage {
      */
     record Countdown(long room, long version, long leftNs) implements FenceMessage {}
 
-    /** A broker's deadline is near, and no wait has been committed. It asks the room's other broker to let the holder talk on. */
-    record HoldoverRequest(long room, long version, long askedNs) implements FenceMessage {}
+    /**
+     * Asks when a lane's holdovers end. The lane's broker answers once it has the catalog version {@code scheduledBy}, and any member
+     * of the registry once the lane's voters have.
+     */
+    record Settle(long room, long version, long scheduledBy, Lane lane) implements FenceMessage {}
 
-    /** The other broker admits no successor for a frame's life from now, so the asker may count that long from its asking. */
-    record HoldoverGrant(long room, long version, long askedNs) implements FenceMessage {}
-
-    /** The registry asks a broker when its holdovers end. It answers once it has the catalog version {@code scheduledBy}. */
-    record Settle(long room, long version, long scheduledBy) implements FenceMessage {}
-
-    /** The broker grants and takes no more holdovers under this notice, and those so far are over in {@code leftNs}. */
-    record Settled(long version, long leftNs) implements FenceMessage {}
+    /**
+     * The lane gets no more holdovers under this notice, and those so far are over in {@code leftNs}.
+     *
+     * @param silentInNs when nothing that the notice ends can be played by this lane, or {@link #UNKNOWN}
+     */
+    record Settled(long room, long version, long leftNs, long silentInNs) implements FenceMessage {
+        public static final long UNKNOWN = -1;
+    }
 
     /** Clears the writer, and writes this message with its topic. */
     default Writer write(Writer out) {
@@ -136,22 +148,26 @@ public sealed interface FenceMessage {
                 out.u8(5).varint(room).varint(version).u64(quietNs).varint(missedUpTo);
             case Close(long room, long version, long asker, long untilNs) ->
                 out.u8(6).varint(room).varint(version).u64(asker).u64(untilNs);
-            case Promise(long version, long asker, long clockNs, long leftNs, boolean talkingOn, boolean mayHoldOver) ->
+            case Promise(
+                    long version,
+                    long asker,
+                    long clockNs,
+                    long leftNs,
+                    boolean talkingOn,
+                    boolean mayHoldOver,
+                    long holdoverInNs) ->
                 out.u8(7)
                         .varint(version)
                         .u64(asker)
                         .u64(clockNs)
                         .varint(leftNs)
                         .bool(talkingOn)
-                        .bool(mayHoldOver);
-            case HoldoverRequest(long room, long version, long askedNs) ->
-                out.u8(20).varint(room).varint(version).u64(askedNs);
-            case HoldoverGrant(long room, long version, long askedNs) ->
-                out.u8(21).varint(room).varint(version).u64(askedNs);
-            case Settle(long room, long version, long scheduledBy) ->
-                out.u8(22).varint(room).varint(version).varint(scheduledBy);
-            case Settled(long version, long leftNs) ->
-                out.u8(23).varint(version).varint(leftNs);
+                        .bool(mayHoldOver)
+                        .varint(holdoverInNs);
+            case Settle(long room, long version, long scheduledBy, Lane lane) ->
+                out.u8(22).varint(room).varint(version).varint(scheduledBy).choice(lane);
+            case Settled(long room, long version, long leftNs, long silentInNs) ->
+                out.u8(23).varint(room).varint(version).varint(leftNs).u64(silentInNs);
         };
     }
 
@@ -169,14 +185,12 @@ public sealed interface FenceMessage {
             case 4 -> new Query(in.varint(), in.varint());
             case 5 -> new Ack(in.varint(), in.varint(), in.u64(), in.varint());
             case 6 -> new Close(in.varint(), in.varint(), in.u64(), in.u64());
-            case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool(), in.bool());
+            case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool(), in.bool(), in.varint());
             case 8 -> new Sight(Progress.readFields(in), in.list(each -> new Sight.Heard(each.text(), each.bool())));
             case 9 -> new Vote(in.text(), in.u64(), in.varint());
             case 10 -> new Countdown(in.varint(), in.varint(), in.varint());
-            case 20 -> new HoldoverRequest(in.varint(), in.varint(), in.u64());
-            case 21 -> new HoldoverGrant(in.varint(), in.varint(), in.u64());
-            case 22 -> new Settle(in.varint(), in.varint(), in.varint());
-            case 23 -> new Settled(in.varint(), in.varint());
+            case 22 -> new Settle(in.varint(), in.varint(), in.varint(), in.choice(Lane.values()));
+            case 23 -> new Settled(in.varint(), in.varint(), in.varint(), in.u64());
             default -> throw new MalformedException("unknown fence message");
         };
     }

@@ -24,9 +24,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,7 @@ final class Airtime {
     private final Long2ObjectMap<List<Turn>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Queue<Opening> openings = new PriorityQueue<>(Comparator.comparingLong(Opening::atNs));
+    private BiConsumer<Room, Start> onScheduled = (_, _) -> {};
     private long missedUpTo;
 
     /** The grant that a speaker has, or 0, and the catalog version in which that is the floor. */
@@ -65,19 +66,29 @@ final class Airtime {
         boolean open;
         long opensAtNs = NEVER;
         boolean told;
-        long tellAtNs = NEVER;
+        long roundTripNs = NEVER;
         long fence = NEVER;
         long deadlineNs = NEVER;
-        long silentEverywhereAtNs = NEVER;
         long promisedNs;
+        long holdsOverFromNs;
         long offeredNs;
         long promisedTo;
         boolean mayExtend;
         boolean mayHoldOver;
+        /** Its own, if it began under a notice. */
+        @Nullable
+        Start start;
+        /** Its successor's, once it has a fence. */
+        @Nullable
+        Start next;
 
         Turn(String speaker, long grant) {
             this.speaker = speaker;
             this.grant = grant;
+        }
+
+        long tellAtNs() {
+            return opensAtNs == NEVER || roundTripNs == NEVER ? NEVER : opensAtNs - roundTripNs;
         }
     }
 
@@ -88,6 +99,11 @@ final class Airtime {
         clock = mesh.clock();
         this.lease = lease;
         mesh.feed().watch(this::onChange);
+    }
+
+    /** Calls back when a room's wait has come. */
+    void onScheduled(BiConsumer<Room, Start> hearer) {
+        onScheduled = hearer;
     }
 
     /** Says whether the frame's speaker has the turn, and cuts the frame's life to the turn's deadline. */
@@ -153,10 +169,9 @@ final class Airtime {
     /** A successor is told of its turn a round trip early, so that its first frame arrives as the turn opens. */
     void onRoundTrip(long room, String speaker, long roundTripNs) {
         for (Turn turn : turnsOf(room)) {
-            if (turn.opensAtNs != NEVER && turn.speaker.equals(speaker)) {
-                long atNs = turn.opensAtNs - roundTripNs;
-                turn.tellAtNs = turn.tellAtNs == NEVER ? atNs : Math.max(turn.tellAtNs, atNs);
-                openings.add(new Opening(turn.tellAtNs, room));
+            if (!turn.open && turn.speaker.equals(speaker)) {
+                turn.roundTripNs = Math.min(turn.roundTripNs, roundTripNs);
+                awaitOpening(room, turn);
             }
         }
     }
@@ -188,6 +203,7 @@ final class Airtime {
                 if (turn.deadlineNs == NEVER) {
                     turn.deadlineNs = firstNs;
                     turn.promisedNs = env.nowNs();
+                    turn.holdsOverFromNs = turn.promisedNs + Timing.MAX_AGE_NS - HOLDOVER_LEAD_NS - lease.roundTripNs();
                     turn.promisedTo = close.asker();
                     turn.mayExtend = true;
                     turn.mayHoldOver = wasTalking;
@@ -208,44 +224,113 @@ final class Airtime {
         return turnsOf(room).stream().anyMatch(turn -> turn.mayHoldOver);
     }
 
-    /** Names each room whose holder is talking, and would soon after the given round trip be cut off with no successor due. */
-    void forEachOverdue(ToLongFunction<Room> roundTripNs, Consumer<Room> action) {
+    /** See {@link FenceMessage.Promise}. A broker that lacks the turn cannot speak for its previous run. */
+    long holdoverInNs(long room, long notice) {
+        return turnsOf(room).stream()
+                .filter(turn -> turn.fence == notice)
+                .mapToLong(turn -> Math.max(0, turn.holdsOverFromNs - env.nowNs()))
+                .min()
+                .orElse(0);
+    }
+
+    /** Names each room whose holder is talking, and would soon after a lease's round trip be cut off with no successor due. */
+    void forEachOverdue(Consumer<Room> action) {
         long now = env.nowNs();
         byRoom.forEach((id, turns) -> {
             Room room = catalog.room(id);
             if (room != null
                     && !room.notice().isScheduled()
-                    && turns.stream().anyMatch(turn -> isOverdue(turn, room, roundTripNs, now))) {
+                    && turns.stream().anyMatch(turn -> isOverdue(turn, room, now))) {
                 action.accept(room);
             }
         });
     }
 
-    private static boolean isOverdue(Turn turn, Room room, ToLongFunction<Room> roundTripNs, long now) {
+    private static boolean isOverdue(Turn turn, Room room, long now) {
         return turn.mayHoldOver
                 && turn.fence == room.notice().fence()
                 && now - turn.offeredNs < HOLDOVER_LEAD_NS
-                && now + roundTripNs.applyAsLong(room) - turn.promisedNs >= Timing.MAX_AGE_NS - HOLDOVER_LEAD_NS
+                && now >= turn.holdsOverFromNs
                 && turn.deadlineNs < now + Timing.MAX_AGE_NS;
     }
 
-    boolean hasTurnEndedBy(long room, long notice) {
-        return turnsOf(room).stream().anyMatch(turn -> turn.fence == notice);
-    }
-
-    /** See {@link Holdover}. */
-    void holdOver(long room, long notice, long untilNs) {
-        for (Turn turn : turnsOf(room)) {
-            if (turn.fence == notice && turn.mayHoldOver) {
-                turn.deadlineNs = Math.max(turn.deadlineNs, untilNs);
+    /** Says whether that moved a deadline. See {@link Holdover}. */
+    boolean holdOver(Room room) {
+        long untilNs = lease.askedNs() + Timing.MAX_AGE_NS;
+        boolean moved = false;
+        for (Turn turn : turnsOf(room.id())) {
+            if (turn.fence == room.notice().fence()
+                    && turn.mayHoldOver
+                    && lease.askedNs() >= turn.holdsOverFromNs
+                    && untilNs > turn.deadlineNs) {
+                turn.deadlineNs = untilNs;
+                moved = true;
             }
         }
+        return moved;
+    }
+
+    void forgoHoldovers(long room, long notice) {
+        turnsOf(room).forEach(turn -> turn.mayHoldOver &= turn.fence != notice);
+    }
+
+    /** For a notice under which this broker takes no more holdovers. Once it has the wait, its deadlines are final too. */
+    FenceMessage.Settled word(long id, long notice) {
+        long now = env.nowNs();
+        Room room = catalog.room(id);
+        long silenceNs = room == null || room.notice().isOpen(notice) ? NEVER : fixDeadlines(id, notice);
+        return new FenceMessage.Settled(
+                id,
+                notice,
+                Math.max(0, holds.endNs(id) - now),
+                silenceNs == NEVER ? FenceMessage.Settled.UNKNOWN : Math.max(0, silenceNs - now));
+    }
+
+    /** Returns from when nothing that the notice ends can be played by this lane, if this broker knows that. */
+    private long fixDeadlines(long room, long notice) {
+        long latestNs = turnsOf(room).stream().anyMatch(turn -> turn.fence == notice) ? 0 : NEVER;
+        for (Turn turn : turnsOf(room)) {
+            if (turn.fence <= notice) {
+                turn.mayExtend = false;
+                latestNs = Math.max(latestNs, turn.deadlineNs);
+            }
+        }
+        return latestNs == NEVER ? NEVER : latestNs + Timing.CLOCK_MARGIN_NS;
+    }
+
+    boolean awaitsOtherLane(long room, Start start) {
+        return start.atNs() == NEVER && turnsOf(room).stream().anyMatch(turn -> turn.start == start);
+    }
+
+    void onOtherLane(FenceMessage.Settled word) {
+        long now = env.nowNs();
+        startUnder(word.room(), word.version())
+                .onOtherLane(
+                        now + word.leftNs(),
+                        word.silentInNs() == FenceMessage.Settled.UNKNOWN ? NEVER : now + word.silentInNs());
+        reschedule(word.room());
     }
 
     void onCountdown(FenceMessage.Countdown countdown) {
-        for (Turn turn : turnsOf(countdown.room())) {
-            if (turn.fence == countdown.version()) {
-                turn.silentEverywhereAtNs = Math.min(turn.silentEverywhereAtNs, env.nowNs() + countdown.leftNs());
+        startUnder(countdown.room(), countdown.version()).onWait(env.nowNs() + countdown.leftNs());
+    }
+
+    /** A new one, if no turn begins or ends under that notice. */
+    private Start startUnder(long room, long notice) {
+        for (Turn turn : turnsOf(room)) {
+            Start start = turn.fence == notice ? turn.next : turn.start;
+            if (start != null && start.notice == notice) {
+                return start;
+            }
+        }
+        return new Start(notice);
+    }
+
+    private void reschedule(long room) {
+        for (Turn turn : turnsOf(room)) {
+            if (!turn.open && turn.start != null && turn.start.atNs() < turn.opensAtNs) {
+                turn.opensAtNs = turn.start.atNs();
+                awaitOpening(room, turn);
             }
         }
     }
@@ -270,7 +355,7 @@ final class Airtime {
             long room = openings.remove().room();
             for (Turn turn : turnsOf(room)) {
                 if (now < turn.opensAtNs) {
-                    if (!turn.told && now >= turn.tellAtNs) {
+                    if (!turn.told && now >= turn.tellAtNs()) {
                         turn.told = true;
                         opened.accept(room);
                     }
@@ -287,6 +372,9 @@ final class Airtime {
     private void awaitOpening(long room, Turn turn) {
         if (turn.opensAtNs != NEVER) {
             openings.add(new Opening(turn.opensAtNs, room));
+        }
+        if (turn.tellAtNs() != NEVER && !turn.told) {
+            openings.add(new Opening(turn.tellAtNs(), room));
         }
     }
 
@@ -332,23 +420,30 @@ final class Airtime {
             turns.add(new Turn(held.speaker(), held.grant()));
             turns.getLast().open = true;
         }
-        turns.forEach(turn -> turn.fence = Math.min(turn.fence, room.notice().fence()));
+        Start next = new Start(room.notice().fence());
+        for (Turn turn : turns) {
+            if (turn.fence == NEVER) {
+                turn.fence = next.notice;
+                turn.next = next;
+            }
+        }
     }
 
     private void awaitSuccessor(Room room) {
         long grant = room.floor().grant();
         if (room.notice().isScheduled() && turnsOf(room.id()).stream().noneMatch(turn -> turn.grant == grant)) {
             Turn turn = new Turn(room.floor().speaker(), grant);
-            turn.opensAtNs = turnsOf(room.id()).stream()
-                    .filter(last -> last.fence == room.notice().fence())
-                    .mapToLong(last -> last.silentEverywhereAtNs)
-                    .reduce(env.nowNs() + room.notice().opensAfterNs(), Math::min);
-            turn.opensAtNs = Math.max(turn.opensAtNs, holds.endNs(room.id()));
-            awaitOpening(room.id(), turn);
+            Start start = startUnder(room.id(), room.notice().fence());
+            start.scheduledBy = catalog.version();
+            start.onWait(env.nowNs() + room.notice().opensAfterNs());
+            start.onOwnLane(holds.endNs(room.id()), fixDeadlines(room.id(), start.notice));
+            turn.start = start;
             List<Turn> turns = byRoom.computeIfAbsent(room.id(), _ -> new ArrayList<>(1));
             turns.removeIf(
                     old -> (!old.open && old.deadlineNs == NEVER) || old.deadlineNs < env.nowNs() - Timing.MAX_AGE_NS);
             turns.add(turn);
+            onScheduled.accept(room, start);
+            reschedule(room.id());
         }
     }
 

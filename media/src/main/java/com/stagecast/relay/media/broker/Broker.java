@@ -64,7 +64,7 @@ public final class Broker implements Machine {
         Holds holds = new Holds(env);
         airtime = new Airtime(env, mesh, lease, holds);
         holdover = new Holdover(env, mesh, self, lease, airtime, holds);
-        witness = new Witness(env, mesh.catalog(), airtime, holds);
+        witness = new Witness(env, mesh.catalog(), airtime, holdover);
         filing = new Filing(mesh, self);
         CellCopies cells = new CellCopies(context, mesh);
         RoomSizes sizes = new RoomSizes(env, mesh);
@@ -111,7 +111,7 @@ public final class Broker implements Machine {
     @Override
     public long onTick() {
         witness.onTick();
-        holdover.onTick();
+        long askAtNs = holdover.onTick();
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             speakers.collect();
@@ -119,7 +119,7 @@ public final class Broker implements Machine {
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
-        return Math.min(nextNs, Math.min(flows.onTick(), filing.onTick(env.nowNs())));
+        return Math.min(Math.min(askAtNs, nextNs), Math.min(flows.onTick(), filing.onTick(env.nowNs())));
     }
 
     private boolean admit(long roomId, String speaker, FrameBuffer frame, long forVoice) {
@@ -191,11 +191,9 @@ public final class Broker implements Machine {
             when from.role() == Role.BROKER -> lease.vouchToOtherLane(from, nonce);
             case FenceMessage.LeaseGrant grant -> lease.onGrant(from, grant);
             case FenceMessage.Countdown countdown when from.role() == Role.REGISTRY -> airtime.onCountdown(countdown);
-            case FenceMessage.HoldoverRequest request
-            when from.role() == Role.BROKER -> holdover.onRequest(from, request);
-            case FenceMessage.HoldoverGrant grant when from.role() == Role.BROKER -> holdover.onGrant(grant);
+            case FenceMessage.Settled word -> holdover.onSettled(from, word);
             case FenceMessage.Settle settle
-            when from.role() == Role.REGISTRY -> {
+            when from.role() != Role.BRIDGE -> {
                 mesh.feed().onClaim(from, settle.scheduledBy());
                 witness.onSettle(from, settle);
             }

@@ -81,6 +81,15 @@ final class Lease {
                 .anyMatch(link -> link.clock().isKnown() && link.clock().bestRttNs() > FAR_NS);
     }
 
+    /** How long most of the bridges take to answer. */
+    long roundTripNs() {
+        long[] all = mesh.links(Role.BRIDGE).stream()
+                .mapToLong(link -> link.clock().rttNs())
+                .sorted()
+                .toArray();
+        return all.length == 0 ? 0 : all[all.length / 2];
+    }
+
     /** Asks the voters out of turn, unless they have been asked since this moment. */
     void renewSince(long ns) {
         long now = env.nowNs();

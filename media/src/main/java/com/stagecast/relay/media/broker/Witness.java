@@ -21,7 +21,7 @@ final class Witness {
     private final Env env;
     private final Catalog catalog;
     private final Airtime airtime;
-    private final Holds holds;
+    private final Holdover holdover;
     private final long startedNs;
     private final Long2LongMap lastCaptureByRoom = new Long2LongOpenHashMap();
     private final List<Waiting> waiting = new ArrayList<>();
@@ -31,8 +31,8 @@ final class Witness {
 
     private record Waiting(long version, Runnable answer) {}
 
-    Witness(Env env, Catalog catalog, Airtime airtime, Holds holds) {
-        this.holds = holds;
+    Witness(Env env, Catalog catalog, Airtime airtime, Holdover holdover) {
+        this.holdover = holdover;
         this.airtime = airtime;
         this.env = env;
         this.catalog = catalog;
@@ -55,10 +55,7 @@ final class Witness {
     }
 
     void onSettle(Link from, FenceMessage.Settle settle) {
-        await(settle.scheduledBy(), () -> {
-            long leftNs = Math.max(0, holds.endNs(settle.room()) - env.nowNs());
-            answers.add(from, new FenceMessage.Settled(settle.version(), leftNs)::append);
-        });
+        await(settle.scheduledBy(), () -> answers.add(from, airtime.word(settle.room(), settle.version())::append));
     }
 
     void onTick() {
@@ -90,8 +87,7 @@ final class Witness {
     }
 
     private void confirm(Link asker, FenceMessage.Query query) {
-        long lastNs =
-                query.room() == 0 ? Math.max(holds.lastBeganNs(), lastOfAllNs) : lastCaptureByRoom.get(query.room());
+        long lastNs = query.room() == 0 ? lastOfAllNs : lastCaptureByRoom.get(query.room());
         long quietNs = Math.min(env.nowNs() - orStart(lastNs), REMEMBER_NS);
         answers.add(asker, new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo())::append);
     }
@@ -107,6 +103,9 @@ final class Witness {
                 : airtime.close(close, cueNs > 0 ? Math.max(expiresNs, now + cueNs) : expiresNs, now < expiresNs)
                         + Timing.CLOCK_MARGIN_NS;
         long leftNs = Math.max(0, silentAtNs - now);
+        if (room != null) {
+            holdover.onPromising(asker, room, close.version());
+        }
         answers.add(
                 asker,
                 new FenceMessage.Promise(
@@ -115,7 +114,8 @@ final class Witness {
                         now,
                         leftNs,
                         airtime.isTalkingOn(close.room()),
-                        airtime.mayHoldOver(close.room()))::append);
+                        airtime.mayHoldOver(close.room()),
+                        airtime.holdoverInNs(close.room(), close.version()))::append);
     }
 
     /** This broker's previous run may have admitted frames right up to this one's start, with any leeway. */

@@ -10,7 +10,6 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.system.fencing.Stage.Harm;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -231,7 +230,6 @@ class HandoffSilenceTest {
     }
 
     @Test
-    @KnownIssue("two hand-offs' round trips")
     void staysUnder500MsForAFarListenerWhenAFarRegistryGrantsAgainAsATurnOpens() {
         for (long afterNs = 450 * MS; afterNs <= 600 * MS; afterNs += 50 * MS) {
             Stage stage = new Stage(3, 1);

@@ -8,9 +8,10 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
-import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,9 +83,7 @@ class HoldoverTest {
         assertThat(stage.longestGapNs("cell-1")).isLessThan(60 * MS);
     }
 
-    /** The broker that is left cannot tell whether the other has started the successor. */
     @Test
-    @KnownIssue("with neither the registry nor the other broker")
     void staysUnder500MsWhenABrokerIsLostWhileTheRegistryIsUnheard() {
         Stage stage = new Stage(3, 1);
         grantUpToThePromises(stage);
@@ -95,6 +94,66 @@ class HoldoverTest {
         assertThat(stage.longestGapNs("cell-1"))
                 .as("with neither the registry nor the other broker")
                 .isLessThan(500 * MS);
+    }
+
+    /** The other members are kept from electing, so it holds however long an election takes. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    @Slow
+    void staysUnder200MsWheneverTheLeadersMachineIsLostWithItsBroker(int cells) {
+        for (long atNs = 0; atNs < 18 * MS; atNs += MS) {
+            Stage stage = new Stage(Scale.of(cells, 3, 100), 1, RoomInfo.Handoff.BARRIER);
+            String broker = leadBesideABroker(stage);
+            stage.delay(broker, 3 * MS);
+            stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
+            stage.world.runFor(atNs);
+            List.of(stage.leader(), broker).forEach(stage::kill);
+            stage.stopElections();
+            stage.world.runFor(2 * SECOND);
+
+            String when = "lost %d ms after the call".formatted(atNs / MS);
+            assertThat(stage.leaders()).isEmpty();
+            assertThat(stage.longestGapNs("cell-1")).as(when).isLessThan(200 * MS);
+            assertThat(stage.fencedFrames()).as(when).isEmpty();
+        }
+    }
+
+    /** Lane B hears nothing of the wait, and its voters go on renewing its lease. */
+    @Test
+    void startsNoSuccessorWhileTheOtherLanesVotersLackTheWait() {
+        Stage stage = new Stage(3, 1);
+        List<Answer<RoomInfo>> answers = grantUpToThePromises(stage);
+        stage.world.runFor(600 * MS);
+        stage.harm((from, to, _) ->
+                to.matches(".*-b\\d") && from.matches("registry.*|broker-a.*|.*directory.*") ? Harm.LOST : 0);
+        stage.world.runFor(1500 * MS);
+
+        assertThat(answers).isEmpty();
+        assertThat(stage.turns("cell-1")).containsExactly("ann");
+        stage.harm(Harm.NONE);
+        stage.world.runFor(2 * SECOND);
+        assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(200 * MS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    private static String leadBesideABroker(Stage stage) {
+        while (true) {
+            String leader = stage.leader();
+            for (String broker : List.of("broker-a1", "broker-b1")) {
+                if (stage.catalog()
+                        .node(broker)
+                        .machine()
+                        .equals(stage.catalog().node(leader).machine())) {
+                    return broker;
+                }
+            }
+            stage.kill(leader);
+            stage.world.runFor(1500 * MS);
+            stage.start(leader);
+            stage.world.runFor(2 * SECOND);
+            assertThat(stage.world.nowNs()).isLessThan(100 * SECOND);
+        }
     }
 
     private static List<Answer<RoomInfo>> grantUpToThePromises(Stage stage) {

@@ -203,6 +203,15 @@ final class Stage {
         nodes().forEach(node -> cluster.fleet().impose(node, named.contains(node.name()) ? cut : Conditions.NONE));
     }
 
+    /** Cuts the registry's members from each other, and from nobody else. */
+    void stopElections() {
+        List<Node> members =
+                cluster.nodes(Role.REGISTRY).stream().map(SimNode::node).toList();
+        Set<String> names = members.stream().map(Node::name).collect(Collectors.toSet());
+        members.forEach(
+                member -> cluster.fleet().impose(member, new Conditions(0, 0, 0, false, false, false, names, 0, 0)));
+    }
+
     void heal() {
         isolate();
     }

@@ -180,6 +180,22 @@ public final class Barrier {
         }
     }
 
+    /** Any member speaks for a lane whose voters have the wait, so that a hand-off outlasts the loss of a broker with the leader. */
+    public void onSettle(Link broker, FenceMessage.Settle settle) {
+        if (Math.min(catalog.version(), voters.blockedBelow(settle.lane())) >= settle.scheduledBy()) {
+            Run run = byVersion.get(settle.version());
+            boolean hadNone =
+                    run != null && run.changeover != null && run.changeover.isTooSoonToHoldOver(settle.lane());
+            toBrokers.send(
+                    broker.node(),
+                    new FenceMessage.Settled(
+                            settle.room(),
+                            settle.version(),
+                            hadNone ? 0 : Confirmation.QUIET_NS,
+                            FenceMessage.Settled.UNKNOWN));
+        }
+    }
+
     public void onSettled(Link broker, FenceMessage.Settled settled) {
         Run run = byVersion.get(settled.version());
         if (run != null && run.settlement != null) {
@@ -323,7 +339,7 @@ public final class Barrier {
                 if (settlement == null) {
                     settlement = new Settlement(catalog, toBrokers, fence);
                 }
-                againNs = Math.min(againNs, settlement.advance(now));
+                againNs = Math.min(againNs, settlement.advance(Barrier.this::blockedIn, now));
                 passAtNs = Math.max(passAtNs, settlement.overAtNs());
             }
             if (fences.followsNamesake(fence)) {

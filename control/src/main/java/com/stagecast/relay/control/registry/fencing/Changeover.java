@@ -11,6 +11,7 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import java.util.Objects;
@@ -67,6 +68,7 @@ final class Changeover {
         long silentAtNs = NEVER;
         long slackNs;
         long answeredNs;
+        long noHoldoverBeforeNs;
         FenceMessage.@Nullable Promise promise;
 
         Side(int id) {
@@ -108,6 +110,12 @@ final class Changeover {
         return scheduled ? silentAtNs : NEVER; // until then the notice may be given again
     }
 
+    /** Whether the lane's broker has promised to take no holdover under any lease that it has asked for so far. */
+    boolean isTooSoonToHoldOver(Lane lane) {
+        return any(
+                side -> side.slot().lane() == lane && env.nowNs() + Timing.CLOCK_MARGIN_NS < side.noHoldoverBeforeNs);
+    }
+
     /** A broker that must show a sign of life before anything is asked, or the empty name. */
     String awaitedBroker() {
         for (Side side : sides) {
@@ -142,6 +150,7 @@ final class Changeover {
                     side.silentAtNs = now + promise.leftNs();
                     side.slackNs = Math.min(now - askedNs, Timing.MAX_AGE_NS) + 2 * ROUND_NS;
                 }
+                side.noHoldoverBeforeNs = Math.max(side.noHoldoverBeforeNs, askedNs + promise.holdoverInNs());
                 side.promise = promise;
                 side.answeredNs = now;
             }

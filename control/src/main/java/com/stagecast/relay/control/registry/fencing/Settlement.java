@@ -1,17 +1,19 @@
 package com.stagecast.relay.control.registry.fencing;
 
 import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.control.registry.watch.Voters;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
- * The last step of a notice whose wait is committed. The brokers may have let each other carry the holder on while they waited
- * for that commit. They need each other for it, so either one's word says when it is over, and so does either slot's barrier.
+ * The last step of a notice whose wait is committed. A broker may have carried the holder on, under leases that lacked that
+ * commit. For each lane, its broker's word says when that is over, and so do its voters' reports and its slot's barrier.
  */
 final class Settlement {
     private static final long FIRST_RETRY_NS = 50 * Timing.MS;
@@ -21,8 +23,9 @@ final class Settlement {
     private final Catalog catalog;
     private final ToBrokers toBrokers;
     private final Fence fence;
-    private final FenceMessage.Settle question;
-    private long overAtNs = NEVER;
+    private final long scheduledBy;
+    private final long[] overAtNsByLane = {NEVER, NEVER};
+
     private long askAtNs;
     private long retryNs = FIRST_RETRY_NS;
 
@@ -30,39 +33,48 @@ final class Settlement {
         this.catalog = catalog;
         this.toBrokers = toBrokers;
         this.fence = fence;
-        question = new FenceMessage.Settle(fence.roomId(), fence.version(), catalog.version());
+        scheduledBy = catalog.version();
     }
 
     /** When the last holdover ends, or {@code Long.MAX_VALUE} while that is unknown. */
     long overAtNs() {
-        return overAtNs;
+        return Math.max(overAtNsByLane[0], overAtNsByLane[1]);
     }
 
     void onSettled(Link broker, FenceMessage.Settled settled, long now) {
-        if (anySlot(slot -> slot.lastHolder().equals(broker.node()))) {
-            overAtNs = Math.min(overAtNs, now + settled.leftNs());
+        for (int id : fence.slots()) {
+            if (slot(id).lastHolder().equals(broker.node())) {
+                endBy(slot(id), now + settled.leftNs());
+            }
         }
     }
 
     /** Returns when to call again. */
-    long advance(long now) {
-        if (overAtNs == NEVER && anySlot(fence::isPast)) {
-            overAtNs = now;
+    long advance(Function<Lane, Voters.Blocked> blocked, long now) {
+        boolean isDue = now >= askAtNs;
+        for (int id : fence.slots()) {
+            Slot slot = slot(id);
+            if (isDue && overAtNsByLane[slot.lane().ordinal()] == NEVER) {
+                toBrokers.send(
+                        slot.lastHolder(),
+                        new FenceMessage.Settle(fence.roomId(), fence.version(), scheduledBy, slot.lane()));
+            }
+            if (fence.isPast(slot)) {
+                endBy(slot, now);
+            } else if (blocked.apply(slot.lane()).below() >= scheduledBy) {
+                endBy(slot, now + Confirmation.QUIET_NS);
+            }
         }
-        if (overAtNs != NEVER) {
-            return NEVER;
-        }
-        if (now >= askAtNs) {
+        if (isDue) {
             askAtNs = ToBrokers.beatBy(now + retryNs);
             retryNs = Math.min(2 * retryNs, LONGEST_RETRY_NS);
-            fence.slots().forEach(id -> toBrokers.send(slot(id).lastHolder(), question));
         }
-        return askAtNs;
+        return overAtNs() == NEVER ? askAtNs : NEVER;
     }
 
-    private boolean anySlot(Predicate<Slot> test) {
-        return test.test(slot(fence.slots().getFirst()))
-                || test.test(slot(fence.slots().getLast()));
+    private void endBy(Slot slot, long atNs) {
+        int lane = slot.lane().ordinal();
+        overAtNsByLane[lane] = Math.min(overAtNsByLane[lane], atNs);
     }
 
     private Slot slot(int id) {

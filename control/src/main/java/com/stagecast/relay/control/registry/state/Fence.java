@@ -21,7 +21,7 @@ public record Fence(long version, long roomId, String room, List<Integer> slots,
 
     /** Whether all who held the slot before this fence have been through a barrier of their own. */
     public boolean isPast(Slot slot) {
-        return slot.deposed().isEmpty() && (slot.broker().isEmpty() || slot.epoch() > version);
+        return slot.isPast(version);
     }
 
     static void write(Writer out, Fence fence) {

@@ -1,0 +1,34 @@
+# A broker holds over on its own lease
+
+This replaces the holdovers that two brokers granted each other, in [silence in a hand-off](silence-in-a-hand-off.md). Figures are from the simulation.
+
+## The problem
+
+`init` puts a broker and a member of the registry on each host. If the leader's host was lost after both promises, the other broker had nobody to ask, and the room was silent until an election was over.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Keep the lead off working brokers' hosts | With three hosts, main rooms move to the spare, and no host is free. Not built |
+| A first deadline of 2 s, shortened in steps of 100 ms | Fifteen more round trips in each hand-off, and it still bets on the election. Not built |
+| Start the successor on the uncommitted countdown | A new leader gives the notice again, and the other broker would bring the holder back. Not built |
+| A holdover is a lease that lacks the wait | Chosen. It needs only the lane's voters, as all audio does |
+
+The price is that nobody may start the successor on the wait alone. It takes a word on the other lane's holdovers: from its broker, or from any member that has seen its voters reach the wait.
+
+## What the first version missed
+
+- A leader can tell the other broker of the wait, and be lost with its own broker before any follower has applied it. Nobody can then speak for that lane. So a broker on the leader's machine takes no holdover, and says so before it promises.
+- A member's word costs a frame's life from the voters' reports. That broke the 200 ms of `carriesOnWhenABrokerIsLostBeforeItsPromiseForASecondGrant`. A promise now says how soon a holdover can begin, and the leader adds nothing if the voters were quicker.
+
+## A gain on the side
+
+A broker's word also gives its final deadline. With both deadlines at hand, a broker need not count the wait, which includes the way to the registry and back.
+With the registry 150 ms away, a second grant had cost a far listener 560 ms. `staysUnder500MsForAFarListenerWhenAFarRegistryGrantsAgainAsATurnOpens` now passes.
+
+## The cost
+
+A broker that is lost between its promise and its word holds the successor up until its voters have reported. If most of them, or all members, are lost with it, the room is silent until they return. Before, the successor started in that case.
+
+`tools/model/holdover.pml` has 13,167 states and no fenced frame, and finds its ten planted faults.

@@ -1,0 +1,37 @@
+# Fencing without wall clocks
+
+## The problem
+
+[Wall clocks](age-with-wall-clocks.md) let a bridge date a frame later, by up to half of its round trip to the broker. Wrong clocks behind a lopsided route then kept a frame alive past the barrier.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Every barrier waits for the largest credit there can be, 250 ms | A cluster in one region would pay too, and its hand-offs would take over 500 ms. Not built |
+| The registry adds what the bridges report | It cannot hear a bridge behind a cut, which is when it matters. Not built |
+| No credit for a holder's last frames | Their age would jump, and far listeners would all take their server for late. Not built |
+| The broker gives each frame a leeway, and counts it | Chosen |
+
+The leeway is half of the round trip to the room's farthest bridge. It shrinks to nothing at a deadline and at the end of the lease, so the registry's waits stay as they were.
+A frame that is cut short keeps its whole credit, and loses as much life.
+
+## The cost
+
+These follow from the rule. With L for the leeway, which is 110 ms for regions 220 ms apart and nothing within a region:
+
+- A hand-off, a revocation and a planned move take L longer. A holder that stops at the call leaves L more silence.
+- A listener behind a long hop misses up to L more of the holder's last words. Other listeners miss no more.
+- A restore, and a fence within 250 ms of a broker's start, take up to 250 ms longer.
+- The hop inside a cell gets no credit, and each frame between servers has a byte or two more.
+
+## Playing late
+
+The same clocks can still have a frame played late, and no rule can prevent that while far listeners hear. Take two clusters:
+
+| | The long hop, out and back | The listener's link, down and up | Clocks | True age |
+|---|---|---|---|---|
+| Healthy | 110 and 110 ms | 100 and 100 ms | right | 210 ms |
+| Faulty | 220 and 0 ms | 200 and 0 ms | 110 ms apart | 420 ms |
+
+Every message arrives at the same readings of every clock in both. P6 wants the frame played in the first, and P3 forbids it in the second.
