@@ -12,6 +12,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import com.stagecast.relay.testing.CProgram;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -308,7 +309,13 @@ class TranslatedClientTest {
         show.cluster.world().runFor(20 * Timing.MS);
         show.humTo(fan, 1000);
 
-        assertThat(fan.frames).hasSizeBetween(49, blocks == 5 ? 50 : 70);
+        assertThat(fan.frames).as("the frames after the stall").hasSizeBetween(49, blocks == 5 ? 50 : 70);
+    }
+
+    @Test
+    @KnownIssue("the frames after the stall")
+    void norDoesOneWhoseCaptureThreadAloneStoodStillWithLittleSound() {
+        aSpeakerThatHasStoodStillSendsNoOldBacklog(false, 5);
     }
 
     @Test

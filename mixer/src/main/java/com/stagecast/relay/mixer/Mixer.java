@@ -132,7 +132,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
         LongSummaryStatistics agesNs = mix.agesNs(speaker().grant() == 0 ? HEAD_START_NS : 0, env.nowNs());
         speaker().describeMix((int) agesNs.getCount(), agesNs.getMax());
         long grant = speaker().grant();
-        if (grant != lastGrant || speaker().base() != lastBase) {
+        if (grant != lastGrant || (speaker().base() != lastBase && leadInLeft == 0)) {
             leadInLeft = grant == handedGrant && dueNs < handedUntilNs ? 0 : LEAD_IN_BLOCKS;
         }
         lastGrant = grant;

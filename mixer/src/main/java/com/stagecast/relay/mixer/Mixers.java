@@ -80,9 +80,10 @@ public final class Mixers {
         context.env().counters().get("stages").set(stops.size());
     }
 
+    /** A successor starts its mixer during the barrier, so that it is ready if the other lane fails meanwhile. */
     private boolean carries(Room room) {
         Slot slot = catalog.slot(room.slot(context.self().lane()));
-        return slot != null && slot.isHeldBy(context.self().name());
+        return slot != null && slot.broker().equals(context.self().name());
     }
 
     private Runnable start(String room) {

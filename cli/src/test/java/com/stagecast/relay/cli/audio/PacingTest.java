@@ -55,6 +55,14 @@ class PacingTest {
         assertThat(sent).hasSizeGreaterThanOrEqualTo(100).allMatch(packet -> packet.errorMs() <= 20);
     }
 
+    /** At first it cannot be told from a source that has paused. */
+    @Test
+    void aBacklogThatDrainsVerySlowlyKeepsItsAgeOnceItHasShown() {
+        play(i -> 20L * i, i -> i < 100 ? 20L * i : 4000 + (i - 100) * 19_200L / 1000);
+
+        assertThat(sent).isNotEmpty().allMatch(packet -> packet.number() < 270);
+    }
+
     @Test
     void aSourceThatJittersIsHeardAgainAfterEachPause() {
         Random random = new Random(1);

@@ -30,6 +30,9 @@ public final class LiveClock<T> {
 
     private static final int FAST_BY = 50;
 
+    /** A source that still outruns the fastest crystal is seen to gain within this time. */
+    private static final long STEADY_AFTER_RUSH_NS = JITTER_NS / 2 * FAST_BY;
+
     private final Deque<Held<T>> held = new ArrayDeque<>();
 
     /** The delay of sound that has not waited, on the present timeline. */
@@ -96,7 +99,7 @@ public final class LiveClock<T> {
 
         /** For how long it must gain nothing. The less even it has been, the more of a backlog could hide in that. */
         long proofNs() {
-            return followsRush ? STEADY_NS : STEADY_NS * Math.min(mostNs - leastNs, JITTER_NS) / JITTER_NS;
+            return followsRush ? STEADY_AFTER_RUSH_NS : STEADY_NS * Math.min(mostNs - leastNs, JITTER_NS) / JITTER_NS;
         }
 
         boolean showsBacklogOver(long lengthNs) {

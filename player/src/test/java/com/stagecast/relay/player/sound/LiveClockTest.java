@@ -3,6 +3,7 @@ package com.stagecast.relay.player.sound;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,14 @@ class LiveClockTest {
         }
 
         assertThat(play(i -> 20L * i, i -> readMs[i])).isEqualTo(BLOCKS - 1);
+    }
+
+    @Test
+    @KnownIssue("[block 101]")
+    void aBacklogThatBeginsAtThePaceOfRealTimeKeepsItsAge() {
+        int sent = play(i -> 20L * i, i -> i < 100 ? 20L * i : Math.max(20L * i, 7000 + 20L * Math.min(i - 100, 4)));
+
+        assertThat(sent).isGreaterThan(600);
     }
 
     /** What is held until the next burst comes is as much older by then, and listeners drop it. */

@@ -3,10 +3,12 @@ package com.stagecast.relay.system.stage;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.speak.Origin;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import io.github.jaredmdobson.concentus.OpusException;
@@ -77,6 +79,23 @@ class StageLinksTest {
         booth.run(1000);
         booth.cluster.fleet().kill(lost);
         booth.run(4000);
+
+        assertHeardOnceWithoutALongGap(sinceNs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 100", "true, 300", "true, 600", "false, 0", "false, 100", "false, 400"})
+    void oneMixerMayBeLostWhileTheOthersBrokerIsDrained(boolean bothAreLive, int afterMs) {
+        Node live = booth.liveMixer().node();
+        Node waiting = booth.waitingMixer().node();
+        Node drained = live.lane() == Lane.A ? live : waiting;
+        long sinceNs = booth.now();
+        booth.cutMixersApart(bothAreLive ? sinceNs : Long.MAX_VALUE, 0);
+        booth.run(1000);
+        booth.cluster.ok(new Write.Drain(Write.Target.NODE, drained.name(), 10_000));
+        booth.run(afterMs);
+        booth.cluster.fleet().kill(drained.equals(live) ? waiting : live);
+        booth.run(5000);
 
         assertHeardOnceWithoutALongGap(sinceNs);
     }

@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -98,6 +99,25 @@ class RivalSourcesTest {
         studio.run(3000);
 
         assertThat(studio.gapMsSince(sinceNs)).isLessThan(500);
+    }
+
+    @Test
+    @KnownIssue("the gap after the backup")
+    void anApplicationIsHeardWhenItsBackupDiesWithTheBrokerThatItCannotReach() throws IOException {
+        Studio studio = new Studio(1);
+        Studio.App app = studio.new App('a', SpeakerOptions.DEFAULT);
+        studio.run(1000);
+        Studio.App backup = studio.new App('b', YIELDING);
+        studio.run(2000);
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        studio.lost = new Pair(app.device.address(), backup.device.address()).split(studio);
+        studio.run(1500);
+        assertThat(studio.sourcesSince(studio.now() - 200 * MS)).isEqualTo("b");
+        long sinceNs = studio.now();
+        studio.cluster.fleet().kill(studio.broker(Lane.B));
+        studio.run(3000);
+
+        assertThat(studio.gapMsSince(sinceNs)).as("the gap after the backup").isLessThan(500);
     }
 
     @Test
