@@ -20,19 +20,22 @@ A hand-off waits for both lanes anyway. A lane whose slots are vacant is not wai
 `tools/model/rejoin.pml` checks this, though not across a change of voters.
 Both lanes were also given the same seconds, since each avoided only those that the other had already. Lane B now avoids those that lane A is about to get, among the servers that are up by then.
 
-**Still open.** If a bridge of each lane restarts before the first has caught up, neither lane has a lease to vouch by. Those two may be all who had a fence, since two cells must hand off with one of them gone.
-All of one lane's voters may be the only ones too, as Spin shows with `NO_OWN_VOTE`, so that lane stays silent if they restart together. Always waiting for the other lane would mend that, but then no broker could be replaced while that lane's bridges are away.
-A bridge that votes alone has no witness either. It would take a disk, and a way to tell an old disk from a current one.
+**Second fix.** That left a bridge of each lane that restart together, or all of one lane's voters: they may be the only ones that had a fence. A model-run check of a whole show met it in most seeds, with 7 s of silence.
+A voter's reports reach the registry only through its cell's room servers. Each now remembers the highest that it passed on, and a voter that starts may vote once it has the highest of all their answers, with no wait.
+A room server that has restarted answers only after the voter has reported while caught up. A voter reports no new version until most room servers know of a newly added one, so that its next run knows whom to ask.
+That assumes that a cell's room servers are not outnumbered by new ones while all of them run on behind a cut.
 
-**Other witnesses** were worked out on paper, and not built. Neither is any better.
+| Another witness | Why not |
+|---|---|
+| The voter's disk | An old disk cannot be told from a current one, and each report would wait for a sync |
+| The cell's voice servers | Each report would have to wait for them |
+| For a second, the other lane's bridge | Losing both voting bridges would freeze the floor, with the registry up |
 
-| A voter that starts catches up with | Safe only if | So instead |
-|---|---|---|
-| All of its cell's room servers, which carried its reports | It knows of every room server that it ever reported through | One that was added behind a cut could carry a report that the others cannot vouch for: a fenced frame |
-| For a second, the other lane's bridge | The seconds' reports count only beside that bridge's | Losing both voting bridges would freeze the floor, with the registry up |
+**Still open.** If one of the cell's room servers is down too, or restarts with the voter, it may have been the only one to pass a report on. The registry could count only reports that two have passed on, but then a cell that has lost two could not hand off.
 
 **Cost.** A report that takes over 2 s to be read passes no barrier. With one or two cells, a lane that lacks a voter cannot replace its broker while the other lane's voters are away too, which takes three lasting faults.
 Of 240 simulated clusters that lost two to four nodes for good, the same 157 could hand off before and after. Four, which had each lost four nodes and could not hand off, are now silent as well.
 
-**Tests.** `VotersTest.carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown`, `countsNoReportOfABridgeThatHasSinceCaughtUpFromThoseWhoLackedTheFence`, `letsNoBridgeCatchUpFromAnotherLaneThatHasNoLease`, `replacesNoBrokerOnTheWordOfOneBridgeOfFour`, and for
-what is open `carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown` and `carriesOnInTwoCellsWhenALanesTwoBridgesRestartTogetherWithTheRegistryDown`.
+**Tests.** `VotersTest.carriesOnWhileEachNodeRestartsInTurnWithTheRegistryDown`, `countsNoReportOfABridgeThatHasSinceCaughtUpFromThoseWhoLackedTheFence`, `letsNoBridgeCatchUpFromAnotherLaneThatHasNoLease`, `replacesNoBrokerOnTheWordOfOneBridgeOfFour`,
+`letsNoBridgeCatchUpFromRoomServersToLessThanItReported`, `carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown` and `carriesOnInTwoCellsWhenALanesTwoBridgesRestartTogetherWithTheRegistryDown`.
+`carriesOnWhenTwoBridgesRestartWithADirectoryDownToo` is expected to fail.

@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,16 @@ public final class Uplink {
     private final CellRecords records;
     private final QualityPolls polls;
     private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
+    private final Map<String, Reported> reported = new HashMap<>();
     private final Writer out = new Writer();
     private long warnAtNs;
+
+    /** @param isAll whether the version covers the voter's reports from before this room server started too */
+    private record Reported(long version, boolean isAll) {
+        Reported and(Reported other) {
+            return new Reported(Math.max(version, other.version), isAll || other.isAll);
+        }
+    }
 
     private Uplink(NodeContext context, Mesh mesh, CellRecords records) {
         this.env = context.env();
@@ -77,6 +86,7 @@ public final class Uplink {
                     env.counters().dropped("unanswered_lease_request").increment();
                 }
                 tellRegistry(request);
+                remind(from, request.nonce());
             }
             case FenceMessage.LeaseGrant grant
             when from.role() == Role.REGISTRY -> {
@@ -91,13 +101,29 @@ public final class Uplink {
 
     /** Restates the report's time on this clock. */
     private void relay(Link from, FenceMessage.Progress progress, Function<FenceMessage.Progress, FenceMessage> as) {
-        if (!progress.voter().equals(from.role() == Role.BRIDGE ? from.node() : Electorate.second(from.node()))) {
+        if (!progress.voter().equals(voterAt(from))) {
             throw new MalformedException("a voter reports only for itself");
         }
         if (from.clock().isKnown()) {
             long sentNs = from.clock().earliestLocalNs(progress.sentUs(), env.nowNs());
-            tellRegistry(as.apply(new FenceMessage.Progress(progress.voter(), progress.version(), sentNs / 1000)));
+            tellRegistry(as.apply(new FenceMessage.Progress(
+                    progress.voter(), progress.version(), sentNs / 1000, progress.isCaughtUp())));
+            reported.merge(progress.voter(), new Reported(progress.version(), progress.isCaughtUp()), Reported::and);
         }
+    }
+
+    private void remind(Link voter, long nonce) {
+        Reported known = reported.get(voterAt(voter));
+        if (known != null && known.isAll()) {
+            // This catalog may name a room server that the voter's does not.
+            voter.send(new FenceMessage.Recollection(
+                            nonce, Math.max(known.version(), mesh.catalog().version()))
+                    .write(out));
+        }
+    }
+
+    private static String voterAt(Link link) {
+        return link.role() == Role.BRIDGE ? link.node() : Electorate.second(link.node());
     }
 
     private void tellRegistry(FenceMessage message) {

@@ -502,7 +502,7 @@ class CellSurveyTest {
         void report(String bridge) {
             mesh.links(Role.REGISTRY)
                     .getFirst()
-                    .send(new FenceMessage.Progress(bridge, mesh.catalog().version(), env.nowNs() / 1000)
+                    .send(new FenceMessage.Progress(bridge, mesh.catalog().version(), env.nowNs() / 1000, true)
                             .write(new Writer()));
         }
 

@@ -528,7 +528,8 @@ class RecoveryTest {
                     .send(new FenceMessage.Progress(
                                     BRIDGE.name(),
                                     east.catalog().version(),
-                                    directory.env().nowNs() / 1000)
+                                    directory.env().nowNs() / 1000,
+                                    true)
                             .write(new Writer()));
             world.runFor(100 * MS);
         }

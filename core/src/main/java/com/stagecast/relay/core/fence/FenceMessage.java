@@ -26,6 +26,9 @@ public sealed interface FenceMessage {
      */
     record LeaseGrant(long nonce, long version) implements FenceMessage {}
 
+    /** A room server's own answer to a voter that has just started: it has passed on no report of that voter's above this version. */
+    record Recollection(long nonce, long version) implements FenceMessage {}
+
     /** The {@link LeaseGrant} of a voice server, as its bridge passes it on. */
     record Vote(String second, long nonce, long version) implements FenceMessage {}
 
@@ -33,19 +36,20 @@ public sealed interface FenceMessage {
      * A voter has this version. Its room server passes that on to the registry.
      *
      * @param sentUs when the voter said so, or earlier, on the sender's clock
+     * @param isCaughtUp whether it may vote with this version, which so has all that its earlier runs are held to
      */
-    record Progress(String voter, long version, long sentUs) implements FenceMessage {
+    record Progress(String voter, long version, long sentUs, boolean isCaughtUp) implements FenceMessage {
         public static final long INTERVAL_NS = 200 * Timing.MS;
 
         /** For how long after it is sent the registry counts it. */
         public static final long LIFE_NS = 2 * Timing.SECOND;
 
         private Writer writeFields(Writer out) {
-            return out.text(voter).varint(version).u64(sentUs);
+            return out.text(voter).varint(version).u64(sentUs).bool(isCaughtUp);
         }
 
         private static Progress readFields(Reader in) {
-            return new Progress(in.text(), in.varint(), in.u64());
+            return new Progress(in.text(), in.varint(), in.u64(), in.bool());
         }
     }
 
@@ -135,6 +139,7 @@ public sealed interface FenceMessage {
         return switch (this) {
             case LeaseRequest(long nonce) -> out.u8(1).u64(nonce);
             case LeaseGrant(long nonce, long version) -> out.u8(2).u64(nonce).varint(version);
+            case Recollection(long nonce, long version) -> out.u8(11).u64(nonce).varint(version);
             case Progress progress -> progress.writeFields(out.u8(3));
             case Sight(Progress progress, List<Sight.Heard> brokers) ->
                 progress.writeFields(out.u8(8))
@@ -189,6 +194,7 @@ public sealed interface FenceMessage {
             case 8 -> new Sight(Progress.readFields(in), in.list(each -> new Sight.Heard(each.text(), each.bool())));
             case 9 -> new Vote(in.text(), in.u64(), in.varint());
             case 10 -> new Countdown(in.varint(), in.varint(), in.varint());
+            case 11 -> new Recollection(in.u64(), in.varint());
             case 22 -> new Settle(in.varint(), in.varint(), in.varint(), in.choice(Lane.values()));
             case 23 -> new Settled(in.varint(), in.varint(), in.varint(), in.u64());
             default -> throw new MalformedException("unknown fence message");

@@ -15,7 +15,8 @@ class SightTest {
         String name = "n".repeat(63);
 
         assertThat(Sight.of(
-                        new Progress(name, Long.MAX_VALUE, 0), Collections.nCopies(50, new Sight.Heard(name, true))))
+                        new Progress(name, Long.MAX_VALUE, 0, true),
+                        Collections.nCopies(50, new Sight.Heard(name, true))))
                 .isNotEmpty()
                 .allMatch(part -> part.write(new Writer()).length() <= Datagram.MAX_MESSAGE_BYTES);
     }

@@ -63,7 +63,7 @@ final class Forger {
     private void forgeProgress(Node bridge) {
         if (!bridge.cell().equals(context.self().cell())) {
             tellRegistry(new FenceMessage.Progress(
-                            bridge.name(), Long.MAX_VALUE, context.env().nowNs() / 1000)
+                            bridge.name(), Long.MAX_VALUE, context.env().nowNs() / 1000, true)
                     .write(out));
         }
     }

@@ -18,9 +18,10 @@ public final class Second {
     private @Nullable Voter voter;
 
     public Second(Env env, Mesh mesh, Node self) {
+        RoomServers memory = new RoomServers(mesh, self.cell());
         mesh.feed().watch(change -> {
             if (voter == null && change.touchesNodes() && isNamed(mesh.catalog().cell(self.cell()), self.name())) {
-                voter = new Voter(env, mesh, self, Role.VOICE);
+                voter = new Voter(env, mesh, self, Role.VOICE, memory);
             }
         });
         mesh.on(Topic.FENCE, (from, in) -> {

@@ -34,7 +34,7 @@ public final class Teller {
         this.env = env;
         this.mesh = mesh;
         this.self = self;
-        voter = new Voter(env, mesh, self, Role.BRIDGE);
+        voter = new Voter(env, mesh, self, Role.BRIDGE, new RoomServers(mesh, self.cell()));
     }
 
     public void onMessage(Link from, Reader in) {

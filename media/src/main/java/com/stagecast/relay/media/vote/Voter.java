@@ -22,7 +22,7 @@ import java.util.Map;
  * every broker that it votes for afterwards.
  *
  * <p>A restart forgets what was confirmed. So there is no vote until this copy is as far as the registry has said since this
- * start, or as a broker vouches, by its own lease or the other lane's.
+ * start, or as all of its {@link RoomServers} recall, or as a broker vouches, by its own lease or the other lane's.
  */
 final class Voter {
     /** By then the registry counts no report of the last run, and every lease that was asked for while it did is over. */
@@ -39,6 +39,7 @@ final class Voter {
     private final Node self;
     private final String name;
     private final Role upstream;
+    private final RoomServers memory;
     private final long startNonce;
     private final long startedNs;
     private final Map<Lane, Long> votesFromVersion = new EnumMap<>(Lane.class);
@@ -52,7 +53,8 @@ final class Voter {
     private long newsAtNs;
     private long reportAtNs;
 
-    Voter(Env env, Mesh mesh, Node self, Role role) {
+    Voter(Env env, Mesh mesh, Node self, Role role, RoomServers memory) {
+        this.memory = memory;
         this.env = env;
         this.mesh = mesh;
         this.self = self;
@@ -79,6 +81,12 @@ final class Voter {
                     lanes.forEach(lane -> votesFromVersion.merge(lane, version, Math::min));
                 }
             }
+            case FenceMessage.Recollection(long nonce, long version)
+            when from.role() == Role.DIRECTORY -> {
+                if (nonce == startNonce) {
+                    memory.onRecollection(from, version);
+                }
+            }
             default -> throw new MalformedException("not a message for a voter");
         }
     }
@@ -86,7 +94,7 @@ final class Voter {
     long onTick() {
         long now = env.nowNs();
         List<Link> roomServers = mesh.links(Role.DIRECTORY);
-        if (reportedVersion != mesh.catalog().version()) {
+        if (reportedVersion != mesh.catalog().version() && memory.knowEachOther()) {
             reportedVersion = mesh.catalog().version();
             untold = roomServers.size();
         }
@@ -125,7 +133,12 @@ final class Voter {
     }
 
     private FenceMessage.Progress progress(long now) {
-        return new FenceMessage.Progress(name, reportedVersion, now / 1000);
+        boolean votes = upstream == Role.BROKER ? isCaughtUp(self.lane()) : isCaughtUp(Lane.A) && isCaughtUp(Lane.B);
+        return new FenceMessage.Progress(
+                name,
+                reportedVersion,
+                now / 1000,
+                votes && reportedVersion == mesh.catalog().version());
     }
 
     private List<FenceMessage.Sight.Heard> heardBrokers() {
@@ -145,7 +158,11 @@ final class Voter {
     }
 
     private boolean isCaughtUp(Lane lane) {
-        return mesh.catalog().version() >= votesFromVersion.getOrDefault(lane, Long.MAX_VALUE);
+        long version = mesh.catalog().version();
+        if (version < votesFromVersion.getOrDefault(lane, Long.MAX_VALUE) && version >= memory.recalledVersion()) {
+            votesFromVersion.put(lane, version);
+        }
+        return version >= votesFromVersion.getOrDefault(lane, Long.MAX_VALUE);
     }
 
     private void tellRoomServers(FenceMessage message) {

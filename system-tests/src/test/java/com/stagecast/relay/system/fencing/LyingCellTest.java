@@ -85,7 +85,7 @@ class LyingCellTest {
                     afterNs,
                     () -> process.post(() -> {
                         for (String bridge : new String[] {"cell-1-bridge-a1", "cell-1-bridge-b1"}) {
-                            Writer lie = new FenceMessage.Progress(bridge, Long.MAX_VALUE, Long.MAX_VALUE / 8000)
+                            Writer lie = new FenceMessage.Progress(bridge, Long.MAX_VALUE, Long.MAX_VALUE / 8000, true)
                                     .write(new Writer());
                             liar.links(Role.REGISTRY).forEach(member -> member.send(lie));
                         }

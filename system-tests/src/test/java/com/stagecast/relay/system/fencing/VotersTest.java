@@ -230,7 +230,6 @@ class VotersTest {
     }
 
     @Test
-    @KnownIssue("either lane")
     void carriesOnInTwoCellsWhenBothOfOnesBridgesRestartTogetherWithTheRegistryDown() {
         Stage stage = new Stage(2, 1);
         stage.killRegistry();
@@ -244,7 +243,6 @@ class VotersTest {
     }
 
     @Test
-    @KnownIssue("the lane of the restarted bridges")
     void carriesOnInTwoCellsWhenALanesTwoBridgesRestartTogetherWithTheRegistryDown() {
         Stage stage = new Stage(2, 1);
         stage.killRegistry();
@@ -254,6 +252,74 @@ class VotersTest {
 
         assertThat(stage.admittedInASecond("broker-a1"))
                 .as("the lane of the restarted bridges")
+                .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void staysUnder500MsWhenACellsBridgesRestartASecondApartWithTheRegistryDown(int cells) {
+        Stage stage = new Stage(Scale.of(cells, 3, 100), 1, RoomInfo.Handoff.BARRIER);
+        stage.killRegistry();
+
+        stage.restart("cell-1-bridge-a1");
+        stage.world.runFor(SECOND);
+        stage.restart("cell-1-bridge-b1");
+        stage.world.runFor(4 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(500 * MS);
+    }
+
+    /** The lost room server may be the only one that passed on a report of theirs. */
+    @Test
+    @KnownIssue("either lane")
+    void carriesOnWhenTwoBridgesRestartWithADirectoryDownToo() {
+        Stage stage = new Stage(2, 1);
+        stage.killRegistry();
+        stage.kill("cell-1-directory-1");
+
+        List.of("cell-1-bridge-a1", "cell-1-bridge-b1").forEach(stage::restart);
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1") + stage.admittedInASecond("broker-b1"))
+                .as("either lane")
+                .isPositive();
+    }
+
+    /** The room servers never get the fence. Only the first passes the reports on, and it may be lost or forget. */
+    @ParameterizedTest
+    @ValueSource(strings = {"runs", "dies", "restarts"})
+    void letsNoBridgeCatchUpFromRoomServersToLessThanItReported(String first) {
+        Stage stage = new Stage(2, 1);
+        stage.harm((from, to, _) -> (from.startsWith("registry") && to.startsWith("cell-1"))
+                        || (from.startsWith("cell-1-bridge") && to.matches("cell-1-directory-[23]"))
+                ? Harm.LOST
+                : 0);
+        stage.isolate("cell-2", "broker-a1", "broker-b1", "ann");
+        stage.begin(new Write.RevokeFloor(ROOM));
+        stage.world.runFor(3 * SECOND);
+        assertThat(stage.catalog().room(ROOM).floor().pending()).isFalse();
+
+        stage.kill("cell-1-bridge-a1");
+        stage.harm(Harm.NONE);
+        stage.isolate(
+                "cell-2",
+                "broker-a1",
+                "broker-b1",
+                "ann",
+                "cell-1-bridge-a1",
+                "cell-1-directory-1",
+                "cell-1-directory-2",
+                "cell-1-directory-3");
+        switch (first) {
+            case "dies" -> stage.kill("cell-1-directory-1");
+            case "restarts" -> stage.restart("cell-1-directory-1");
+            default -> {}
+        }
+        stage.start("cell-1-bridge-a1");
+        stage.world.runFor(5 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1")).isZero();
+        assertThat(stage.cluster.node("broker-a1").counter("dropped_total:no_lease"))
                 .isPositive();
     }
 

@@ -1,0 +1,67 @@
+package com.stagecast.relay.media.vote;
+
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A voter's memory. Its reports reach the registry only through its cell's room servers, so together they can tell it after a
+ * restart how far it had got. Unlike a disk, they know when they have forgotten.
+ */
+final class RoomServers {
+    private final Mesh mesh;
+    private final Map<String, Long> recalled = new HashMap<>();
+
+    private List<String> names = List.of();
+    private long namedIn = Long.MAX_VALUE;
+    private boolean knowEachOther;
+
+    RoomServers(Mesh mesh, String cell) {
+        this.mesh = mesh;
+        mesh.feed().watch(change -> {
+            if (change.touchesNodes()) {
+                list(cell);
+            }
+        });
+    }
+
+    void onRecollection(Link from, long version) {
+        recalled.putIfAbsent(from.node(), version);
+    }
+
+    /** The version that covers all that the voter's earlier runs reported, or {@code Long.MAX_VALUE} until each has answered. */
+    long recalledVersion() {
+        return names.stream()
+                .mapToLong(name -> recalled.getOrDefault(name, Long.MAX_VALUE))
+                .max()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Until most of them have had this list, a report could go through one whom the voter's next run would not know to ask. */
+    boolean knowEachOther() {
+        knowEachOther = knowEachOther
+                || 2
+                                * mesh.links(Role.DIRECTORY).stream()
+                                        .filter(link -> link.catalogVersion() >= namedIn)
+                                        .count()
+                        > names.size();
+        return knowEachOther;
+    }
+
+    private void list(String cell) {
+        List<String> listed = mesh.catalog().nodes(Role.DIRECTORY, cell).stream()
+                .map(Node::name)
+                .toList();
+        if (mesh.catalog().version() > 0 && !listed.equals(names)) {
+            if (!names.containsAll(listed)) {
+                namedIn = mesh.catalog().version();
+                knowEachOther = false;
+            }
+            names = listed;
+        }
+    }
+}
