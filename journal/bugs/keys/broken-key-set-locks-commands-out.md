@@ -10,4 +10,4 @@
 
 **Cost.** One more file, and one more call that needs no token. With a broken file, a command waits up to 3 s for each silent member.
 
-**Test.** `KeyFilesTest.keepsTheAudienceAndIssuerOfTheLastGoodSet…`, and `EditedFilesTest.commandsKeepAnAudience…`.
+**Test.** `KeyFilesTest.keepsTheAudienceAndIssuerOfTheLastGoodSet…`, and `PublicFilesTest.commandsKeepAnAudience…`.

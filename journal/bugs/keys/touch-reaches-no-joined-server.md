@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `EditedFilesTest.aTouchedKeySet…` and `soIsATouchedClusterFile`.
+**Tests.** `PublicFilesTest.aTouchedKeySet…` and `soIsATouchedClusterFile`.

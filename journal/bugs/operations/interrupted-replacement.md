@@ -10,4 +10,4 @@
 
 **Cost.** Taking a member out of the file no longer keeps it from starting. `cluster remove-node` still shuts it out.
 
-**Test.** `StopWaitingTest`, and `EditedFilesTest.aMemberThatTheFileHasDropped…`.
+**Test.** `StopWaitingTest`, and `PublicFilesTest.aMemberThatTheFileHasDropped…`.
