@@ -7,6 +7,8 @@ import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ final class FallbackOutlet implements Outlet {
     /** The nodes of a cell start at different times, so a shorter wait for a witness is not worth a warning. */
     private static final long PATIENCE_NS = 5 * Timing.SECOND;
 
+    private static final long CHECK_INTERFACE_NS = Timing.SECOND;
+
     private final ShortestPath path;
     private final Socket socket;
     private final Counters counters;
@@ -28,10 +32,12 @@ final class FallbackOutlet implements Outlet {
     /** It outlives each self-test, since probes by UDP are still being answered when one fails. */
     private final long udpProbeId;
 
+    private final List<NextHops.Hop> numberedHops = new ArrayList<>();
     private Outlet inUse;
     private volatile @Nullable TestedXdp xdp;
     private boolean triesZeroCopy = true;
     private long openAtNs;
+    private long checkedNs;
     private long retryNs = FIRST_RETRY_NS;
     private String reason = "";
 
@@ -86,7 +92,8 @@ final class FallbackOutlet implements Outlet {
 
     private void open(long nowNs) {
         try {
-            XdpOutlet outlet = XdpOutlet.open(path.device(socket.localAddress()), triesZeroCopy, socket, counters);
+            XdpOutlet outlet =
+                    XdpOutlet.open(path.device(socket.localAddress()), triesZeroCopy, socket, counters, numberedHops);
             xdp = new TestedXdp(path, socket, outlet, udp, udpProbeId);
             openAtNs = nowNs;
         } catch (IOException e) {
@@ -96,20 +103,39 @@ final class FallbackOutlet implements Outlet {
 
     private void heed(TestedXdp tested, long nowNs) {
         SelfTest.Verdict verdict = tested.test.step(nowNs);
-        if (verdict == SelfTest.Verdict.PASSES && inUse.equals(udp)) {
+        if (hasLostInterface(tested, nowNs)) {
+            giveUp(tested, "the interface that AF_XDP used is down or has been replaced", nowNs);
+        } else if (verdict == SelfTest.Verdict.PASSES && inUse.equals(udp)) {
             use(tested.outlet);
             reason = "";
             path.log.write(false, "sending through " + tested.outlet);
         } else if (verdict == SelfTest.Verdict.FAILS) {
-            use(udp);
-            xdp = null;
             triesZeroCopy &= !tested.outlet.isZeroCopy();
-            tested.close();
-            retryLater("other nodes get what is sent by UDP, but not through " + tested.outlet, nowNs);
+            giveUp(tested, "other nodes get what is sent by UDP, but not through " + tested.outlet, nowNs);
         } else if (verdict == SelfTest.Verdict.UNDECIDED && nowNs - openAtNs > PATIENCE_NS) {
             openAtNs = nowNs;
             explain("no other node of the cell has answered through " + tested.outlet);
         }
+    }
+
+    /** The self-test cannot tell: with its interface gone, it has no way to any witness. */
+    private boolean hasLostInterface(TestedXdp tested, long nowNs) {
+        if (nowNs - Math.max(checkedNs, tested.test.answeredNs()) < CHECK_INTERFACE_NS) {
+            return false;
+        }
+        checkedNs = nowNs;
+        try {
+            return path.device(socket.localAddress()).getIndex() != tested.outlet.interfaceIndex;
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    private void giveUp(TestedXdp tested, String why, long nowNs) {
+        use(udp);
+        xdp = null;
+        tested.close();
+        retryLater(why, nowNs);
     }
 
     private void retryLater(String why, long nowNs) {

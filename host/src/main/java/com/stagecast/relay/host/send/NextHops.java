@@ -5,7 +5,6 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,12 +52,18 @@ final class NextHops implements AutoCloseable {
 
     private final Long2ObjectOpenHashMap<Entry> byDestination = new Long2ObjectOpenHashMap<>();
     private final Map<Netlink.Route, Hop> hops = new HashMap<>();
-    private final List<Hop> numbered = new ArrayList<>();
+    private final List<Hop> numbered;
     private final Netlink kernel = new Netlink();
     private final int interfaceIndex;
     private final @Nullable Address source;
 
-    NextHops(int interfaceIndex, Address bound) throws IOException {
+    /** @param numbered the hops that the thread has numbered so far, to which this adds. Notes that name them outlive an outlet */
+    NextHops(int interfaceIndex, Address bound, List<Hop> numbered) throws IOException {
+        this.numbered = numbered;
+        for (Hop hop : numbered) {
+            hop.expiresNs = Long.MIN_VALUE;
+            hops.put(hop.route, hop);
+        }
         this.interfaceIndex = interfaceIndex;
         source = bound.isWildcard() ? null : bound.withPort(0);
     }
@@ -92,7 +97,9 @@ final class NextHops implements AutoCloseable {
 
     private @Nullable Hop ifUsable(Hop hop, long nowNs) {
         if (nowNs > hop.expiresNs) {
-            hop.ethernetAddress = kernel.neighbour(interfaceIndex, hop.route.nextHop());
+            hop.ethernetAddress = hop.route.interfaceIndex() == interfaceIndex
+                    ? kernel.neighbour(interfaceIndex, hop.route.nextHop())
+                    : Netlink.UNRESOLVED;
             hop.expiresNs =
                     nowNs + (hop.ethernetAddress == Netlink.UNRESOLVED ? UNRESOLVED_LIFE_NS : NEIGHBOUR_LIFE_NS);
             return null;

@@ -42,6 +42,7 @@ final class SelfTest {
     private int turn;
     private int misses;
     private long dueNs;
+    private long answeredNs;
 
     SelfTest(Prober prober, Supplier<List<Address>> witnesses, int firstWitness) {
         this.prober = prober;
@@ -54,6 +55,11 @@ final class SelfTest {
         (toXdp ? xdpAnswered : udpAnswered).set(true);
     }
 
+    /** When a probe through AF_XDP was last found answered. */
+    long answeredNs() {
+        return answeredNs;
+    }
+
     /** Runs a round if one is due. */
     Verdict step(long nowNs) {
         if (nowNs < dueNs) {
@@ -61,6 +67,7 @@ final class SelfTest {
         }
         boolean udpArrived = udpAnswered.getAndSet(false);
         boolean arrived = xdpAnswered.getAndSet(false);
+        answeredNs = arrived ? nowNs : answeredNs;
         misses = arrived ? 0 : udpArrived ? misses + 1 : misses;
         verdict = arrived ? Verdict.PASSES : misses >= MISSES ? Verdict.FAILS : verdict;
         turn += arrived ? 0 : 1;

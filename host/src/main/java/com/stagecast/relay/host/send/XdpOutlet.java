@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import java.io.IOException;
 import java.net.NetworkInterface;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class XdpOutlet implements Outlet {
     private static final int BATCH = 64;
     private static final int MIN_MTU = 1280;
 
+    final int interfaceIndex;
     private final String name;
     private final Outlet ordinary;
     private final EthernetFrame frame;
@@ -30,18 +32,26 @@ final class XdpOutlet implements Outlet {
     private int queued;
     private boolean ordinaryHasSome;
 
-    private XdpOutlet(NetworkInterface device, XdpSocket xdp, Socket socket, Counters counters) throws IOException {
+    private XdpOutlet(
+            NetworkInterface device, XdpSocket xdp, Socket socket, Counters counters, List<NextHops.Hop> numbered)
+            throws IOException {
         this.xdp = xdp;
+        interfaceIndex = device.getIndex();
         name = "AF_XDP on " + device.getName() + (xdp.isZeroCopy() ? " (zero-copy)" : " (copy mode)");
         ordinary = new UdpOutlet(socket, counters);
         frame = new EthernetFrame(device.getHardwareAddress());
-        hops = new NextHops(device.getIndex(), socket.localAddress());
+        hops = new NextHops(device.getIndex(), socket.localAddress(), numbered);
         sent = counters.get("xdp_sent_total");
         refused = counters.dropped("xdp_driver_refused");
         full = counters.dropped("xdp_ring_full");
     }
 
-    static XdpOutlet open(NetworkInterface device, boolean triesZeroCopy, Socket socket, Counters counters)
+    static XdpOutlet open(
+            NetworkInterface device,
+            boolean triesZeroCopy,
+            Socket socket,
+            Counters counters,
+            List<NextHops.Hop> numbered)
             throws IOException {
         if (device.getHardwareAddress() == null || device.getMTU() < MIN_MTU) {
             throw new IOException(
@@ -49,7 +59,7 @@ final class XdpOutlet implements Outlet {
         }
         XdpSocket xdp = XdpSocket.open(device.getIndex(), triesZeroCopy);
         try {
-            return new XdpOutlet(device, xdp, socket, counters);
+            return new XdpOutlet(device, xdp, socket, counters, numbered);
         } catch (IOException e) {
             xdp.close();
             throw e;

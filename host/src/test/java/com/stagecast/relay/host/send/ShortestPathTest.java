@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.sim.Probe;
 import com.stagecast.relay.testing.RealTime;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +29,21 @@ class ShortestPathTest {
                 .containsSubsequence(
                         "sending through AF_XDP on near (copy mode)",
                         "sending by UDP, because other nodes get what is sent by UDP, but not through AF_XDP on near",
+                        "sending through AF_XDP on near",
+                        "all arrived");
+    }
+
+    @Test
+    void aThreadThatReturnsToXdpSendsEachCopyToItsOwnNeighbour() {
+        assertThat(TwoNamespaces.run(ShortestPathTest.class, GIVEN, "copies")).contains("all arrived");
+    }
+
+    @Test
+    void anInterfaceThatIsMadeAnewIsMissedAndThenUsedAgain() {
+        assertThat(TwoNamespaces.run(ShortestPathTest.class, GIVEN, "remake"))
+                .containsSubsequence(
+                        "sending through AF_XDP on near",
+                        "sending by UDP",
                         "sending through AF_XDP on near",
                         "all arrived");
     }
@@ -51,14 +68,12 @@ class ShortestPathTest {
                 args.length > 1 ? args[1] : "", () -> List.of(WITNESS), (_, sentence) -> System.out.println(sentence));
         try (MachineLoop loop = MachineLoop.bind("near", Address.ipv4(0, 0), sending)) {
             Probe replies = loop.start(_ -> Probe.silent());
-            Probe.await(() -> {
-                loop.post(() -> loop.send(WITNESS, new byte[0], 0));
-                return replies.waiting() > 0;
-            });
-            if (args[0].equals("break")) {
-                breakAndMend(loop, replies);
-            } else {
-                assertArrives(loop, replies, 0, "udp_sent_total");
+            awaitFarSide(loop, replies);
+            switch (args[0]) {
+                case "break" -> breakAndMend(loop, replies);
+                case "copies" -> sendCopiesAcrossABreak(loop, replies);
+                case "remake" -> remakeInterface(loop, replies);
+                default -> assertArrives(loop, replies, 0, "udp_sent_total");
             }
         }
         System.out.println("all arrived");
@@ -73,6 +88,51 @@ class ShortestPathTest {
         assertThat(farNft("list ruleset")).containsPattern("packets [1-9]");
         farNft("flush ruleset");
         assertArrives(loop, replies, 1, "xdp_sent_total");
+    }
+
+    /** They leave from a second address, so their hop is not the witness's. Each has a note that goes stale at another time. */
+    private static void sendCopiesAcrossABreak(MachineLoop loop, Probe replies) throws Exception {
+        inFar("ip route add local 198.51.100.0/24 dev lo");
+        List<Address> all = IntStream.range(1, 17)
+                .mapToObj(n -> Address.ipv4(0xc6336400 + n, 0))
+                .map(to -> new Address(to.high(), to.low(), TwoNamespaces.ECHO_PORT, Address.ipv4(0xc000024d, 0)))
+                .toList();
+        Copies copies = new XdpOutletTest.Numbered(all, new byte[1], new long[all.size()]);
+        assertArrives(loop, replies, 1, "xdp_sent_total");
+        for (int round = 0; round < 4; round++) {
+            if (round == 2) {
+                breakAndMend(loop, replies);
+            }
+            loop.post(() -> loop.sendCopies(copies));
+            for (int i = 0; i < all.size(); i++) {
+                assertThat(TwoNamespaces.nextEcho(replies).bytes()).hasSize(1);
+            }
+        }
+    }
+
+    private static void remakeInterface(MachineLoop loop, Probe replies) throws Exception {
+        assertArrives(loop, replies, 1, "xdp_sent_total");
+        TwoNamespaces.output("ip", "link", "delete", "near");
+        Probe.await(() -> loop.counters().get("xdp_fallback_threads").value() == 1);
+
+        TwoNamespaces.output("sh", "-ec", """
+                ip link add near type veth peer name far netns $far
+                ip link set near up; ip addr add 192.0.2.1/24 dev near; ip route add default via 192.0.2.2""");
+        inFar("ip link set far up; ip addr add 192.0.2.2/24 dev far");
+        awaitFarSide(loop, replies);
+        assertArrives(loop, replies, 1, "xdp_sent_total");
+    }
+
+    private static void awaitFarSide(MachineLoop loop, Probe replies) throws Exception {
+        Probe.await(() -> {
+            loop.post(() -> loop.send(WITNESS, new byte[0], 0));
+            return replies.waiting() > 0;
+        });
+    }
+
+    private static void inFar(String script) {
+        assertThat(TwoNamespaces.output("nsenter", "-t", System.getenv("far"), "-n", "sh", "-ec", script))
+                .isEmpty();
     }
 
     private static void assertArrives(MachineLoop loop, Probe replies, int xdpThreads, String counter)

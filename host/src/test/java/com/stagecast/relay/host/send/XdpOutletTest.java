@@ -49,8 +49,8 @@ class XdpOutletTest {
         try (MachineLoop loop = MachineLoop.bind(
                 "near",
                 new Address(0, 0, 0),
-                (Socket socket, Counters _) ->
-                        XdpOutlet.open(NetworkInterface.getByName("near"), true, socket, counters))) {
+                (Socket socket, Counters _) -> XdpOutlet.open(
+                        NetworkInterface.getByName("near"), true, socket, counters, new ArrayList<>()))) {
             Probe replies = loop.start(_ -> Probe.silent());
             Probe sharedReplies = Probe.silent();
             Port shared = loop.ask(() -> openSecondPort(loop, sharedReplies)).join();
@@ -79,7 +79,7 @@ class XdpOutletTest {
     }
 
     /** Each copy's own bytes are its index. */
-    private record Numbered(List<Address> all, byte[] datagram, long[] routeNotes) implements Copies {
+    record Numbered(List<Address> all, byte[] datagram, long[] routeNotes) implements Copies {
         @Override
         public int count() {
             return all.size();
