@@ -17,7 +17,7 @@ Only the last was built.
 - A cell fills and refills its share unasked. When a room gets its first listener, each of its cells gets an equal share.
 - A cell that needs more asks, and the join waits. The directory rules it *pending*, and the server reports it again, so other rooms' joins do not wait behind it.
 - If too few seats are left, the registry recalls the other cells' empty ones. The room is full once all have answered, or have been silent for 2 s. For 10 s after that, no cell gets spare seats.
-- A mover, who shows a receipt or a ticket, goes before newcomers. It may have a seat that a cell still holds, if that cell is drained, unfed or no longer the room's. That cell's share is then recalled. The first version left this out, and a cell that got its feed back filled those seats again: 8 in a room for 6.
+- A mover is somebody who sits in a cell that is drained, unfed or no longer the room's. That cell confirms it by name, through the registry; if the cell has failed, a receipt is enough. A mover goes before newcomers, and gets a second seat. That cell's share is then recalled. The first version left this out, and a cell that got its feed back filled those seats again: 8 in a room for 6.
 - A new leader takes each cell to hold all seats of every older room, until that cell has stated its shares. Both sides go through their logs to begin a session, so a replaced leader neither gives nor gives back seats.
 - A silent cell keeps its shares. It loses them after 10 s if the brokers' census has none of its servers. A cell that has neither the registry nor a feed gives them up itself.
 

@@ -26,6 +26,7 @@ final class Caps {
     private static final long REGISTRY_SLOW_NS = 500 * Timing.MS;
 
     final Shares shares;
+    final Movers movers;
     private final Mesh mesh;
     private final String cell;
     private final Directory directory;
@@ -51,6 +52,7 @@ final class Caps {
         this.table = table;
         cell = context.self().cell();
         shares = new Shares(context.env(), mesh, directory.era(), committer, this::taken);
+        movers = new Movers(context.env(), mesh);
     }
 
     /** A claim that is pending and hears already is to be listed meanwhile. */
@@ -106,7 +108,12 @@ final class Caps {
             shares.state(room);
             return Ruling.PENDING;
         }
-        Ruling ruling = shares.request(report, others);
+        Ruling ruling = shares.request(report, others, report.hears());
+        if (ruling != Ruling.ADMITTED && !report.hears() && report.rejoins()) {
+            ruling = movers.contains(seat)
+                    ? shares.request(report, others, true)
+                    : movers.awaitsAnswer(seat) ? Ruling.PENDING : ruling;
+        }
         if (report.cap().cells() == 1
                 && (mesh.catalog().cells().size() == 1 || shares.unansweredNs() >= REGISTRY_SLOW_NS)) {
             shares.stopWaiting(seat);
@@ -165,6 +172,7 @@ final class Caps {
         onTrial.entrySet().removeIf(room -> room.getValue().isEmpty() || table.listedCount(room.getKey()) == 0);
         allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
         shares.onRound();
+        movers.onRound();
         if (shares.unansweredNs() >= REGISTRY_AWAY_NS && !lookout.hearsAFedServer()) {
             shares.forfeit();
         }
@@ -183,6 +191,6 @@ final class Caps {
 
     /** Returns when to call again. The registry is told nothing until this leader has learnt its seats. */
     long onTick() {
-        return hasBeenCurrent ? shares.onTick() : Long.MAX_VALUE;
+        return hasBeenCurrent ? Math.min(shares.onTick(), movers.onTick()) : Long.MAX_VALUE;
     }
 }

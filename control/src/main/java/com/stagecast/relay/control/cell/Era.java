@@ -7,6 +7,7 @@ import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.seating.CellSeats;
 import com.stagecast.relay.control.seating.ServerLease;
 import com.stagecast.relay.control.uplink.PresenceLog;
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
@@ -37,6 +38,7 @@ final class Era implements CellSeats.Watcher {
     private final Notices replaced;
     private final Notices contested;
     private final Notices moved;
+    private final Allowance nudges = new Allowance(2 * NOTICE_INTERVAL_NS, 4 * NOTICE_INTERVAL_NS);
     private long forgetAtNs;
     private long noticesAtNs;
 
@@ -80,8 +82,24 @@ final class Era implements CellSeats.Watcher {
         desk.onMessage(server, message);
     }
 
-    void onShares(ShareMessage message) {
-        if (caps.shares.onMessage(message)) {
+    void onShares(Link from, ShareMessage message, long nowNs) {
+        boolean hasNews = switch (message) {
+            case ShareMessage.WhoSits(long asker, List<Seat> seats) -> {
+                from.send(new ShareMessage.Sitting(
+                                asker,
+                                seats.stream()
+                                        .filter(seat -> table.listed(seat) != null)
+                                        .toList())
+                        .write());
+                yield false;
+            }
+            case ShareMessage.Sitting sitting -> {
+                caps.movers.onConfirmed(sitting.seats());
+                yield !sitting.seats().isEmpty();
+            }
+            default -> caps.shares.onMessage(message);
+        };
+        if (hasNews && nudges.trySpend(nowNs)) {
             mesh.links(Role.VOICE).forEach(desk::announce); // They offer their pending claims again.
         }
     }

@@ -262,7 +262,7 @@ public final class RoomServer implements Machine, CellRecords {
         }
         Era own = ownEra();
         if (own != null && log.isLeader()) {
-            own.onShares(ShareMessage.read(in));
+            own.onShares(from, ShareMessage.read(in), env.nowNs());
         }
     }
 

@@ -68,9 +68,8 @@ final class Shares {
     }
 
     /** Whether the share has a seat beside those of so many others. A mover, who may have one in another cell, goes before newcomers. */
-    Ruling request(Seat.Report report, int others) {
+    Ruling request(Seat.Report report, int others, boolean isMover) {
         Seat seat = report.seat();
-        boolean isMover = report.hears() || report.rejoins();
         long room = seat.room();
         stopWaiting(seat);
         if (others + (isMover ? 0 : count(movers, room)) < seats.get(room)) {

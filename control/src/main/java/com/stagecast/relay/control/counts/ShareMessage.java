@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.counts;
 
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -40,6 +41,16 @@ public sealed interface ShareMessage {
     /** Has the cell give back its empty seats in these rooms, and say what it needs. */
     record Recall(List<Long> rooms) implements ShareMessage {}
 
+    /**
+     * Asks which of these seats are held. The registry passes it on to the cells that are being left.
+     *
+     * @param asker the session of the cell that asked, which the registry fills in
+     */
+    record WhoSits(long asker, List<Seat> seats) implements ShareMessage {}
+
+    /** Those that are. It goes back the same way. */
+    record Sitting(long asker, List<Seat> seats) implements ShareMessage {}
+
     default Writer write() {
         Writer out = new Writer().choice(Topic.SHARES);
         return switch (this) {
@@ -62,7 +73,17 @@ public sealed interface ShareMessage {
                                 row.varint(share.room).varint(share.seats).bool(share.isFull));
             }
             case Recall recall -> out.u8(4).list(recall.rooms, Writer::varint);
+            case WhoSits who -> out.u8(5).varint(who.asker).list(who.seats, ShareMessage::write);
+            case Sitting sitting -> out.u8(6).varint(sitting.asker).list(sitting.seats, ShareMessage::write);
         };
+    }
+
+    private static void write(Writer out, Seat seat) {
+        out.varint(seat.room()).text(seat.participant());
+    }
+
+    private static Seat readSeat(Reader in) {
+        return new Seat(in.varint(), in.text());
     }
 
     static ShareMessage read(Reader in) {
@@ -83,6 +104,8 @@ public sealed interface ShareMessage {
                         in.count(),
                         in.list(row -> new Share(row.varint(), row.count(), row.bool())));
             case 4 -> new Recall(in.list(Reader::varint));
+            case 5 -> new WhoSits(in.varint(), in.list(ShareMessage::readSeat));
+            case 6 -> new Sitting(in.varint(), in.list(ShareMessage::readSeat));
             default -> throw new MalformedException("unknown message about shares");
         };
     }

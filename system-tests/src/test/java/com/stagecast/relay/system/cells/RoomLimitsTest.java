@@ -316,6 +316,33 @@ class RoomLimitsTest {
         assertThat(totalsOf(Show.ROOM).peakListeners()).isEqualTo(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPeakJustBeforeACellIsLeftIsKeptOrOwnedUpTo(boolean isPlanned) {
+        show.runFor(3 * SECOND);
+        create(0, 0);
+        List<Show.Fan> fans = new ArrayList<>(show.join(5, LOUNGE, "cell-1"));
+        fans.addAll(show.join(5, LOUNGE, "cell-2"));
+        show.runFor(2 * SECOND);
+        fans.forEach(Show.Fan::leave);
+        if (isPlanned) {
+            cluster.ok(new Write.AssignCells(LOUNGE, List.of("cell-2")));
+        } else {
+            show.nodes(Role.DIRECTORY, "cell-1").forEach(member -> show.cut(member, show.nodes(Role.REGISTRY, "")));
+        }
+        show.join(1, LOUNGE, "cell-2");
+        show.runFor(2500 * MS);
+        show.nodes(Role.DIRECTORY, "cell-1").forEach(member -> show.cut(member, List.of()));
+        show.runFor(5 * SECOND);
+
+        cluster.ok(new Write.EndRoom(LOUNGE));
+
+        RoomTotals totals = totalsOf(LOUNGE);
+        assertThat(totals.peakListeners() >= 10 || (!isPlanned && !totals.complete()))
+                .as("%s", totals)
+                .isTrue();
+    }
+
     @Test
     void theCapHoldsAcrossCellsWhileOneIsCutOffFromTheRegistry() {
         create(0, 4);
@@ -370,6 +397,29 @@ class RoomLimitsTest {
                 .isEqualTo(first)
                 .allMatch(fan -> fan.seat().cell().equals("cell-2"));
         assertThat(seated(waiting)).isEmpty();
+    }
+
+    @Test
+    void thoseWhoWaitWithOldReceiptsDoNotPassForMovers() {
+        createInOneCell(12);
+        List<Show.Fan> former = show.join(12, LOUNGE, "");
+        show.runFor(3 * SECOND);
+        List<Show.Fan> holders = show.join(12, LOUNGE, "");
+        former.forEach(fan -> fan.phone.pause());
+        show.runFor(14 * SECOND);
+        former.forEach(fan -> fan.phone.resume());
+        show.runFor(5 * SECOND);
+
+        holders.forEach(fan -> fan.phone.pause());
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of("cell-2")));
+        show.runFor(2 * SECOND);
+        holders.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(former)).isEmpty();
+        assertThat(seated(holders))
+                .isEqualTo(holders)
+                .allMatch(fan -> fan.seat().cell().equals("cell-2"));
     }
 
     @Test

@@ -9,6 +9,8 @@ import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.DirectoryMessage;
+import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -89,7 +91,11 @@ public final class Allotter {
         }
 
         boolean isAwaited(Room room) {
-            return (isUnknown(room) || recalled.contains(room.id())) && env.nowNs() - heardNs < SILENT_AFTER_NS;
+            return (isUnknown(room) || recalled.contains(room.id())) && !isSilent();
+        }
+
+        boolean isSilent() {
+            return env.nowNs() - heardNs >= SILENT_AFTER_NS;
         }
 
         boolean isBeingLeft(Room room) {
@@ -103,12 +109,17 @@ public final class Allotter {
 
         void sendRecalls() {
             hasNewRecalls = false;
-            if (link != null && !recalled.isEmpty()) {
-                link.send(new ShareMessage.Recall(recalled.longStream()
-                                .limit(2 * ShareMessage.MAX_ROOMS)
-                                .boxed()
-                                .toList())
-                        .write());
+            if (!recalled.isEmpty()) {
+                send(new ShareMessage.Recall(recalled.longStream()
+                        .limit(2 * ShareMessage.MAX_ROOMS)
+                        .boxed()
+                        .toList()));
+            }
+        }
+
+        void send(ShareMessage message) {
+            if (link != null) {
+                link.send(message.write());
             }
         }
     }
@@ -139,15 +150,52 @@ public final class Allotter {
     }
 
     public void onMessage(Link from, Reader in) {
-        if (from.role() != Role.DIRECTORY
-                || !(ShareMessage.read(in) instanceof ShareMessage.Ask ask)
-                || ask.needs().size() > ShareMessage.MAX_ROOMS) {
-            throw new MalformedException("not a directory's question about its shares");
-        }
-        if (!leads || catalog.cell(from.cell()) == null) {
+        if (from.role() != Role.DIRECTORY) {
+            throw new MalformedException("only directories have shares");
+        } else if (!leads || catalog.cell(from.cell()) == null) {
             return;
         }
         Account account = accountOf(from.cell());
+        switch (ShareMessage.read(in)) {
+            case ShareMessage.Ask ask when ask.needs().size() <= ShareMessage.MAX_ROOMS -> onAsk(account, from, ask);
+            case ShareMessage.WhoSits who when fit(who.seats()) -> passOn(account, from, who.seats());
+            case ShareMessage.Sitting sitting ->
+                accounts.values().stream()
+                        .filter(each -> each.session == sitting.asker())
+                        .forEach(each -> each.send(sitting));
+            default -> throw new MalformedException("not a directory's message about shares");
+        }
+    }
+
+    private static boolean fit(List<Seat> seats) {
+        return seats.stream().mapToInt(DirectoryMessage::bytesOf).sum() <= DirectoryMessage.MAX_SEAT_BYTES;
+    }
+
+    /** A cell that has failed cannot say who its listeners were, so anybody may be. */
+    private void passOn(Account asker, Link from, List<Seat> seats) {
+        for (Account other : accounts.values()) {
+            List<Seat> mayHave = seats.stream()
+                    .filter(seat -> {
+                        Room room = catalog.room(seat.room());
+                        return other != asker
+                                && !other.isDead
+                                && room != null
+                                && other.isBeingLeft(room)
+                                && other.mayHold(room) > 0;
+                    })
+                    .toList();
+            if (mayHave.isEmpty()) {
+                continue;
+            }
+            if (!other.isFed && other.isSilent()) {
+                from.send(new ShareMessage.Sitting(asker.session, mayHave).write());
+            } else {
+                other.send(new ShareMessage.WhoSits(asker.session, mayHave));
+            }
+        }
+    }
+
+    private void onAsk(Account account, Link from, ShareMessage.Ask ask) {
         if (ask.session() == 0 || ask.session() != account.session) {
             open(account, from, ask);
         } else if (ask.round() >= account.round) {

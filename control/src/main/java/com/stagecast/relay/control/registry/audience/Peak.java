@@ -19,6 +19,10 @@ final class Peak {
 
     private long inLastPeriod;
     private long periodBegunNs;
+    /** The highest sum that was thrown away because a cell had failed. */
+    private long doubted;
+
+    private List<String> failedCells = List.of();
 
     private List<String> leftCells = List.of();
     private long stayingEarlier;
@@ -29,10 +33,12 @@ final class Peak {
      * @param staying the count of the cells that are not being left
      * @param leaving that of the others, which admit nobody
      * @param cells those others
+     * @param failed those of them whose listeners may have begun to leave unnoticed
      */
-    void add(long largest, long staying, long leaving, List<String> cells, long nowNs) {
+    void add(long largest, long staying, long leaving, List<String> cells, List<String> failed, long nowNs) {
         certain = Math.max(certain, largest);
-        if (!leftCells.containsAll(cells)) {
+        if (!failedCells.containsAll(failed)) {
+            doubted = Math.max(doubted, most());
             inThisPeriod = 0;
             inLastPeriod = 0;
         } else if (nowNs - periodBegunNs > CountCopy.LAPSES_AFTER_NS) {
@@ -41,12 +47,17 @@ final class Peak {
             inLastPeriod = inThisPeriod;
             inThisPeriod = 0;
         }
+        failedCells = failed;
         inThisPeriod = Math.max(inThisPeriod, staying);
         addThoseYetToMove(staying, leaving, cells, nowNs);
     }
 
     long most() {
         return Math.max(certain, Math.max(inLastPeriod, inThisPeriod));
+    }
+
+    boolean mayBeTooLow() {
+        return doubted > most();
     }
 
     /** Whoever is still in a cell that is being left had not moved by the earlier count. */

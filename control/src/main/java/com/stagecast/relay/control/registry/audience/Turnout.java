@@ -125,7 +125,7 @@ public final class Turnout {
                 sum.peak.most(),
                 Math.round(sum.seconds),
                 Math.round(sum.bytes),
-                room.id() > unseenUpTo && !missesACell(),
+                room.id() > unseenUpTo && !missesACell() && !sum.peak.mayBeTooLow(),
                 timedOut);
     }
 
@@ -174,11 +174,11 @@ public final class Turnout {
 
     private boolean isBeingLeft(String name, @Nullable Room room) {
         Cell cell = catalog.cell(name);
-        return cell == null
-                || cell.drainByMs() != 0
-                || (room != null && !room.allows(name))
-                || unfed.contains(name)
-                || Objects.requireNonNull(byCell.get(name)).hasMissedAnAnswer(env.nowNs());
+        return cell == null || cell.drainByMs() != 0 || (room != null && !room.allows(name)) || hasFailed(name);
+    }
+
+    private boolean hasFailed(String name) {
+        return unfed.contains(name) || Objects.requireNonNull(byCell.get(name)).hasMissedAnAnswer(env.nowNs());
     }
 
     /** Adds the time since the last call, and then adds up the cells' counts afresh. */
@@ -200,7 +200,13 @@ public final class Turnout {
                 .mapToLong(copy -> copy.listeners(id))
                 .max()
                 .orElse(0);
-        sum.peak.add(largest, sum.listeners - leaving, leaving, left, env.nowNs());
+        sum.peak.add(
+                largest,
+                sum.listeners - leaving,
+                leaving,
+                left,
+                left.stream().filter(this::hasFailed).toList(),
+                env.nowNs());
         if (room != null && sum.listeners > 0) {
             attended.putAndMoveToLast(id, sum);
         } else {
