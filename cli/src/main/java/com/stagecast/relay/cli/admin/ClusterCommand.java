@@ -9,6 +9,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Machines;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -67,6 +68,14 @@ public final class ClusterCommand {
     void status(@Mixin Api api) throws IOException {
         ClusterInfo cluster = api.call(new Read.GetCluster());
         api.print(cluster, ClusterCommand::blankWhatDoesNotApply);
+        for (Lane lane : Lane.values()) {
+            if (cluster.nodes().stream()
+                            .filter(node -> node.roles().contains(Role.BROKER) && node.lane() == lane)
+                            .count()
+                    == 1) {
+                api.note("Lane " + lane + " has no spare broker, so rooms run on one lane while its broker is down.");
+            }
+        }
         for (ClusterInfo.CellInfo cell : cluster.cells()) {
             if (cell.health() == ClusterInfo.Health.DOWN) {
                 api.note("warning: the directory of " + cell.name()

@@ -2,6 +2,7 @@ package com.stagecast.relay.cli.cluster;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
@@ -146,6 +147,13 @@ public final class InitCommand implements Callable<Integer> {
                         String.join(", ", nodes.stream().map(NodeConfig::name).toList())));
         if (recordings == null) {
             out.println("There are no recorders, since they need a store: see --recordings, and docs/recording.md.");
+        }
+        for (Lane lane : Lane.values()) {
+            if (file.seeds().stream().noneMatch(node -> node.spare() && node.lane() == lane)) {
+                out.printf(
+                        "Lane %s has no spare broker, so rooms run on one lane while its broker is down. Add one on another host.%n",
+                        lane);
+            }
         }
         if (seats == null) {
             out.printf(

@@ -30,6 +30,7 @@ import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.control.registry.fleet.Lapses;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.placement.Coverage;
+import com.stagecast.relay.control.registry.placement.Distances;
 import com.stagecast.relay.control.registry.placement.Placer;
 import com.stagecast.relay.control.registry.placement.Promotions;
 import com.stagecast.relay.control.registry.placement.Warden;
@@ -95,6 +96,7 @@ public final class Registry implements Machine, Operations {
     private final Voters voters;
     private final Franchise franchise;
     private final Coverage coverage;
+    private final Distances distances;
     private final Barrier barrier;
     private final BrokerWatch brokers;
     private final Admissions admissions;
@@ -125,6 +127,7 @@ public final class Registry implements Machine, Operations {
     public Registry(NodeContext context, ReplicatedLog.Opener opener) {
         env = context.env();
         mesh = new Mesh(context, Role.REGISTRY);
+        distances = new Distances(mesh.catalog());
         state = new RegistryState(context, mesh, new Observer());
         log = opener.open(state);
         mesh.tellWhetherInGroup(log::isInGroup);
@@ -136,7 +139,12 @@ public final class Registry implements Machine, Operations {
         proposer = new Proposer(
                 env,
                 log,
-                new Decisions(context, mesh.catalog(), log, new Placer(mesh.catalog(), state.placement()), turnout));
+                new Decisions(
+                        context,
+                        mesh.catalog(),
+                        log,
+                        new Placer(mesh.catalog(), state.placement(), distances),
+                        turnout));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
         voters = new Voters(env, state, brokers);
@@ -420,6 +428,8 @@ public final class Registry implements Machine, Operations {
                 barrier.onAck(from, ack);
                 diagnoses.onAck(from, ack);
             }
+            case FenceMessage.Distance distance
+            when from.role() == Role.BROKER -> distances.onReport(from.node(), distance);
             case FenceMessage.Settle settle when from.role() == Role.BROKER -> barrier.onSettle(from, settle);
             case FenceMessage.Settled settled when from.role() == Role.BROKER -> barrier.onSettled(from, settled);
             case FenceMessage.Promise promise when from.role() == Role.BROKER -> barrier.onPromise(from, promise);

@@ -352,7 +352,7 @@ class RecoveryTest {
         assertThat(write(new Write.FenceBroker("typo")).toString()).contains("NOT_FOUND");
 
         apply(new Write.FenceBroker(BROKER.name()));
-        world.runFor(419 * MS);
+        world.runFor(669 * MS); // a frame's life, the longest leeway and the margin
         assertThat(state.restoreBarrier().isUp()).isTrue();
         world.runFor(200 * MS);
         assertThat(state.restoreBarrier().isUp()).isFalse();

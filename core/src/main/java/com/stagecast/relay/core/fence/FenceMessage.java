@@ -71,6 +71,9 @@ public sealed interface FenceMessage {
         }
     }
 
+    /** A broker's shortest round trip to the bridges of another region than its own. */
+    record Distance(String region, long roundTripNs) implements FenceMessage {}
+
     /** The registry asks a broker to confirm a fence. The room is 0 for a fence that is not about one room. */
     record Query(long room, long version) implements FenceMessage {}
 
@@ -140,6 +143,8 @@ public sealed interface FenceMessage {
             case LeaseRequest(long nonce) -> out.u8(1).u64(nonce);
             case LeaseGrant(long nonce, long version) -> out.u8(2).u64(nonce).varint(version);
             case Recollection(long nonce, long version) -> out.u8(11).u64(nonce).varint(version);
+            case Distance(String region, long roundTripNs) ->
+                out.u8(12).text(region).varint(roundTripNs);
             case Progress progress -> progress.writeFields(out.u8(3));
             case Sight(Progress progress, List<Sight.Heard> brokers) ->
                 progress.writeFields(out.u8(8))
@@ -195,6 +200,7 @@ public sealed interface FenceMessage {
             case 9 -> new Vote(in.text(), in.u64(), in.varint());
             case 10 -> new Countdown(in.varint(), in.varint(), in.varint());
             case 11 -> new Recollection(in.u64(), in.varint());
+            case 12 -> new Distance(in.text(), in.varint());
             case 22 -> new Settle(in.varint(), in.varint(), in.varint(), in.choice(Lane.values()));
             case 23 -> new Settled(in.varint(), in.varint(), in.varint(), in.u64());
             default -> throw new MalformedException("unknown fence message");

@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 public final class HostPlan {
     private static final int MIN_HOSTS_PER_CELL = 2;
 
+    /** One at work and one spare in each lane. */
+    private static final int BROKERS = 4;
+
     private HostPlan() {}
 
     /** The fewest hosts that keep the promises. Two cells need one that is in neither, so that the registry outlives each. */
@@ -58,7 +61,7 @@ public final class HostPlan {
         for (int i = 0; i < groupSize(hosts); i++) {
             layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
         }
-        addBrokers(layout, hosts, Math.min(hosts.size(), apart == 5 ? 4 : 3), laneOfBridge);
+        addBrokers(layout, hosts, Math.min(apart >= 3 ? apart : hosts.size(), BROKERS), laneOfBridge);
         for (int i = 1; records && i <= 2; i++) {
             int at = cellHosts.size() - i;
             layout.add(

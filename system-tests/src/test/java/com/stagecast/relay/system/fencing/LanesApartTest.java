@@ -16,9 +16,12 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,28 @@ class LanesApartTest {
         for (String region : List.of("eu", "eu", "eu", "us", "us", "asia", "asia")) {
             RoomInfo room = stage.cluster.ok(creation("room-" + stage.world.nowNs(), region));
             assertThat(regionsOf(stage, room.name())).contains(region).doesNotHaveDuplicates();
+        }
+    }
+
+    /** Lane A's brokers are in "eu" and "us", and lane B's in "uk" and "asia". Asians would hear each other by way of Europe. */
+    @Test
+    void givesARoomTheBrokersWhoseWorstPathIsShortest() {
+        Stage stage = stage(4, List.of("eu", "uk", "us", "asia"));
+        Set<String> far = stage.cluster.layout().nodes().stream()
+                .filter(node -> node.region().equals("asia"))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        stage.harm((from, to, _) -> far.contains(from) == far.contains(to) ? 0 : 100 * MS);
+        stage.cluster
+                .nodes(Role.BRIDGE)
+                .forEach(bridge ->
+                        stage.restart(bridge.node().name())); // so that the round trips of before are forgotten
+        stage.world.runFor(6 * SECOND);
+
+        for (int room = 0; room < 4; room++) {
+            stage.cluster.ok(creation("room-" + room, ""));
+
+            assertThat(regionsOf(stage, "room-" + room)).contains("asia");
         }
     }
 

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the slots of new rooms. The leader does that before the log, so the rule can differ between releases. */
 public final class Placer {
+    /** About what a broker's core carries. Beyond that, spreading the load comes before a short path. */
+    private static final int ROOMS_OF_A_FULL_SLOT = 2000;
+
     private final Catalog catalog;
+    private final Distances distances;
     private final Placement placement;
 
     /** By slot: the rooms that have been placed, and that the log has yet to apply. */
@@ -29,6 +33,10 @@ public final class Placer {
 
     /** @param misfit 1 if the slot is of another tier than the room, or else 0 */
     private record Choice(Slot slot, @Nullable Node broker, int misfit, int rooms) {
+        String region() {
+            return broker == null ? "" : broker.region();
+        }
+
         boolean isIn(String region) {
             return broker != null && broker.region().equals(region);
         }
@@ -44,7 +52,8 @@ public final class Placer {
         }
     }
 
-    public Placer(Catalog catalog, Placement placement) {
+    public Placer(Catalog catalog, Placement placement, Distances distances) {
+        this.distances = distances;
         this.catalog = catalog;
         this.placement = placement;
     }
@@ -57,6 +66,10 @@ public final class Placer {
                 .thenComparing(pair -> pair.shares(Node::region))
                 .thenComparing(pair -> !region.isEmpty() && !pair.a.isIn(region) && !pair.b.isIn(region))
                 .thenComparingInt(pair -> pair.a.misfit + pair.b.misfit)
+                .thenComparingInt(pair ->
+                        Math.max(ROOMS_OF_A_FULL_SLOT, pair.a.rooms) + Math.max(ROOMS_OF_A_FULL_SLOT, pair.b.rooms))
+                .thenComparingLong(pair -> distances.excess(region, pair.a.region(), pair.b.region()))
+                .thenComparingLong(pair -> Math.max(excessAlone(region, pair.a), excessAlone(region, pair.b)))
                 .thenComparingInt(pair -> pair.a.rooms + pair.b.rooms);
         List<Choice> laneB = choices(Lane.B, room.tier()).toList();
         return leastUsedOfEachRegion(Lane.A, room.tier())
@@ -64,6 +77,10 @@ public final class Placer {
                 .min(order)
                 .<Command>map(pair -> count(new Command.Place(call, pair.a.slot.id(), pair.b.slot.id()), 1))
                 .orElse(call);
+    }
+
+    private long excessAlone(String home, Choice lane) {
+        return distances.excess(home, lane.region(), lane.region());
     }
 
     public void settle(Command command) {
