@@ -84,6 +84,24 @@ class LostDiskTest {
     }
 
     @Test
+    void aMemberWithASlowDiskCatchesUpThoughTheOthersNeverStopWriting() throws IOException {
+        try (TestGroup group = new TestGroup(root.resolve("group"), 3).startAll()) {
+            String slow = group.othersThan(group.write("first").name).getFirst();
+            group.stop(slow);
+            Files.move(group.disk(slow), root.resolve("lost"));
+            TestMember member = group.start(slow);
+            member.syncTime = Duration.ofMillis(400);
+
+            TestGroup.await("it to be ready", () -> {
+                group.write("more");
+                return member.member.isReady();
+            });
+
+            assertThat(group.settledLines()).startsWith("first");
+        }
+    }
+
+    @Test
     void doesNotTrustALogThatRottedWhileItsMemberRanAndIsReopenedForNewKeys() throws IOException {
         try (TestGroup group = new TestGroup(root, 3).startAll()) {
             group.settledLines();

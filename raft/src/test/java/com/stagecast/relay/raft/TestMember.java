@@ -106,6 +106,16 @@ final class TestMember implements Impairment, AutoCloseable {
         return (RaftServer.Division) Internals.field(Internals.field(member, "running"), "division");
     }
 
+    /** Unlike {@link #leads}, from before it has sent anybody an entry. */
+    boolean isElected() {
+        try {
+            return Internals.field(member, "running") instanceof Engine engine
+                    && engine.info().isLeader();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+
     boolean leads() {
         return env.ask(log::isLeader);
     }

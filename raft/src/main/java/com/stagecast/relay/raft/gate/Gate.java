@@ -87,6 +87,11 @@ public final class Gate {
         boolean lost = second.hasLostMajority();
         long term = Math.max(minimumTerm(), Math.max(first.term(), second.term()));
         TermIndex entry = first.last().compareTo(second.last()) > 0 ? first.last() : second.last();
+        Floor earlier = floor;
+        if (earlier != null && earlier.mayElect() && earlier.entry().compareTo(entry) < 0) {
+            // That covers all that it can have forgotten. A slow member would never reach an entry that kept rising.
+            entry = earlier.entry();
+        }
         floor = new Floor(term, entry, member && !lost && !second.lacksFounder());
         if (!member) {
             waitingFor = "`stagecast records set-members` to make it a member";

@@ -2,6 +2,7 @@ package com.stagecast.relay.system.cells;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
@@ -44,6 +45,20 @@ class RemovalInHandoffTest {
                         .floor()
                         .pending())
                 .isTrue();
+    }
+
+    @Test
+    void removingAVoiceThatIsCuedIsAnnouncedAsAChangeOfTheStage() {
+        cluster.ok(new Write.SetStage(ROOM, List.of(new StageVoice("caster"), new StageVoice("guest"))));
+        cueGuest();
+        long seen = cluster.ok(new Read.ListEvents(ROOM, 0, 100)).next();
+
+        assertThat(cluster.ok(new Write.RemoveParticipant(ROOM, "guest")).stage())
+                .hasSize(1);
+
+        assertThat(cluster.ok(new Read.ListEvents(ROOM, seen, 100)).events())
+                .extracting(Event::type)
+                .contains(Event.Type.STAGE_CHANGED);
     }
 
     @Test

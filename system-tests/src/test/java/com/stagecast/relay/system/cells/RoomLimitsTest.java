@@ -58,6 +58,16 @@ class RoomLimitsTest {
     }
 
     @Test
+    void aCellThatHasNoNodesYetKeepsNoRoomOpen() {
+        cluster.ok(new Write.PutCell("planned", 1));
+        create(8, 0);
+
+        assertEndsAfter(8);
+
+        assertThat(totalsOf(LOUNGE).complete()).isTrue();
+    }
+
+    @Test
     void aConnectedSpeakerKeepsARoomOpen() {
         create(5, 0);
         SimProcess desk = connectAnn(LOUNGE);

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -43,6 +44,9 @@ public final class Turnout {
     private LongConsumer onChange = _ -> {};
     /** Rooms up to this id have lived through a time that this member did not see. */
     private long unseenUpTo = Long.MAX_VALUE;
+
+    /** Those that can have listeners. One that has no nodes yet would never answer. */
+    private List<String> cells = List.of();
 
     private boolean cellsChanged = true;
     private long askAtNs;
@@ -94,9 +98,13 @@ public final class Turnout {
     public long onTick(long now, boolean confirms) {
         if (cellsChanged) {
             cellsChanged = false;
-            catalog.cells()
-                    .forEach(cell -> byCell.computeIfAbsent(
-                            cell.name(), _ -> new CountCopy(catalog, now, (room, _) -> recount(room))));
+            cells = catalog.nodes().stream()
+                    .filter(node -> node.has(Role.VOICE) || node.has(Role.DIRECTORY))
+                    .map(Node::cell)
+                    .distinct()
+                    .toList();
+            cells.forEach(cell ->
+                    byCell.computeIfAbsent(cell, _ -> new CountCopy(catalog, now, (room, _) -> recount(room))));
             askAtNs = 0;
         }
         if (now >= askAtNs) {
@@ -139,8 +147,8 @@ public final class Turnout {
 
     /** Every cell has proved that the counts here have all changes from before this time. */
     long confirmedNs() {
-        return catalog.cells().stream()
-                .map(cell -> byCell.get(cell.name()))
+        return cells.stream()
+                .map(byCell::get)
                 .mapToLong(copy -> copy == null ? 0 : copy.confirmedNs())
                 .min()
                 .orElse(0);
@@ -150,7 +158,7 @@ public final class Turnout {
         askAtNs = Long.MAX_VALUE;
         byCell.forEach((cell, copy) ->
                 askAtNs = Math.min(askAtNs, copy.onTick(now, () -> directoryOf(cell), confirms)));
-        byCell.entrySet().removeIf(each -> each.getValue().hasLapsed() && catalog.cell(each.getKey()) == null);
+        byCell.entrySet().removeIf(each -> each.getValue().hasLapsed() && !cells.contains(each.getKey()));
         if (unseenUpTo != Long.MAX_VALUE && missesACell()) {
             unseenUpTo = catalog.version();
         }

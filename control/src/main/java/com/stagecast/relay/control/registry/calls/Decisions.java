@@ -79,7 +79,8 @@ public final class Decisions implements Proposer.Decider {
                         : new Command.Expel(
                                 call,
                                 new RemovedParticipant(room.id(), participant, call.atMs())
-                                        .sealUnder(context.coreKey()));
+                                        .sealUnder(context.coreKey()),
+                                true);
             }
             default -> command;
         };

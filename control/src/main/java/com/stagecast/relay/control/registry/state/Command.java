@@ -184,8 +184,8 @@ public sealed interface Command {
     /** A command that only an earlier release wrote, as {@link OldLog} reads it. */
     record Obsolete(Consumer<RegistryState> effect) implements Command {}
 
-    /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. */
-    record Expel(Call call, long seal) implements Command {}
+    /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. Older logs took a cued voice off the stage with no event. */
+    record Expel(Call call, long seal, boolean announcesStage) implements Command {}
 
     /** The same in older logs, where it took no heed of a hand-off that was under way. */
     record Sealed(Call call, long seal) implements Command {}
@@ -307,8 +307,8 @@ public sealed interface Command {
             case PassRestore(long version) -> out.u8(92).varint(version);
             case AgeKeys(long tick) -> out.u8(93).varint(tick);
             case Obsolete _ -> throw new IllegalArgumentException("an obsolete command is only read");
-            case Expel(Call call, long seal) -> {
-                write(out.u8(181), call);
+            case Expel(Call call, long seal, boolean announcesStage) -> {
+                write(out.u8(announcesStage ? 183 : 181), call);
                 out.u64(seal);
             }
             case Sealed(Call call, long seal) -> {
@@ -349,7 +349,7 @@ public sealed interface Command {
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 42 -> new Dismiss(readInnerCall(in));
-            case 181 -> new Expel(readInnerCall(in), in.u64());
+            case 181, 183 -> new Expel(readInnerCall(in), in.u64(), tag == 183);
             case 44 -> new Sealed(readInnerCall(in), in.u64());
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 161 -> new TakeOver(ConnectedSpeakers.Speaker.read(in), in.u64(), in.varint());

@@ -175,7 +175,7 @@ final class CommandRules {
                             () -> state.rooms.setFloor(w.room(), "", w.expectedGrant(), false, atMs)));
                 case Write.RemoveParticipant w
                 when form instanceof Command.Expel expel ->
-                    roomIs(state.rooms.expel(w.room(), w.participant(), atMs, expel.seal()));
+                    roomIs(state.rooms.expel(w.room(), w.participant(), atMs, expel));
                 case Write.RemoveParticipant w ->
                     roomIs(state.rooms.removeParticipant(
                             w.room(),

@@ -246,15 +246,21 @@ public final class RoomRules {
     }
 
     /** A cue has no point without either of its two speakers, so the floor goes to the other one at once. */
-    Room expel(String name, String participant, long atMs, long seal) {
+    Room expel(String name, String participant, long atMs, Command.Expel form) {
         Floor holder = fences.holderUnderCue(require(name));
-        Room room = bar(name, participant, atMs, seal);
+        Room room = bar(name, participant, atMs, form.seal());
         boolean isNext = room.floor().speaker().equals(participant);
         if (holder != null && isNext && !room.notice().isScheduled()) {
             Room rest = counted(room, StageRules.without(room.stage(), participant));
             boolean isNobody = holder.speaker().isEmpty()
                     || (holder.speaker().equals(Names.STAGE) && rest.stage().isEmpty());
-            return isNobody ? grant(rest, "", true, atMs) : moveFloor(rest, holder.speaker(), true, atMs);
+            if (isNobody) {
+                return grant(rest, "", true, atMs);
+            }
+            Room kept = moveFloor(rest, holder.speaker(), true, atMs);
+            return form.announcesStage() && !rest.stage().equals(room.stage())
+                    ? announce(Event.Type.STAGE_CHANGED, kept, "", atMs)
+                    : kept;
         }
         if (holder != null
                 && !isNext
