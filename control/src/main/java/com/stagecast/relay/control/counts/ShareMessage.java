@@ -24,6 +24,8 @@ public sealed interface ShareMessage {
             implements ShareMessage {}
 
     /**
+     * What a cell has and needs in one room.
+     *
      * @param holds the seats that the cell has filled or may fill
      * @param wants those that it has filled, and one for everybody who waits
      * @param withMovers the same without the newcomers
@@ -35,7 +37,11 @@ public sealed interface ShareMessage {
 
     record Answer(long session, long round, int part, List<Share> shares) implements ShareMessage {}
 
-    /** @param isFull whether the cell wanted more, and asking again at once would not help */
+    /**
+     * The seats that a cell may fill in one room.
+     *
+     * @param isFull whether the cell wanted more, and asking again at once would not help
+     */
     record Share(long room, int seats, boolean isFull) {}
 
     /** Has the cell give back its empty seats in these rooms, and say what it needs. */
