@@ -5,12 +5,19 @@
 | Option | Why, or why not |
 |---|---|
 | Brokers repeat last frames until they are acknowledged | It says nothing while a lane stays down |
-| Require both lanes always | With one host of three down, no file with a hand-off would be whole |
-| Require both lanes at each change of the floor | The same, since a room's end is such a change |
-| Both lanes, or one whose broker vouches for the holder | Chosen. Brokers already vouch twice a second |
+| Require both lanes always, or at each change of the floor | With one host of three down, no file would be whole, since a room's end is such a change |
+| Both lanes, or one whose broker says that the holder is there | Chosen at first. The recorder had to guess when a lane began and ceased to carry, and the margins for that [spoiled many good files](../bugs/storage/not-whole-after-one-fault.md): 28 of 60 seeds of `drill fuzz --recordings` failed |
+| Narrower margins | They are the true uncertainty of a pulse that comes by two hops, so that would prove less |
+| Brokers say what they have aired | Chosen. With it, 4 of the first 100 seeds failed |
 
-A tape notes three watches: lane A, lane B, and one lane that is enough. The assembly may take lane A from one recorder and lane B from the other. A lane without a broker counts as watched.
+Twice a second a broker gives an *account* of each recorded room. It names the newest frame of each recent take, and a time in which the lane carried no other take. It leaves out any time in which the broker shed the holder's datagrams or had no lease. A tape that has had those frames notes that time, since the numbers show whatever else it lacks. An account rests on no earlier one, and also travels by the other broker, so a lost bridge costs no proof.
 
-One lane is enough while nobody may speak, or for 750 ms after its broker has vouched. It is not enough at a change of the floor within 2 s of losing the other, because a cut-off broker carries the former holder until its lease ends.
+A time is proved by any of these:
 
-**What it does not prove.** A broker vouches for a participant, and not for each frame. If the recorders lack one lane, and a turn's last frames are lost on the way to the other broker alone, in less time than that takes to miss the speaker, no hole shows.
+1. The accounts of both lanes.
+2. One account, whose broker has heard everybody who may speak without a break. A holder has 750 ms to dial. This does not count between two sources of one speaker, since the first may have gone on in the other lane.
+3. One account, while the tapes were fed by every bridge of the other lane. That takes a recorder in each cell.
+
+**A turn that ends without notice,** by a revocation or the room's end, goes on for up to a lease at a broker that is cut off. Doubting that time would spoil each file whose room ends in mid-speech beside a fault. So the other broker keeps what it refuses in that second, and gives it to the recorders if the first has not confirmed the fence within 400 ms. For a stage it cannot, because each broker has its own mixer, so there the time is doubted.
+
+**What it does not prove.** Rule 2 goes by a participant, and not by each frame. Last frames can go unnoticed if they reach only one broker, and that one is then lost to the recorders and to the other broker for 2 s.

@@ -11,9 +11,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.spool.Spool;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Notes one room's frames in the spool, with who has the floor and for how long the feed has been alive. */
+/** Notes one room's frames in the spool, with who has the floor and what proves that it has them all. */
 final class Tape {
     /** The most by which two paths may date one moment differently. */
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
@@ -23,13 +24,17 @@ final class Tape {
     private final Writer clockNote = new Writer();
     private final StuckMark stuck = new StuckMark();
     TapeClock clock;
-    final Watches watches = new Watches(this::add);
+    private final SeenFrames seen = new SeenFrames();
+    final Watches watches = new Watches(this::add, seen);
+    private final List<BridgeWatch> bridges = List.of(new BridgeWatch(this::add), new BridgeWatch(this::add));
     /** What was captured earlier is not of this recording. */
     private final long startsAtUs;
 
     private Recording recording;
     /** As it last was, if it has ended. */
     Room room;
+    /** That of the last frame which came in time. It dates those that come before a new link knows its clock. */
+    long usualAgeNs;
 
     private long notedGrant;
     private long clockNotedIn = -1;
@@ -39,8 +44,6 @@ final class Tape {
     private long takeCapturedNs;
     private long grant;
     private long highest;
-    /** Bit n is set if the frame n before the highest is noted. */
-    private long seen;
 
     Tape(Spool spool, TapeClock clock, Recording recording, Room room) {
         this.spool = spool;
@@ -54,9 +57,10 @@ final class Tape {
     /** If the cluster's clock leaps ahead, this machine may have been suspended. Later notes then go by a new clock, which the assembly aligns anew. */
     void lookAtClock() {
         if (clock.look() && !recording.isStopped()) {
-            watches.end();
+            bridges.forEach(BridgeWatch::end);
             noteClock();
             clock = clock.successor();
+            watches.doubtUntil(clock.nowMs());
             clockNotedIn = -1;
         }
     }
@@ -68,8 +72,8 @@ final class Tape {
 
     /** Frames are noted as they come, late ones too. Only the assembly puts them in order, so none is given up for lost. */
     void onFrame(FrameBuffer frame) {
-        if (!isOfReplacedSource(frame) && !isSecondCopy(frame)) {
-            noteAudio(frame);
+        if (!seen.has(frame.grant(), frame.sequence())) {
+            onLastFrame(frame);
         }
     }
 
@@ -79,27 +83,45 @@ final class Tape {
         if (frame.isAfter(take.grant(), take.sequence()) || !stuck.isToBeTold(new Mark(grant, highest), frame, nowNs)) {
             return null;
         }
-        watches.end();
+        doubt();
         return new Complaint(room.id(), new Mark(grant, highest), false);
     }
 
     /** It is noted even as a second copy, so that it also shows what the spool has lost before it. */
     void onLastFrame(FrameBuffer frame) {
-        if (!isOfReplacedSource(frame)) {
-            noteAudio(frame);
+        if (!frame.startsTake() && !seen.hasAnyOf(frame.grant())) {
+            watches.onTurnJoinedLate(Mark.before(frame), clock.capturedAtUs(frame) / 1000);
+        }
+        if (isOfReplacedSource(frame) || noteAudio(frame)) {
+            seen.add(frame.grant(), frame.sequence());
         }
     }
 
-    private void noteAudio(FrameBuffer frame) {
-        if (clock.capturedAtUs(frame) >= startsAtUs) {
-            add(Note.writeAudio(note.clear(), frame, clock.capturedAtUs(frame)));
+    void onFed(Note.Bridge bridge) {
+        if (bridge.oneOf() <= recording.recorders().size()) { // or else it would prove nothing
+            bridges.get(bridge.lane().ordinal()).onFed(bridge, clock.nowMs());
         }
+    }
+
+    /** False if the spool has dropped it. */
+    private boolean noteAudio(FrameBuffer frame) {
+        if (frame.isAfter(grant, highest)) {
+            grant = frame.grant();
+            highest = frame.sequence();
+        }
+        long atUs = clock.capturedAtUs(frame);
+        return atUs < startsAtUs || add(Note.writeAudio(note.clear(), frame, atUs));
+    }
+
+    /** The time that has yet to be noted does not count as watched. */
+    private void doubt() {
+        watches.doubtUntil(clock.nowMs());
+        bridges.forEach(BridgeWatch::forget);
     }
 
     void onRoom(Room now) {
         room = now;
         Floor floor = now.floor();
-        watches.onFloor(floor, floor.isHeldBy(floor.speaker()) || now.notice().isGiven(), clock.nowMs());
         if (floor.grant() != notedGrant
                 && !floor.speaker().isEmpty()
                 && add(Note.writeHolder(note.clear(), floor.grant(), floor.speaker()))) {
@@ -113,12 +135,9 @@ final class Tape {
         }
     }
 
-    void onRoomEnded() {
-        watches.onFloor(Floor.FREE, false, clock.nowMs());
-    }
-
     void stop() {
-        watches.end();
+        watches.look(clock);
+        bridges.forEach(BridgeWatch::end);
         if (recording.isStopped()) {
             add(Note.writeStop(
                     note.clear(), recording.stoppedAtMs(), clock.of(recording.stoppedAtMs(), stopHeardAtMs)));
@@ -132,7 +151,7 @@ final class Tape {
         }
         boolean isKept = spool.add(recording, written);
         if (!isKept) {
-            watches.onLoss();
+            doubt();
         }
         return isKept;
     }
@@ -155,21 +174,5 @@ final class Tape {
             takeCapturedNs = frame.captureNs();
         }
         return false;
-    }
-
-    /** It only saves space, so it says no when in doubt. */
-    private boolean isSecondCopy(FrameBuffer frame) {
-        if (frame.isAfter(grant, highest)) {
-            long ahead = frame.grant() == grant ? frame.sequence() - highest : Long.SIZE;
-            seen = (ahead < Long.SIZE ? seen << ahead : 0) | 1;
-            grant = frame.grant();
-            highest = frame.sequence();
-            return false;
-        }
-        long behind = highest - frame.sequence();
-        long bit = frame.grant() == grant && behind < Long.SIZE ? 1L << behind : 0;
-        boolean isSeen = (seen & bit) != 0;
-        seen |= bit;
-        return isSeen;
     }
 }

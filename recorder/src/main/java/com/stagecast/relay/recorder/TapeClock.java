@@ -27,7 +27,11 @@ final class TapeClock {
     }
 
     long nowMs() {
-        return env.nowNs() / Timing.MS + offsetMs;
+        return msOf(env.nowNs());
+    }
+
+    long msOf(long monotonicNs) {
+        return monotonicNs / Timing.MS + offsetMs;
     }
 
     long capturedAtUs(FrameHead frame) {

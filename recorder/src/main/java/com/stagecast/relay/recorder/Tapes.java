@@ -1,24 +1,30 @@
 package com.stagecast.relay.recorder;
 
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.stream.Account;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.FrameSink;
+import com.stagecast.relay.media.stream.Testimony;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.spool.Spool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The {@link Tape}s that are running, and the feeds of their rooms. A room has two for a moment if it is stopped and started again. */
-final class Tapes implements FrameSink {
+final class Tapes implements FrameSink, Testimony {
     private static final long LOOK_EVERY_NS = 100 * Timing.MS;
     /** Longer than it takes to replace a broker. */
     private static final long UNFED_AFTER_NS = 3 * Timing.SECOND;
@@ -28,6 +34,7 @@ final class Tapes implements FrameSink {
     private final Spool spool;
     private final CellFeed feed;
     private final Long2ObjectMap<List<Tape>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
+    private List<Lane> lanesOfBridges = List.of();
     private long fedAtNs;
     private long lookAtNs;
 
@@ -39,6 +46,10 @@ final class Tapes implements FrameSink {
         mesh.feed().watch(change -> {
             if (change.entry() instanceof Room room) {
                 tapesOf(room.id()).forEach(tape -> tape.onRoom(room));
+            } else if (change.touchesNodes()) {
+                lanesOfBridges = mesh.catalog().nodes(Role.BRIDGE).stream()
+                        .map(Node::lane)
+                        .toList();
             }
         });
     }
@@ -81,6 +92,7 @@ final class Tapes implements FrameSink {
     public void onFrame(long room, FrameBuffer frame) {
         List<Tape> tapes = tapesOf(room);
         for (int i = 0; i < tapes.size(); i++) {
+            tapes.get(i).usualAgeNs = env.nowNs() - frame.captureNs();
             tapes.get(i).onFrame(frame);
             Complaint complaint = tapes.get(i).complaintOf(frame, env.nowNs());
             if (complaint != null) {
@@ -90,8 +102,13 @@ final class Tapes implements FrameSink {
     }
 
     @Override
-    public void onLateFrame(long room, FrameBuffer frame) {
-        tapesOf(room).forEach(tape -> tape.onFrame(frame));
+    public void onLateFrame(long room, FrameBuffer frame, boolean isDated) {
+        for (Tape tape : tapesOf(room)) {
+            if (!isDated) {
+                frame.shiftCapture(env.nowNs() - tape.usualAgeNs - frame.captureNs(), env.nowNs());
+            }
+            tape.onFrame(frame);
+        }
     }
 
     @Override
@@ -105,14 +122,17 @@ final class Tapes implements FrameSink {
     }
 
     @Override
-    public void onShed(long room, Lane lane) {
-        tapesOf(room).forEach(tape -> tape.watches.onShed(lane, tape.clock.nowMs()));
+    public void onAccount(long room, Account account) {
+        tapesOf(room).forEach(tape -> tape.watches.onAccount(account));
     }
 
     @Override
-    public void onSpeakerPresent(long room, Lane lane) {
-        tapesOf(room).forEach(tape -> tape.watches.onVouched(lane, tape.clock.nowMs()));
+    public Testimony testimony() {
+        return this;
     }
+
+    @Override
+    public void onSpeakerPresent(long room, Lane lane) {}
 
     @Override
     public int listeners(long room) {
@@ -122,23 +142,17 @@ final class Tapes implements FrameSink {
     private void look(Tape tape) {
         tape.lookAtClock();
         Room room = mesh.catalog().room(tape.room.id());
-        if (room == null) {
-            tape.onRoomEnded();
-        } else {
+        if (room != null) {
             tape.onRoom(room);
         }
-        tape.watches.look(lane -> isAlive(tape.room, lane), lane -> hasNoBroker(tape.room, lane), tape.clock.nowMs());
-    }
-
-    private boolean isAlive(Room room, Lane lane) {
-        boolean isAlive = feed.isAlive(room, lane);
-        fedAtNs = isAlive ? env.nowNs() : fedAtNs;
-        return isAlive;
-    }
-
-    private boolean hasNoBroker(Room room, Lane lane) {
-        Slot slot = mesh.catalog().slot(room.slot(lane));
-        return slot != null && slot.lastHolder().isEmpty();
+        tape.watches.look(tape.clock);
+        for (Lane lane : Lane.values()) {
+            fedAtNs = feed.isAlive(tape.room, lane) ? env.nowNs() : fedAtNs;
+            Link bridge = feed.feederOf(tape.room, lane);
+            if (bridge != null) {
+                tape.onFed(new Note.Bridge(lane, bridge.node(), Collections.frequency(lanesOfBridges, lane)));
+            }
+        }
     }
 
     private List<Tape> tapesOf(long room) {

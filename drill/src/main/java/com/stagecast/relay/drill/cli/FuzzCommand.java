@@ -2,7 +2,9 @@ package com.stagecast.relay.drill.cli;
 
 import com.stagecast.relay.drill.fuzz.Campaign;
 import com.stagecast.relay.drill.fuzz.RandomLosses;
+import com.stagecast.relay.drill.fuzz.RandomRecordings;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
+import com.stagecast.relay.drill.fuzz.RandomSources;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
@@ -44,6 +46,9 @@ public final class FuzzCommand implements Callable<Integer> {
             description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
     private boolean sources;
 
+    @Option(names = "--recordings", description = "Records short shows with one fault each, and judges their files.")
+    private boolean recordings;
+
     @Option(
             names = "--bursts",
             split = ",",
@@ -61,11 +66,12 @@ public final class FuzzCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) {
             throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         }
-        if (Stream.of(!files.isEmpty(), harsh, failover, sources)
+        if (Stream.of(!files.isEmpty(), harsh, failover, sources, recordings)
                         .filter(chosen -> chosen)
                         .count()
                 > 1) {
-            throw new IllegalArgumentException("FILE, --harsh, --failover and --sources exclude each other");
+            throw new IllegalArgumentException(
+                    "FILE, --harsh, --failover, --sources and --recordings exclude each other");
         }
         if (handoffs && (harsh || !files.isEmpty())) {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
@@ -73,16 +79,15 @@ public final class FuzzCommand implements Callable<Integer> {
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
-        if (sources) {
+        if (sources || recordings) {
+            String kind = sources ? "--sources" : "--recordings";
             if (handoffs) {
-                throw new IllegalArgumentException("--sources has no hand-offs");
+                throw new IllegalArgumentException("--handoffs does not go with " + kind);
             }
-            System.out.println("== random --sources");
-            return sumUp(
-                            Campaign.ofSources(from, seeds, threads, FuzzCommand::print),
-                            "fuzz --sources --seeds 1 --from SEED")
-                    ? 0
-                    : 1;
+            System.out.println("== random " + kind);
+            Campaign campaign = Campaign.of(
+                    sources ? RandomSources::run : RandomRecordings::run, from, seeds, threads, FuzzCommand::print);
+            return sumUp(campaign, "fuzz " + kind + " --seeds 1 --from SEED") ? 0 : 1;
         }
         boolean passed = true;
         for (Series series : files.isEmpty() ? List.of(random()) : written()) {

@@ -49,12 +49,13 @@ public final class Campaign {
         });
     }
 
-    /** The same for {@link RandomSources}. */
-    public static Campaign ofSources(long firstSeed, long seeds, int threads, Consumer<SeedRun> onFailure)
+    /** The same for schedules that play and judge themselves. */
+    public static Campaign of(
+            LongFunction<SeedRun> runs, long firstSeed, long seeds, int threads, Consumer<SeedRun> onFailure)
             throws InterruptedException {
         Campaign campaign = new Campaign();
         return campaign.play(
-                firstSeed, seeds, threads, seed -> campaign.add(Stream.empty(), RandomSources.run(seed), onFailure));
+                firstSeed, seeds, threads, seed -> campaign.add(Stream.empty(), runs.apply(seed), onFailure));
     }
 
     private Campaign play(long firstSeed, long seeds, int threads, LongConsumer each) throws InterruptedException {

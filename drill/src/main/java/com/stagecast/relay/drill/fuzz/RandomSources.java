@@ -1,19 +1,14 @@
 package com.stagecast.relay.drill.fuzz;
 
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.scenario.Key;
-import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.sdk.speak.SpeakerEvents;
-import com.stagecast.relay.sdk.speak.SpeakerMachine;
-import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -37,25 +32,15 @@ public final class RandomSources {
     private final Dice dice;
     private final SimCluster cluster;
     private final Hosts hosts;
-    private final Holder holder;
-    private final Script script;
+    private final Sources.Holder holder;
     private final List<Ear> ears = new ArrayList<>();
-
-    private enum Holder {
-        STAGE,
-        MAIN_AND_BACKUP,
-        STAGE_WITH_A_BACKUP,
-        TWO_WAYS,
-        TWINS
-    }
 
     private RandomSources(long seed) {
         this.seed = seed;
         dice = new Dice(seed);
         cluster = SimCluster.start(Scale.of(1, Hosts.COUNT, 100), seed);
         hosts = new Hosts(cluster);
-        holder = Holder.values()[Math.floorMod(seed, Holder.values().length)];
-        script = isStage() ? new Script.Tones() : new Script.Counting();
+        holder = Sources.Holder.withTwoSources(seed);
     }
 
     public static SeedRun run(long seed) {
@@ -94,62 +79,16 @@ public final class RandomSources {
 
     private void openRoom() {
         cluster.ok(new Write.CreateRoom(ROOM));
-        if (isStage()) {
-            cluster.ok(new Write.SetStage(ROOM, List.of(new StageVoice(name(0)), new StageVoice(name(1)))));
-            speak(1, Hosts.OUTSIDE, SpeakerOptions.DEFAULT);
-        } else {
-            cluster.ok(new Write.GrantFloor(ROOM, name(0)));
-        }
-        if (holder == Holder.STAGE) {
-            speak(0, Hosts.OUTSIDE, SpeakerOptions.DEFAULT);
-        } else {
-            int first = dice.whole(0, Hosts.COUNT - 1);
-            takeIn(first, false);
-            runFor(1);
-            takeIn((first + dice.whole(1, Hosts.COUNT - 1)) % Hosts.COUNT, true);
-        }
+        Sources sources = new Sources(cluster, hosts, ROOM, holder);
+        sources.start(dice);
         while (ears.size() < LISTENERS) {
             SimProcess phone = cluster.client();
             String token = cluster.token("fan-" + ears.size(), ROOM, Claims.Access.LISTENER);
-            ears.add(new Ear(cluster.world(), script));
+            ears.add(new Ear(cluster.world(), sources.script));
             phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, ears.getLast()));
         }
         runFor(dice.between(3, 4));
         ears.forEach(Ear::tally);
-    }
-
-    /** A source as a voice node makes it for an encoder. */
-    private void takeIn(int host, boolean isSecond) {
-        long source = holder == Holder.TWINS ? 1 : 0;
-        long app = holder == Holder.TWO_WAYS ? 1 : 0;
-        Origin origin = new Origin("host-" + host, app, app != 0 && isSecond);
-        speak(0, host, new SpeakerOptions(source, true, 0, origin, SpeakerOptions.ANY_GRANT));
-    }
-
-    private void speak(int voice, int host, SpeakerOptions options) {
-        SimProcess process = hosts.spawnOn(host);
-        String token = cluster.token(name(voice), ROOM, Claims.Access.SPEAKER);
-        talk(
-                voice,
-                process,
-                process.run(new SpeakerMachine(process, cluster.relay(), token, options, new SpeakerEvents() {})));
-    }
-
-    /** All sources of a voice have the same packet at the same moment. */
-    private void talk(int voice, SimProcess process, SpeakerMachine speaker) {
-        long frameNs = Script.FRAME_US * 1000L;
-        long count = cluster.world().nowNs() / frameNs;
-        process.post(() -> speaker.send(
-                count, count * Script.FRAME_US, script.packet(voice, count), Script.FRAME_US, process.nowNs()));
-        cluster.world().after((count + 1) * frameNs - cluster.world().nowNs(), () -> talk(voice, process, speaker));
-    }
-
-    private boolean isStage() {
-        return holder == Holder.STAGE || holder == Holder.STAGE_WITH_A_BACKUP;
-    }
-
-    private static String name(int voice) {
-        return "voice-" + voice;
     }
 
     private void runFor(double seconds) {

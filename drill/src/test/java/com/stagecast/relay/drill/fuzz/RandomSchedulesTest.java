@@ -53,6 +53,14 @@ class RandomSchedulesTest {
         assertHeld(RandomSources.run(seed));
     }
 
+    /** These have had files that were wrongly called not whole, or had two sources' sound in a row. */
+    @ParameterizedTest
+    @ValueSource(longs = {6, 21, 30, 33, 57})
+    @Slow
+    void aRecordingIsWhatWasHeardThroughOneFault(long seed) {
+        assertHeld(RandomRecordings.run(seed));
+    }
+
     @Test
     void handOffsLeaveASeedsFaultsAsTheyAre() {
         for (long seed = 1; seed <= 50; seed++) {

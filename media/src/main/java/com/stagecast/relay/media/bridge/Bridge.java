@@ -16,6 +16,8 @@ import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.media.stream.Subscriber;
+import com.stagecast.relay.media.stream.Testifier;
+import com.stagecast.relay.media.stream.Testimony;
 import com.stagecast.relay.media.vote.Teller;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -51,6 +53,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Mesh mesh;
     private final Subscriber brokers;
     private final Publisher voiceServers;
+    private final Testifier recorders;
     private final Teller teller;
     private final RollCall rollCall;
     private final DeadCells.Reporter deadCells;
@@ -79,6 +82,7 @@ public final class Bridge implements Machine, FrameSink {
                 () -> Publisher.NO_LEASE,
                 this::onDemand);
         voiceServers.onComplaints(brokers::complain);
+        recorders = new Testifier(env, voiceServers::subscribers);
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         deadCells = new DeadCells.Reporter(env, mesh);
@@ -113,24 +117,15 @@ public final class Bridge implements Machine, FrameSink {
             censusAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             takeCensus();
         }
+        recorders.flush();
         long audioNs = Math.min(brokers.onTick(), voiceServers.onTick()); // the first may pass frames to the second
         long callsNs = Math.min(rollCall.onTick(), deadCells.onTick());
         return Math.min(Math.min(audioNs, callsNs), Math.min(teller.onTick(), mesh.onTick()));
     }
 
     @Override
-    public void onLastFrame(long room, FrameBuffer frame) {
-        voiceServers.repeatForRecorders(room, frame);
-    }
-
-    @Override
-    public void onHolder(long room, long grant, String speaker) {
-        voiceServers.tellRecordersOfHolder(room, grant, speaker);
-    }
-
-    @Override
-    public void onShed(long room, Lane lane) {
-        voiceServers.tellRecordersOfShedding(room);
+    public Testimony testimony() {
+        return recorders;
     }
 
     @Override

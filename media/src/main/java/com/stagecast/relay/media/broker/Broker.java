@@ -25,6 +25,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes speakers' frames and sends one copy to each cell that wants them. This is where the floor is enforced: a frame
@@ -46,7 +47,7 @@ public final class Broker implements Machine {
     private final Witness witness;
     private final Filing filing;
     private final Publisher bridges;
-    private final LastFrames lastFrames;
+    private final Ledgers ledgers;
     private final Flows flows;
     private final Stages stages;
     private final Speakers speakers;
@@ -69,9 +70,9 @@ public final class Broker implements Machine {
         CellCopies cells = new CellCopies(context, mesh);
         RoomSizes sizes = new RoomSizes(env, mesh);
         bridges = new Publisher(env, mesh, cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
-        lastFrames = new LastFrames(mesh.catalog(), bridges);
-        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, lastFrames);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
+        ledgers = new Ledgers(env, mesh, self, lease, microphones, bridges);
+        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, ledgers);
         stages = new Stages(env, mesh.catalog(), microphones);
         speakers = new Speakers(
                 context,
@@ -90,7 +91,13 @@ public final class Broker implements Machine {
         bridges.onComplaints(speakers::onComplaint);
         mesh.serve(speakers);
         DeadCells.judge(env, mesh);
-        mesh.on(Topic.STREAM, bridges::onMessage);
+        mesh.on(Topic.STREAM, (from, in) -> {
+            if (from.role() == Role.BROKER) {
+                ledgers.onOtherLanesWord(from, in);
+            } else {
+                bridges.onMessage(from, in);
+            }
+        });
         mesh.on(Topic.FENCE, (from, in) -> FenceMessage.readAll(in, message -> onFence(from, message)));
         mesh.on(Topic.CENSUS, census::onMessage);
     }
@@ -112,11 +119,12 @@ public final class Broker implements Machine {
     public long onTick() {
         witness.onTick();
         long askAtNs = holdover.onTick();
+        ledgers.onTick(env.nowNs());
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             speakers.collect();
             Surveyor.report(mesh, self);
-            lastFrames.repeat(env.nowNs());
+            ledgers.testify(env.nowNs());
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
@@ -126,8 +134,9 @@ public final class Broker implements Machine {
     private boolean admit(long roomId, String speaker, FrameBuffer frame, long forVoice) {
         long now = env.nowNs();
         Room room = mesh.catalog().room(roomId);
+        Ledger ledger = forVoice == Uplinks.FOR_LISTENERS ? ledgers.of(roomId) : null;
         if (room == null) {
-            return refuse("fenced");
+            return refuseAsFenced(ledger, speaker, frame);
         }
         Slot slot = mesh.catalog().slot(room.slot(self.lane()));
         Leeway.give(frame, Leeway.wantedNs(bridges.subscribers(roomId)), lease.askedNs());
@@ -138,15 +147,14 @@ public final class Broker implements Machine {
         Stage.Voice voice = room.stage().voice(speaker);
         long mixedUnder = voice != null && voice.grant() == frame.grant() ? airtime.floorGrantFor(room, voice) : 0;
         if (mixedUnder == 0 && !airtime.admit(room, tenure.epoch, speaker, frame)) {
-            return refuse("fenced");
+            return refuseAsFenced(ledger, speaker, frame);
         }
         if (!lease.isHeld(now)) {
             return refuse("no_lease");
         }
         if (frame.isTooOld(now)) {
-            if (LastFrames.areKeptFor(room) && mixedUnder == 0 && forVoice == Uplinks.FOR_LISTENERS) {
-                lastFrames.onAdmitted(
-                        roomId, speaker, frame.via(self.lane(), tenure.epoch)); // no later frame may show the loss
+            if (ledger != null && mixedUnder == 0) { // no later frame may show the loss
+                ledger.lastFrames.onAdmitted(speaker, frame.via(self.lane(), tenure.epoch));
             }
             return refuse("too_old");
         }
@@ -162,10 +170,17 @@ public final class Broker implements Machine {
         }
         admitted.increment();
         bridges.publish(roomId, frame.via(self.lane(), tenure.epoch), !room.isMain());
-        if (LastFrames.areKeptFor(room)) {
-            lastFrames.onAdmitted(roomId, speaker, frame);
+        if (ledger != null) {
+            ledger.lastFrames.onAdmitted(speaker, frame);
         }
         return true;
+    }
+
+    private boolean refuseAsFenced(@Nullable Ledger ledger, String speaker, FrameBuffer frame) {
+        if (ledger != null) {
+            ledger.onFenced(speaker, frame);
+        }
+        return refuse("fenced");
     }
 
     private boolean refuse(String reason) {

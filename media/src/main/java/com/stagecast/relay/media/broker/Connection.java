@@ -141,6 +141,10 @@ final class Connection {
         return aliveSinceNs <= ns;
     }
 
+    long aliveSinceNs() {
+        return aliveSinceNs;
+    }
+
     boolean isLate() {
         return saysLate || expiry.isLate();
     }

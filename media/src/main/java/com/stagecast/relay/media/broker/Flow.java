@@ -32,7 +32,7 @@ final class Flow {
     /** Whether {@link Triage} made the hole before the next frame. Asking for those would only bring the work back. */
     volatile boolean wasShed;
 
-    /** Until then, {@link ShedRooms} knows enough of what is shed. */
+    /** Until then, the {@link Ledger} knows enough of what is shed. */
     volatile long shedIsKnownUntilNs = Long.MIN_VALUE;
 
     private final AtomicReference<State> state = new AtomicReference<>(State.CLOSED);
@@ -150,7 +150,7 @@ final class Flow {
             bytes = 0;
         }
         if (newest != null) {
-            Objects.requireNonNull(lastFrames).onAdmitted(room, connection.microphone.speaker, newest);
+            Objects.requireNonNull(lastFrames).onAdmitted(connection.microphone.speaker, newest);
             newest = null;
         }
     }

@@ -34,12 +34,13 @@ final class Flows {
     /** A hub that is behind must still get frames that are young enough to admit, or it would open no flow and stay behind. */
     private static final long LONGEST_WAIT_NS = 150 * Timing.MS;
 
+    private static final long TELL_OF_SHEDDING_EVERY_NS = 100 * Timing.MS;
+
     private final Env env;
     private final Catalog catalog;
     private final Lane lane;
     private final Publisher bridges;
-    private final LastFrames lastFrames;
-    private final ShedRooms shedRooms;
+    private final Ledgers ledgers;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, Flow> byRoomName = new LinkedHashMap<>();
     private final Counter shed;
@@ -60,14 +61,13 @@ final class Flows {
     private record Shard(Forwarder forwarder, Mailbox mailbox) {}
 
     /** With one thread, the only forwarder shares the hub's. */
-    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges, LastFrames lastFrames) {
+    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges, Ledgers ledgers) {
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
         this.lane = lane;
         this.bridges = bridges;
-        this.lastFrames = lastFrames;
-        shedRooms = new ShedRooms(catalog, bridges);
+        this.ledgers = ledgers;
         shed = env.counters().dropped("broker_behind");
         malformed = env.counters().dropped("malformed");
         Triage triage = new Triage(env);
@@ -122,11 +122,12 @@ final class Flows {
         if (former != null) {
             former.close();
         }
+        Ledger ledger = ledgers.of(room.id());
         flow.open(
                 room.floor().grant(),
                 tenure,
                 bridges.subscribers(room.id()),
-                LastFrames.areKeptFor(room) ? lastFrames : null);
+                ledger == null ? null : ledger.lastFrames);
     }
 
     /** For the hub's own sockets. */
@@ -135,7 +136,6 @@ final class Flows {
     }
 
     long onTick() {
-        shedRooms.onTick(env.nowNs());
         if (lingerNs != bridges.lingerNs()) {
             lingerNs = bridges.lingerNs();
         }
@@ -223,8 +223,8 @@ final class Flows {
         public void onShed(Flow flow, Address from, long nowNs) {
             flow.onShed(from, nowNs);
             if (flow.patienceNs > Triage.WITHOUT_FLOOR_NS && nowNs >= flow.shedIsKnownUntilNs) {
-                flow.shedIsKnownUntilNs = nowNs + ShedRooms.TELL_EVERY_NS;
-                ofShedding.offer(() -> shedRooms.add(flow.connection.microphone.room));
+                flow.shedIsKnownUntilNs = nowNs + TELL_OF_SHEDDING_EVERY_NS;
+                ofShedding.offer(() -> ledgers.onShed(flow.connection.microphone.room, flow.shedIsKnownUntilNs));
             }
         }
 

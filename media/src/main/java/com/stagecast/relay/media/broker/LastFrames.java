@@ -1,31 +1,27 @@
 package com.stagecast.relay.media.broker;
 
-import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.source.Checkpoint;
-import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.media.stream.Account;
+import com.stagecast.relay.media.stream.Testimony;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Repeats the last frame of each source that has stopped in a recorded room. A loss shows only in the number of a later frame,
- * so a recorder could not otherwise tell a speaker's lost last words from silence.
- * It also names the source's speaker, since the catalog tells a recorder that has just started only of the newest grant.
+ * Keeps the newest frame of each recent take in one recorded room, and repeats it once the take has stopped. A loss shows only in the
+ * number of a later frame, so a recorder could not otherwise tell a speaker's lost last words from silence.
+ * It also names the take's speaker, since the catalog tells a recorder that has just started only of the newest grant.
  */
 final class LastFrames {
-    /** One at each roll call. A recorder that misses them all has had an outage that it notices. */
+    /** One at each roll call. A recorder that misses them all gets no account of that time. */
     private static final int REPEATS = 4;
 
     private static final long STOPPED_AFTER_NS = Timing.MAX_AGE_NS / 2;
 
-    private final Catalog catalog;
-    private final Publisher bridges;
-    private final Map<Source, Last> bySource = new LinkedHashMap<>();
-
-    /** No two sources share a step of the sequence. */
-    private record Source(long room, long grant, long step) {}
+    private final List<Last> takes = new ArrayList<>();
+    private long knowsAllSinceNs = Long.MIN_VALUE;
 
     private static final class Last {
         final FrameBuffer frame = new FrameBuffer();
@@ -33,18 +29,8 @@ final class LastFrames {
         int repeats;
     }
 
-    LastFrames(Catalog catalog, Publisher bridges) {
-        this.catalog = catalog;
-        this.bridges = bridges;
-    }
-
-    static boolean areKeptFor(Room room) {
-        return room.options().recording() != 0;
-    }
-
-    void onAdmitted(long room, String speaker, FrameBuffer frame) {
-        Last last = bySource.computeIfAbsent(
-                new Source(room, frame.grant(), frame.sequence() / Checkpoint.STEP), _ -> new Last());
+    void onAdmitted(String speaker, FrameBuffer frame) {
+        Last last = takeOf(frame);
         if (frame.sequence() >= last.frame.sequence()) {
             last.frame.set(frame);
             last.speaker = speaker;
@@ -52,22 +38,51 @@ final class LastFrames {
         }
     }
 
-    /** For each roll call, once the flows have been collected. */
-    void repeat(long nowNs) {
-        bySource.forEach((source, last) -> {
-            if (nowNs - last.frame.captureNs() >= STOPPED_AFTER_NS) {
-                bridges.repeatForRecorders(source.room(), last.frame);
-                last.repeats++;
-            }
-        });
-        bySource.forEach(this::name); // afterwards, so that whoever has subscribed in time for the frame gets the name
-        bySource.values().removeIf(last -> last.repeats == REPEATS);
+    List<Mark> newest() {
+        return takes.stream().map(last -> Mark.of(last.frame)).toList();
     }
 
-    private void name(Source source, Last last) {
-        Room room = catalog.room(source.room());
-        if (last.repeats > 0 || (room != null && room.floor().grant() != source.grant())) {
-            bridges.tellRecordersOfHolder(source.room(), source.grant(), last.speaker);
+    /** Every frame that was captured since is of a take that it still keeps. */
+    long knowsAllSinceNs() {
+        return knowsAllSinceNs;
+    }
+
+    /** For each roll call, once the flows have been collected. */
+    void repeat(long room, long newestGrant, long nowNs, List<? extends Testimony> hearers) {
+        List.copyOf(takes).stream().filter(last -> last.repeats == REPEATS).forEach(this::forget);
+        for (Last last : takes) {
+            if (nowNs - last.frame.captureNs() >= STOPPED_AFTER_NS) {
+                hearers.forEach(hearer -> hearer.onLastFrame(room, last.frame));
+                last.repeats++;
+            }
+            // Afterwards, so that whoever has subscribed in time for the frame gets the name.
+            if (last.repeats > 0 || last.frame.grant() != newestGrant) {
+                hearers.forEach(hearer -> hearer.onHolder(room, last.frame.grant(), last.speaker));
+            }
         }
+    }
+
+    /** No two sources share a step of the sequence. */
+    private Last takeOf(FrameBuffer frame) {
+        for (int i = takes.size() - 1; i >= 0; i--) {
+            FrameBuffer newest = takes.get(i).frame;
+            if (newest.grant() == frame.grant()
+                    && newest.sequence() / Checkpoint.STEP == frame.sequence() / Checkpoint.STEP) {
+                if (frame.startsTake() && frame.sequence() > newest.sequence() + 1) {
+                    break;
+                }
+                return takes.get(i);
+            }
+        }
+        if (takes.size() == Account.MOST_TAKES) {
+            forget(takes.getFirst());
+        }
+        takes.add(new Last());
+        return takes.getLast();
+    }
+
+    private void forget(Last last) {
+        takes.remove(last);
+        knowsAllSinceNs = Math.max(knowsAllSinceNs, last.frame.captureNs() + Timing.MAX_AGE_NS);
     }
 }

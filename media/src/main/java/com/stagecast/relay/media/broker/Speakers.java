@@ -140,7 +140,10 @@ final class Speakers implements Guests {
             case VOICE -> uplinks.onMixFor(in.varint(), connection, in, now);
             case STUCK -> onComplaint(new Complaint(connection.microphone.room, Mark.read(in), true));
             case TOKEN -> {} // a piece that was asked for twice
-            case GOODBYE -> disconnect(connection);
+            case GOODBYE -> {
+                connection.microphone.onHangUp(connection);
+                disconnect(connection);
+            }
             case LEFT_OFF -> {
                 stages.onLeftOff(connection, LeftOff.read(in));
                 disconnect(connection);

@@ -19,6 +19,7 @@ import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Collection;
 import java.util.List;
@@ -196,6 +197,13 @@ final class Statuses {
     private void inform(Connection connection, Address to) {
         Microphone microphone = connection.microphone;
         Room room = catalog.room(microphone.room);
+        if (room == null && connection.isSureOfRoom() && env.nowNs() < microphone.heardOutUntilNs) {
+            refuse(connection.session, to, Reason.ROOM_ENDED);
+            if (connection.heardNs > microphone.heardOutUntilNs - Timing.BROKER_LEASE_NS) {
+                microphone.onHangUp(connection); // a speaker says no goodbye to a refusal
+            }
+            return;
+        }
         if (room == null) {
             // One that may have meant the next room of that name shows its pass again, and is judged afresh.
             end(connection, to, connection.isSureOfRoom() ? Reason.ROOM_ENDED : Reason.UNAVAILABLE);

@@ -82,6 +82,11 @@ public final class CellFeed {
         return known != null && isAlive(known, lane);
     }
 
+    /** The bridge that passes on what it gets of the room in this lane, or null if that has gone quiet. */
+    public @Nullable Link feederOf(Room room, Lane lane) {
+        return (lane == Lane.A ? laneA : laneB).feederOf(room, DEAD_AFTER_NS);
+    }
+
     public long onTick() {
         return Math.min(Math.min(laneA.onTick(), laneB.onTick()), deposed.onTick());
     }

@@ -57,23 +57,13 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
-    public void onLateFrame(long room, FrameBuffer frame) {
-        sink.onLateFrame(room, frame);
+    public void onLateFrame(long room, FrameBuffer frame, boolean isDated) {
+        sink.onLateFrame(room, frame, isDated);
     }
 
     @Override
-    public void onLastFrame(long room, FrameBuffer frame) {
-        sink.onLastFrame(room, frame);
-    }
-
-    @Override
-    public void onHolder(long room, long grant, String speaker) {
-        sink.onHolder(room, grant, speaker);
-    }
-
-    @Override
-    public void onShed(long room, Lane lane) {
-        sink.onShed(room, lane);
+    public Testimony testimony() {
+        return sink.testimony();
     }
 
     @Override

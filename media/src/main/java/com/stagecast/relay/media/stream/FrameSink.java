@@ -7,17 +7,12 @@ import com.stagecast.relay.protocol.wire.Lane;
 public interface FrameSink {
     void onFrame(long room, FrameBuffer frame);
 
-    /** A frame that is too old to be played. */
-    default void onLateFrame(long room, FrameBuffer frame) {}
+    /** A frame that is too old to be played, or counts as that because its sender's clock is not known yet. */
+    default void onLateFrame(long room, FrameBuffer frame, boolean isDated) {}
 
-    /** A broker repeats the last frame of a source that has stopped in a recorded room. It is not to be played. */
-    default void onLastFrame(long room, FrameBuffer frame) {}
-
-    /** A broker says whose a grant's frames are in a recorded room. */
-    default void onHolder(long room, long grant, String speaker) {}
-
-    /** The lane's broker has dropped some of what a recorded room's holder sent, without reading it. */
-    default void onShed(long room, Lane lane) {}
+    default Testimony testimony() {
+        return Testimony.IGNORED;
+    }
 
     /** The lane's broker has just said that the room's floor holder is connected. */
     void onSpeakerPresent(long room, Lane lane);

@@ -9,7 +9,6 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.ints.IntCollection;
@@ -66,7 +65,6 @@ public final class Publisher {
     private final FrameBatches urgent;
     private final FrameBatches bulk;
     private final RoomLists rollCalls = new RoomLists(StreamMessage.ROLL_CALL);
-    private final RoomLists shedRooms = new RoomLists(StreamMessage.SHED);
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
     private LongConsumer onSubscribers = _ -> {};
@@ -232,37 +230,6 @@ public final class Publisher {
         (isBulk ? bulk : urgent).add(room, frame, links, now + lingerNs());
     }
 
-    /** Sends a source's last frame again, however old it is. */
-    public void repeatForRecorders(long room, FrameBuffer frame) {
-        for (Link link : linksByRoom.get(room)) {
-            if (link.role() != Role.VOICE) {
-                frame.write(StreamMessage.LAST_FRAME.start(out).varint(room));
-                link.send(out);
-            }
-        }
-    }
-
-    public void tellRecordersOfHolder(long room, long grant, String speaker) {
-        for (Link link : linksByRoom.get(room)) {
-            if (link.role() != Role.VOICE) {
-                link.send(StreamMessage.HOLDER
-                        .start(out)
-                        .varint(room)
-                        .varint(grant)
-                        .text(speaker));
-            }
-        }
-    }
-
-    /** Says, with the next tick, that this lane's broker has dropped some of what the room's holder sent. */
-    public void tellRecordersOfShedding(long room) {
-        for (Link link : linksByRoom.get(room)) {
-            if (link.role() != Role.VOICE) {
-                shedRooms.add(link, room);
-            }
-        }
-    }
-
     /** Tells the room's subscribers, with the next tick, that its floor holder is connected. */
     public void vouchForSpeaker(long room) {
         for (Lease lease : leasesByRoom.getOrDefault(room, List.of())) {
@@ -273,7 +240,6 @@ public final class Publisher {
     public long onTick() {
         long now = env.nowNs();
         rollCalls.flush();
-        shedRooms.flush();
         unsentBookmarks.flush();
         if (now >= sweepAtNs) {
             sweep(now);

@@ -17,12 +17,20 @@ final class RoomLists {
 
     /** Returns the message, for what else it says of the room: a {@link Bookmark} at most. */
     Writer add(Link to, long room) {
+        return withSpace(to, Bookmark.MAX_BYTES).varint(room);
+    }
+
+    void add(Link to, long room, Writer said) {
+        withSpace(to, Writer.varintBytes(room) + said.length()).varint(room).raw(said.array(), 0, said.length());
+    }
+
+    private Writer withSpace(Link to, int bytes) {
         Writer message = unsent.computeIfAbsent(to, _ -> kind.start(new Writer()));
-        if (message.length() > Datagram.MAX_MESSAGE_BYTES - Bookmark.MAX_BYTES) {
+        if (message.length() > Datagram.MAX_MESSAGE_BYTES - bytes) {
             to.send(message);
             kind.start(message);
         }
-        return message.varint(room);
+        return message;
     }
 
     void flush() {

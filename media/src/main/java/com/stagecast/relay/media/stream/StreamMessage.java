@@ -20,8 +20,8 @@ enum StreamMessage {
     COMPLAINTS,
     /** Downstream, for recorders: a room id, and a frame after which its source has sent nothing. */
     LAST_FRAME,
-    /** Downstream, for recorders: ids of rooms whose holders' datagrams the broker has just dropped unopened. */
-    SHED,
+    /** Downstream, for recorders: room ids, each with an {@link Account}. */
+    ACCOUNTS,
     /** Downstream, for recorders: a room id, a grant that the catalog may no longer show, and who held it. */
     HOLDER;
 

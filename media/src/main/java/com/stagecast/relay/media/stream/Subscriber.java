@@ -118,10 +118,19 @@ public final class Subscriber {
         return isAlive(source, room.slot(lane), withinNs);
     }
 
+    /** The room's neighbour, if its stream has been heard lately, with or without a broker behind it. */
+    @Nullable
+    Link feederOf(Room room, long withinNs) {
+        Link source = router.sourceOf(room);
+        SourceHealth health = sources.get(source);
+        return health != null && env.nowNs() - health.heardNs < withinNs ? source : null;
+    }
+
     public void onMessage(Link from, Reader in) {
         SourceHealth health = sources.computeIfAbsent(from, _ -> new SourceHealth());
         health.heardNs = env.nowNs();
-        switch (StreamMessage.read(in)) {
+        StreamMessage kind = StreamMessage.read(in);
+        switch (kind) {
             case FRAMES -> onFrames(from, health, in);
             case PULSE -> health.onPulse(in, env.nowNs());
             case ROLL_CALL -> {
@@ -129,17 +138,7 @@ public final class Subscriber {
                     sink.onSpeakerPresent(in.varint(), lane);
                 }
             }
-            case LAST_FRAME -> {
-                long room = in.varint();
-                frame.read(in, from.clock(), env.nowNs()).shiftCapture(from.creditNs(), env.nowNs()); // nobody plays it
-                sink.onLastFrame(room, frame);
-            }
-            case HOLDER -> sink.onHolder(in.varint(), in.varint(), in.text());
-            case SHED -> {
-                while (in.remaining() > 0) {
-                    sink.onShed(in.varint(), lane);
-                }
-            }
+            case LAST_FRAME, HOLDER, ACCOUNTS -> Testifier.read(kind, from, in, env.nowNs(), sink.testimony());
             case BOOKMARKS -> onBookmarks(from, in);
             case SUBSCRIBE, COMPLAINTS -> throw new MalformedException("subscriptions and complaints travel upstream");
         }
@@ -177,7 +176,7 @@ public final class Subscriber {
             framesReceived.increment();
             if (frame.isTooOld(now)) {
                 expired.increment();
-                sink.onLateFrame(room, frame);
+                sink.onLateFrame(room, frame, from.clock().isKnown());
                 continue;
             }
             health.onTimelyFrame();

@@ -179,7 +179,8 @@ public final class Assembly {
     private void passBefore(Mark mark, Takeovers takeovers) throws IOException {
         for (Frame frame : timeline.takeBefore(mark)) {
             contents.addFrame(frame);
-            takeovers.add(frame, speech.isOfStage(frame) && !wasSetBack);
+            Takeovers.Kind kind = speech.isOfStage(frame) ? Takeovers.Kind.MIX : Takeovers.Kind.VOICE;
+            takeovers.add(frame, wasSetBack ? Takeovers.Kind.UNDATED : kind);
         }
     }
 

@@ -10,22 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a recording may lack. Nothing is missing between two frames whose sequence numbers follow each other, whatever the recorders
- * went through meanwhile. For any other time, both lanes must have been watched.
+ * went through meanwhile. Any other time needs a {@link Proof}.
  */
 final class Gaps {
-    /** A feed reads as alive for this long before a new subscription has surely reached the broker. */
-    private static final long WATCH_BEGINS_MS = 500;
-    /** A frame takes up to 400 ms to come, and a feed reads as alive for 600 ms after its brokers were lost. */
-    private static final long WATCH_ENDS_MS = 1000;
-    /** The time that the order to record may take to reach a recorder. */
-    private static final long STARTS_WITHIN_MS = 1000;
     /** A room's last frame does not show that it was the last, so the moment after it must be watched too. */
     private static final long PAST_THE_END_MS = 20;
+    /** A longer silence between two sources of one speaker is a pause. */
+    private static final long LONGEST_TAKEOVER_MS = 500;
     /** Holes that are closer are listed as one, which bounds the list. */
     private static final long ONE_HOLE_WITHIN_MS = 1000;
 
     private final Recording recording;
     private final Spans unbroken = new Spans();
+    private final Spans takeovers = new Spans();
     private final List<Loss> losses = new ArrayList<>();
     private @Nullable Frame last;
     private long lengthMs;
@@ -51,16 +48,21 @@ final class Gaps {
         if (recording.toEnd()) { // a room goes on for as long as the call to end it waits
             lengthMs = Math.max(lengthMs, atMs);
         }
-        if (last != null && last.grant() == frame.grant() && last.sequence() + 1 == frame.sequence()) {
-            last = frame;
-            return;
+        if (last != null && last.grant() == frame.grant()) {
+            if (last.sequence() + 1 == frame.sequence() || Takeovers.isSeamless(last, frame)) {
+                last = frame;
+                return;
+            }
+            if (!Takeovers.isSameSource(last, frame) && atMs - timeOf(last) < LONGEST_TAKEOVER_MS) {
+                takeovers.add(timeOf(last), atMs);
+            }
         }
         endUnbroken();
         unbrokenSinceMs = atMs;
         // A recording that is started later may begin in the middle of a take.
         if (followsLoss && (last != null || recording.fromCreation())) {
             long fromMs = last == null ? 0 : timeOf(last) + last.durationUs() / 1000;
-            long skipped = last != null && last.grant() == frame.grant()
+            long skipped = last != null && last.grant() == frame.grant() && frame.sequence() > last.sequence() + 1
                     ? frame.sequence() - last.sequence() - 1
                     : Long.MAX_VALUE;
             long toMs = Math.min(atMs, lengthMs);
@@ -113,22 +115,9 @@ final class Gaps {
 
     private Spans known(Timeline timeline) {
         endUnbroken();
-        Spans lacksALane = watched(timeline, Note.Lanes.A).lacking(0, Long.MAX_VALUE);
-        watched(timeline, Note.Lanes.B).lacking(0, Long.MAX_VALUE).forEach(lacksALane::add);
-        Spans known = lacksALane.lacking(0, Long.MAX_VALUE);
-        watched(timeline, Note.Lanes.BOTH).forEach(known::add);
+        Spans known = Proof.of(timeline, recording.startedAtMs(), takeovers);
         unbroken.forEach(known::add);
         return known;
-    }
-
-    private Spans watched(Timeline timeline, Note.Lanes lanes) {
-        Spans sure = new Spans();
-        long startMs = recording.startedAtMs();
-        timeline.watched(lanes)
-                .forEach((fromMs, toMs) -> sure.add(
-                        fromMs - startMs <= STARTS_WITHIN_MS ? 0 : fromMs - startMs + WATCH_BEGINS_MS,
-                        toMs - startMs - WATCH_ENDS_MS));
-        return sure;
     }
 
     private void endUnbroken() {

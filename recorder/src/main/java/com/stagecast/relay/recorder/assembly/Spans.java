@@ -6,10 +6,10 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** A set of moments. Each span has its start and not its end. */
-final class Spans {
+public final class Spans {
     private final NavigableMap<Long, Long> endByStart = new TreeMap<>();
 
-    void add(long from, long to) {
+    public void add(long from, long to) {
         if (from >= to) {
             return;
         }
@@ -31,12 +31,12 @@ final class Spans {
     }
 
     /** In their order. */
-    void forEach(BiConsumer<Long, Long> fromAndTo) {
+    public void forEach(BiConsumer<Long, Long> fromAndTo) {
         endByStart.forEach(fromAndTo);
     }
 
     /** The moments between two that are not in this set. */
-    Spans lacking(long from, long to) {
+    public Spans lacking(long from, long to) {
         Spans rest = new Spans();
         long at = from;
         for (Map.Entry<Long, Long> span : endByStart.headMap(to).entrySet()) {
@@ -45,6 +45,13 @@ final class Spans {
         }
         rest.add(at, to);
         return rest;
+    }
+
+    /** The moments from 0 on that are in both sets. */
+    Spans and(Spans other) {
+        Spans inEitherGap = lacking(0, Long.MAX_VALUE);
+        other.lacking(0, Long.MAX_VALUE).forEach(inEitherGap::add);
+        return inEitherGap.lacking(0, Long.MAX_VALUE);
     }
 
     long length() {

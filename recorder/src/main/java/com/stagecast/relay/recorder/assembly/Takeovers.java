@@ -3,91 +3,180 @@ package com.stagecast.relay.recorder.assembly;
 import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the sources that follow each other under one grant. A source that is cut off goes on for a while after its successor has begun, and
- * what it then sends comes first in the order of frames, though not in time.
+ * Joins the sources of one grant, so that the file has each moment once. Brokers that lose each other may each air another source, and the
+ * order of the frames is then not that of time. Where two overlap, the one that goes on for longer is kept, and the other fills its holes.
  */
 final class Takeovers {
-    /** A source that goes on for longer after a hole is still on air. */
-    private static final long LONGEST_STRAY_NS = 2 * Timing.MAX_AGE_NS;
+    /** Well over the time for which a broker that is cut off airs a source of its own. */
+    private static final long HELD_FOR_NS = 5 * Timing.BROKER_LEASE_NS;
+    /** That time's worth of the shortest frames. */
+    private static final int MOST_HELD = 2000;
+    /** A slow link makes frames look older, so two sources that overlap for less may have been heard in turn. */
+    private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
     private final Sink sink;
-    /** The newest source's frames since its last hole, while they may yet turn out to be strays. */
-    private final List<Frame> held = new ArrayList<>();
+    /** The newest frames, in the order of time. */
+    private final Deque<Item> held = new ArrayDeque<>();
+    /** The newest source's frames, until it has got past those that are held. */
+    private final List<Item> overlapping = new ArrayList<>();
 
-    private Spans ofEarlierMixers = new Spans();
-    private Spans ofThisMixer = new Spans();
-    private @Nullable Frame seen;
-    private @Nullable Frame passed;
+    private Spans passedOfThisGrant = new Spans();
+    private @Nullable Item seen;
+    private @Nullable Item passed;
+    private Kind kind = Kind.VOICE;
+    private boolean leads;
 
     interface Sink {
         /** {@code followsLoss} says that the file lacks something between the last frame and this one. */
         void onFrame(Frame frame, boolean followsLoss) throws IOException;
     }
 
+    /** How far a frame can stand in for another source's. */
+    enum Kind {
+        /** Two mixers make the same sound, and date it alike. */
+        MIX,
+        VOICE,
+        /** Its date cannot be compared. */
+        UNDATED
+    }
+
+    private static final class Item {
+        final Frame frame;
+        final boolean followsLoss;
+        boolean precedesLoss;
+
+        Item(Frame frame, boolean followsLoss) {
+            this.frame = frame;
+            this.followsLoss = followsLoss;
+        }
+
+        long middleNs() {
+            return frame.captureNs() + frame.durationUs() * 500L;
+        }
+
+        boolean isSilent() {
+            return new FrameBuffer().set(frame).isSilent();
+        }
+    }
+
     Takeovers(Sink sink) {
         this.sink = sink;
     }
 
-    /** Takes frames in their order. Two mixers make the same sound, so of a mix only one frame is passed on for each moment. */
-    void add(Frame frame, boolean isMix) throws IOException {
-        boolean isNext = seen != null && Mark.before(frame).equals(Mark.of(seen));
-        boolean followsLoss = !isNext && !Mark.before(frame).equals(Mark.NONE);
-        boolean isSameGrant = seen != null && seen.grant() == frame.grant();
-        boolean isSameSource = isNext || (seen != null && isSameSource(seen, frame));
-        seen = frame;
-        if (!isSameSource) {
-            if (isSameGrant
-                    && !held.isEmpty()
-                    && (isMix || held.size() == 1)
-                    && held.getFirst().captureNs() > frame.captureNs()) {
-                held.clear();
-                followsLoss = true;
-            }
-            flush();
-            ofThisMixer.forEach(ofEarlierMixers::add);
-            ofEarlierMixers = isSameGrant ? ofEarlierMixers : new Spans();
-            ofThisMixer = new Spans();
-        } else if (followsLoss
-                || (!held.isEmpty() && frame.captureNs() - held.getFirst().captureNs() > LONGEST_STRAY_NS)) {
-            flush();
-        }
-        if (isMix && ofEarlierMixers.contains(frame.captureNs() + frame.durationUs() * 500L)) {
-            return;
-        }
-        if (isSameSource && (followsLoss || !held.isEmpty())) {
-            held.add(frame);
+    static boolean isSameSource(Frame one, Frame other) {
+        return one.grant() == other.grant() && one.sequence() / Checkpoint.STEP == other.sequence() / Checkpoint.STEP;
+    }
+
+    /** Whether one source takes over from another with no room for a frame between them. */
+    static boolean isSeamless(Frame last, Frame next) {
+        return last.grant() == next.grant()
+                && !isSameSource(last, next)
+                && next.captureNs() - endNs(last) < next.durationUs() * 1000L - Timing.MS;
+    }
+
+    /** Takes frames in the order of their numbers. */
+    void add(Frame frame, Kind ofFrame) throws IOException {
+        boolean isNext = seen != null && Mark.before(frame).equals(Mark.of(seen.frame));
+        Item item = new Item(frame, !isNext && !Mark.before(frame).equals(Mark.NONE));
+        if (seen != null && (isNext || isSameSource(seen.frame, frame))) {
+            seen.precedesLoss = item.followsLoss;
+        } else if (seen != null && seen.frame.grant() == frame.grant() && ofFrame != Kind.UNDATED) {
+            merge(held, overlapping);
+            leads = false;
         } else {
-            pass(frame, followsLoss);
+            flush();
+            passedOfThisGrant = new Spans();
+            leads = true;
+        }
+        seen = item;
+        kind = ofFrame;
+        if (leads) {
+            held.add(item);
+            while (held.size() > MOST_HELD || item.middleNs() - held.getFirst().middleNs() > HELD_FOR_NS) {
+                pass(held.remove());
+            }
+        } else if (!passedOfThisGrant.contains(item.middleNs())) {
+            overlapping.add(item);
+            if (overlapping.size() == MOST_HELD || item.middleNs() >= endNs(held.getLast().frame)) {
+                merge(overlapping, held);
+                leads = true;
+            }
         }
     }
 
     /** Passes on what it holds, as it must after the last frame. */
     void flush() throws IOException {
-        for (int i = 0; i < held.size(); i++) {
-            pass(held.get(i), i == 0);
+        merge(held, overlapping);
+        while (!held.isEmpty()) {
+            pass(held.remove());
         }
+    }
+
+    /** Silence never takes the place of sound, since a mixer that is cut off hears nobody. */
+    private void merge(Collection<Item> kept, Collection<Item> filling) {
+        if (overlapping.isEmpty()) {
+            return;
+        }
+        boolean isBrief = kind == Kind.VOICE
+                && held.getLast().middleNs() - overlapping.getFirst().middleNs() < DATING_ERROR_NS;
+        if (isBrief) {
+            filling.removeIf(item -> kept.stream().anyMatch(other -> isCopy(item, other)));
+        } else {
+            Spans sound = timesOf(filling.stream().filter(item -> !item.isSilent()));
+            kept.removeIf(item -> item.isSilent() && sound.contains(item.middleNs()));
+            Spans taken = timesOf(kept.stream());
+            filling.removeIf(item -> taken.contains(item.middleNs()));
+        }
+        List<Item> earlier = List.copyOf(held);
         held.clear();
+        for (Item item : earlier) {
+            while (!overlapping.isEmpty() && overlapping.getFirst().middleNs() < item.middleNs() && !isBrief) {
+                held.add(overlapping.removeFirst());
+            }
+            held.add(item);
+        }
+        held.addAll(overlapping);
+        overlapping.clear();
     }
 
-    private void pass(Frame frame, boolean followsLoss) throws IOException {
-        boolean leavesNoGap = passed != null
-                && passed.grant() == frame.grant()
-                && !isSameSource(passed, frame)
-                && frame.captureNs() - endNs(passed) < frame.durationUs() * 1000L;
-        ofThisMixer.add(frame.captureNs(), endNs(frame) + Timing.MS); // dates jitter a little
-        passed = frame;
-        sink.onFrame(frame, followsLoss && !leavesNoGap);
+    private void pass(Item item) throws IOException {
+        Item last = passed;
+        passed = item;
+        addTime(item, passedOfThisGrant);
+        sink.onFrame(
+                item.frame,
+                last == null
+                        ? item.followsLoss
+                        : (item.followsLoss || last.precedesLoss) && !isSeamless(last.frame, item.frame));
     }
 
-    private static boolean isSameSource(Frame one, Frame other) {
-        return one.grant() == other.grant() && one.sequence() / Checkpoint.STEP == other.sequence() / Checkpoint.STEP;
+    private static boolean isCopy(Item one, Item other) {
+        return (one.frame.mediaUs() == other.frame.mediaUs()
+                        || Math.abs(one.middleNs() - other.middleNs()) < one.frame.durationUs() * 500L)
+                && Arrays.equals(one.frame.payload(), other.frame.payload());
+    }
+
+    private static Spans timesOf(Stream<Item> items) {
+        Spans times = new Spans();
+        items.forEach(item -> addTime(item, times));
+        return times;
+    }
+
+    private static void addTime(Item item, Spans times) {
+        times.add(item.frame.captureNs(), endNs(item.frame) + Timing.MS); // dates jitter a little
     }
 
     private static long endNs(Frame frame) {

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,7 @@ final class Timeline {
     }
 
     private static final class Tape {
-        final Map<Note.Lanes, Spans> watched = new EnumMap<>(Note.Lanes.class);
+        final Map<Note.Watched, Spans> watched = new LinkedHashMap<>();
         Note.Clock clock = new Note.Clock(0, 0, 0);
         /** What is added to its times. */
         long shiftNs;
@@ -78,8 +77,8 @@ final class Timeline {
                 }
                 case Note.Audio(Frame frame) ->
                     frames.computeIfAbsent(tape, _ -> new ArrayList<>()).add(frame);
-                case Note.Watch(Note.Lanes lanes, long fromMs, long toMs) ->
-                    tape.watched.computeIfAbsent(lanes, _ -> new Spans()).add(fromMs, toMs);
+                case Note.Watch(Note.Watched what, long fromMs, long toMs) ->
+                    tape.watched.computeIfAbsent(what, _ -> new Spans()).add(fromMs, toMs);
                 case Note.Stop(long stoppedAtMs, long atMs) -> {
                     tape.hasStopped = true;
                     tape.stopMs = stoppedAtMs == recording.stoppedAtMs() ? atMs : 0;
@@ -121,8 +120,8 @@ final class Timeline {
                 .orElse(stopMs);
     }
 
-    /** The Unix times, in milliseconds, for which some tape has watched these lanes. */
-    Spans watched(Note.Lanes lanes) {
+    /** The Unix times, in milliseconds, for which some tape has watched this. */
+    Spans watched(Note.Watched what) {
         boolean hasStepped = tapes.values().stream().anyMatch(tape -> Math.abs(tape.clock.aheadMs()) > STEP_MS);
         Spans all = new Spans();
         for (Tape tape : tapes.values()) {
@@ -130,11 +129,20 @@ final class Timeline {
             if (!goesByStop || tape.stopMs != 0) {
                 long shiftMs = goesByStop ? stopMs() - tape.stopMs : tape.shiftNs / Timing.MS;
                 tape.watched
-                        .getOrDefault(lanes, new Spans())
+                        .getOrDefault(what, new Spans())
                         .forEach((from, to) -> all.add(from + shiftMs, to + shiftMs));
             }
         }
         return all;
+    }
+
+    /** Those that have fed some tape. */
+    List<Note.Bridge> bridges() {
+        return tapes.values().stream()
+                .flatMap(tape -> tape.watched.keySet().stream())
+                .flatMap(what -> what instanceof Note.Bridge bridge ? Stream.of(bridge) : Stream.empty())
+                .distinct()
+                .toList();
     }
 
     private static LongStream stopsOf(Collection<Tape> some) {
@@ -167,11 +175,19 @@ final class Timeline {
                 other.tape().shiftNs += copy.atNs() - other.atNs();
                 other.tape().isLinked = true;
             }
-            if (other == null || placed.indexOf(other.tape()) > earlier.size()) {
+            if (other == null || isBetter(copy, other)) {
                 waiting.put(Mark.of(frame), copy);
             }
             latestNs = Math.max(latestNs, frame.captureNs() + tape.shiftNs);
         }
+    }
+
+    /** A slow link can only make a frame look older. Between dates that agree, the earlier tape's counts. */
+    private boolean isBetter(Copy copy, Copy other) {
+        long laterNs = copy.atNs() - other.atNs();
+        return Math.abs(laterNs) > Timing.WALL_SKEW_NS && Math.abs(laterNs) < STEP_MS * Timing.MS
+                ? laterNs > 0
+                : placed.indexOf(other.tape()) > placed.indexOf(copy.tape());
     }
 
     /** Shifts a tape by the frames that it has in common with some others, and says whether there were any. */

@@ -15,16 +15,24 @@ public sealed interface Note {
     /** Whose the frames of a grant are. */
     record Holder(long grant, String speaker) implements Note {}
 
-    /** For this time, every frame that came by these lanes is noted earlier. */
-    record Watch(Lanes lanes, long fromMs, long toMs) implements Note {}
+    /** For this time, the newest frame of every take that came this way is noted earlier. */
+    record Watch(Watched what, long fromMs, long toMs) implements Note {}
 
     /** What a {@link Watch} covers. */
-    enum Lanes {
+    sealed interface Watched {}
+
+    /** By a broker's account. */
+    enum Lanes implements Watched {
         A,
         B,
-        /** One lane was alive, and the other cannot have carried anything else. */
-        BOTH
+        /** One lane, while the other cannot have carried anything else. */
+        BOTH,
+        /** Release 0.4.0 had no accounts, and noted when some lane was alive. */
+        EITHER
     }
+
+    /** A bridge that fed the tape, and the number of bridges that its lane then had in all cells. */
+    record Bridge(Lane lane, String name, int oneOf) implements Watched {}
 
     /** The cluster's clock has gone back. Only release 0.4.0, whose tapes had no clocks of their own, noted this. */
     record Setback(long byMs) implements Note {}
@@ -55,9 +63,12 @@ public sealed interface Note {
     }
 
     static Writer writeWatch(Writer out, Lanes lanes, long fromMs, long toMs) {
-        return (lanes == Lanes.BOTH ? out.u8(3) : out.u8(5).choice(lanes))
-                .varint(fromMs)
-                .varint(toMs);
+        return out.u8(5).choice(lanes).varint(fromMs).varint(toMs);
+    }
+
+    static Writer writeFed(Writer out, Bridge bridge, long fromMs, long toMs) {
+        out.u8(8).choice(bridge.lane()).text(bridge.name()).varint(bridge.oneOf());
+        return out.varint(fromMs).varint(toMs);
     }
 
     static Writer writeClock(Writer out, long tape, long atMs, long aheadMs) {
@@ -82,7 +93,7 @@ public sealed interface Note {
                         0,
                         in.bytes()));
             case 2 -> new Holder(in.varint(), in.text());
-            case 3 -> new Watch(Lanes.BOTH, in.varint(), in.varint());
+            case 3 -> new Watch(Lanes.EITHER, in.varint(), in.varint());
             case 4 -> new Setback(in.varint());
             case 5 -> new Watch(in.choice(Lanes.values()), in.varint(), in.varint());
             case 6 -> {
@@ -91,6 +102,7 @@ public sealed interface Note {
                 yield new Clock(tape, atMs, in.varint() - atMs);
             }
             case 7 -> new Stop(in.varint(), in.varint());
+            case 8 -> new Watch(new Bridge(in.choice(Lane.values()), in.text(), in.count()), in.varint(), in.varint());
             default -> throw new MalformedException("unknown note");
         };
     }

@@ -27,7 +27,7 @@ public final class Pieces {
             Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence);
 
     private static final int FORMAT = 1;
-    /** It adds three kinds of note to the first. */
+    /** It adds four kinds of note to the first. */
     private static final int PIECE_FORMAT = 2;
 
     private static final String PIECE = ".piece";

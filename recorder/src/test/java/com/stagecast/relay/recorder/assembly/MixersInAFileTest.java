@@ -31,6 +31,7 @@ class MixersInAFileTest {
             new Recording(0, 5, 4, "final", true, false, START_MS, START_MS + 12_000, List.of("a"), List.of(), "a", 9);
 
     private final Writer notes = Note.writeHolder(new Writer(), 7, Names.STAGE);
+    private boolean isDeaf;
 
     @TempDir
     Path folder;
@@ -53,9 +54,32 @@ class MixersInAFileTest {
         assertThatTheFileHasEachMomentOnce();
     }
 
+    @Test
+    void whatADeafMixerMakesDoesNotTakeThePlaceOfItsSuccessorsWords() throws IOException {
+        mix(1, 0, 50, true);
+        isDeaf = true;
+        mix(1, 50, 70, false);
+        isDeaf = false;
+        mix(2, 50, 600, true);
+
+        assertThatTheFileHasEachMomentOnce();
+    }
+
+    @Test
+    void framesThatAreNumberedAboveAMixFillItsHole() throws IOException {
+        mix(1, 0, 500, true);
+        mix(1, 520, 600, false);
+        mix(2, 495, 525, true);
+
+        assertThatTheFileHasEachMomentOnce();
+    }
+
     private void mix(long step, int from, int to, boolean startsTake) {
         for (int i = from; i < to; i++) {
-            byte[] payload = ByteBuffer.allocate(5).put((byte) 0x78).putInt(i).array();
+            byte[] payload = ByteBuffer.allocate(5)
+                    .put((byte) 0x78)
+                    .putInt(isDeaf ? 0 : i)
+                    .array();
             Frame frame = new Frame(
                     7, step * Checkpoint.STEP + i, startsTake && i == from, 20_000L * i, 20_000, 0, Lane.A, 0, payload);
             Note.writeAudio(notes, new FrameBuffer().set(frame), 1000 * START_MS + 20_000L * i);

@@ -46,7 +46,7 @@ class PiecesTest {
 
         String key = pieces.list(List.of()).getFirst();
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve(key))))
-                .startsWith("02" + "020703616e6e" + "030102" + "0107030100a09c01090178");
+                .startsWith("02" + "020703616e6e" + "05020102" + "0107030100a09c01090178");
         assertThat(pieces.lowestOf(key)).isEqualTo(new Mark(7, 3));
         assertThat(pieces.read(key))
                 .hasSize(3)

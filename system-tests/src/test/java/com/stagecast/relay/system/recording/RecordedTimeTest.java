@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -45,6 +46,27 @@ class RecordedTimeTest {
         }
 
         assertThatItStopsInTime(startNs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BRIDGE, 1000", "BRIDGE, 2200", "BRIDGE, 4000", "BROKER, 1800", "RECORDER, 4000"})
+    void speechAfterAnOutageOfBothLanesIsInItsPlace(Role paused, long forMs) throws IOException {
+        Taping small = new Taping(1, 2, Scale.of(2, 3, 100));
+        Taping.Caster ann = small.open();
+        small.run(2 * SECOND);
+        small.cluster.nodes(paused).forEach(each -> small.cluster.fleet().pause(each.node()));
+        small.run(forMs * SECOND / 1000);
+        small.cluster.nodes(paused).forEach(each -> small.cluster.fleet().resume(each.node()));
+        small.run(3 * SECOND);
+        small.end(ann);
+
+        List<Taping.Placed> frames = small.framesOf(small.await(RecordingInfo.State.FINISHED));
+
+        assertThat(frames.stream()
+                        .map(frame -> (frame.startUs() - frames.getFirst().startUs()) / 1000
+                                - (frame.capturedNs() - frames.getFirst().capturedNs()) / 1_000_000)
+                        .distinct())
+                .allMatch(offMs -> Math.abs(offMs) < 30);
     }
 
     @Test

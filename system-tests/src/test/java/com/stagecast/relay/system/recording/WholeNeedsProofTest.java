@@ -11,6 +11,7 @@ import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -79,6 +80,66 @@ class WholeNeedsProofTest {
         taping.end(bo);
 
         assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThan(500);
+    }
+
+    @Test
+    void lastWordsThatOnlyTheLaneWhichTheRecordersLackHasCarriedAreCounted() throws IOException {
+        Taping.Caster ann = taping.open();
+        Address brokerB = taping.cluster.node("broker-b1").node().addressOf(Role.BROKER);
+        List<Address> bridges = addressesOf(Role.BRIDGE, Lane.A);
+        BiPredicate<Address, Address> laneA = (from, to) -> isRecorder(to) && bridges.contains(from);
+        cut(laneA);
+        taping.run(3 * SECOND);
+        cut(laneA.or((from, to) -> from.equals(ann.device.address()) && to.equals(brokerB)));
+        taping.run(100 * MS);
+        ann.talking = false;
+        taping.run(60 * MS);
+        cut(laneA);
+        taping.run(3 * SECOND);
+        taping.end(ann);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().missingFrames())
+                .isPositive()
+                .isEqualTo(taping.sent.size() - taping.captures(info).size());
+    }
+
+    /** Ann hears of neither change, so a broker that is cut off from all but her airs her until its lease ends. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatACutOffBrokerAirsAfterATurnHasEndedIsInTheFile(boolean roomEnds) throws IOException {
+        Address ann = taping.open().device.address();
+        taping.run(3 * SECOND);
+        SimNode broker = taping.cluster.node("broker-a1");
+        Address apart = broker.node().addressOf(Role.BROKER);
+        cut((from, to) -> to.equals(ann) || from.equals(apart) || (to.equals(apart) && !from.equals(ann)));
+        if (!roomEnds) {
+            taping.cluster.ok(new Write.RevokeFloor(ROOM));
+            taping.run(3 * SECOND);
+        }
+        taping.cluster.ok(new Write.EndRoom(ROOM));
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        int aired = (int) broker.counter("frames_admitted_total");
+        assertThat(taping.captures(info))
+                .containsSequence(taping.sent.subList(0, aired))
+                .hasSizeLessThan(aired + 15);
+        assertThat(info.file().missingFrames()).isZero();
+    }
+
+    @Test
+    void whatBothBrokersRefuseAfterARevocationIsNotInTheFile() throws IOException {
+        Address ann = taping.open().device.address();
+        taping.run(3 * SECOND);
+        cut((_, to) -> to.equals(ann));
+        int said = taping.sent.size();
+        taping.cluster.ok(new Write.RevokeFloor(ROOM));
+        taping.run(3 * SECOND);
+        taping.cluster.ok(new Write.EndRoom(ROOM));
+
+        assertThat(taping.captures(taping.await(State.FINISHED))).hasSizeBetween(said, said + 1);
     }
 
     @Test

@@ -1,0 +1,97 @@
+package com.stagecast.relay.system.recording;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static com.stagecast.relay.system.recording.Taping.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RecordingInfo.State;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.testing.KnownIssue;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One fault leaves a file whole, also where no frame's number proves that: in a silence, at a change of the floor and at the end. */
+class WholeAfterOneFaultTest {
+    enum Fault {
+        BROKER_DIES,
+        BRIDGES_DIE,
+        BROKER_IS_DRAINED
+    }
+
+    enum Sequel {
+        HAND_OFF,
+        REVOCATION,
+        END,
+        HOLDER_IS_AWAY
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3, BROKER_DIES, HAND_OFF",
+        "3, BROKER_DIES, REVOCATION",
+        "3, BROKER_DIES, END",
+        "2, BROKER_DIES, HOLDER_IS_AWAY",
+        "3, BRIDGES_DIE, HOLDER_IS_AWAY",
+        "3, BROKER_IS_DRAINED, HAND_OFF",
+        "3, BROKER_IS_DRAINED, HOLDER_IS_AWAY"
+    })
+    void theFileIsWhole(int cells, Fault fault, Sequel sequel) throws IOException {
+        Taping taping = new Taping(1, 2, Scale.of(cells, 2, 100));
+        SimCluster cluster = taping.cluster;
+        Taping.Caster ann = taping.open();
+        var _ = taping.new Caster(ROOM, "bo");
+        taping.run(SECOND);
+        if (sequel == Sequel.HOLDER_IS_AWAY) {
+            ann.device.kill();
+        }
+        taping.run(2 * SECOND);
+        switch (fault) {
+            case BROKER_DIES -> cluster.fleet().kill(cluster.node("broker-a1").node());
+            case BRIDGES_DIE -> {
+                cluster.fleet().kill(cluster.node("cell-1-bridge-a1").node());
+                cluster.fleet().kill(cluster.node("cell-2-bridge-a1").node());
+            }
+            case BROKER_IS_DRAINED -> cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 0));
+        }
+        taping.run(310 * MS);
+        switch (sequel) {
+            case HAND_OFF -> cluster.ok(new Write.GrantFloor(ROOM, "bo"));
+            case REVOCATION -> cluster.ok(new Write.RevokeFloor(ROOM));
+            case END, HOLDER_IS_AWAY -> {}
+        }
+        taping.run(sequel == Sequel.END ? 0 : 4 * SECOND);
+        cluster.layout().nodes().stream().filter(_ -> sequel != Sequel.END).forEach(cluster.fleet()::start);
+        cluster.ok(new Write.EndRoom(ROOM));
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().whole()).as("whole: %s", taping.indexOf(info)).isTrue();
+    }
+
+    /** A broker that is only cut off, together with the third cell, could be airing a holder who has just come back. */
+    @Test
+    @KnownIssue("whole:")
+    void alsoAmongThreeCellsIfABrokerDiesWhileTheHolderIsAway() throws IOException {
+        theFileIsWhole(3, Fault.BROKER_DIES, Sequel.HOLDER_IS_AWAY);
+    }
+
+    @Test
+    void alsoIfTheRoomsCreationWaitsForALeader() throws IOException {
+        Taping taping = new Taping(17, 2);
+        SimCluster cluster = taping.cluster;
+        String leader = cluster.ok(new Read.GetCluster()).leader();
+        cluster.fleet().pause(cluster.node(leader).node());
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        taping.end(ann);
+
+        taping.assertWhole();
+    }
+}
