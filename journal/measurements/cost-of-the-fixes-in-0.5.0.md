@@ -14,3 +14,20 @@ The host was busy: the cores waited for it for 123, 72 and 34 s in the old build
 | `joins --rates 1000,1700 --seconds 4` | CPU for a join in the last step, µs | 1,314, 1,200, 853 | 1,082, 1,203, 607 |
 
 In the quietest pair a hand-off took 22 ms longer, and 100 ms longer at p99. The log now syncs twice for each batch, which may be why. The fixes were not timed one by one, and `fanout --crowd` was not run.
+
+## With the fixes to fencing, caps and the edge
+
+The same method, with 195e2fab. The cores waited for the host for 31, 5 and 0 s in the old build's runs, and 42, 1 and 2 s in the new one's.
+
+| `./stagecast bench` | Figure | 20d58d71 | 195e2fab |
+|---|---|---|---|
+| `directory` | 200,000 rejoin, s | 4.52, 3.39, 3.29 | 4.67, 3.72, 3.27 |
+| | The same by receipt, s | 1.54, 2.05, 1.97 | 2.05, 1.56, 1.30 |
+| `handoffs --seconds 10` | Median, ms | 446, 445, 438 | 451, 447, 449 |
+| | p99, ms | 495, 517, 464 | 529, 497, 512 |
+| | Brokers' cores | 1.52, 1.53, 1.57 | 1.60, 1.63, 1.62 |
+| `fanout --seconds 8` | CPU for a delivery, µs | 8.5, 8.7, 7.6 | 6.3, 8.0, 9.0 |
+| | Frames in a datagram | 1.09, 1.00, 1.17 | 1.99, 1.24, 1.02 |
+| `joins --rates 1000,1700 --seconds 4` | CPU for a join in the last step, µs | 894, 1,004, 471 | 1,150, 912, 889 |
+
+A hand-off takes about 6 ms longer, and brokers use about 5% more CPU. Joins were dearer in two pairs of three, but these runs are so short that the old build's own differ by a factor of two.

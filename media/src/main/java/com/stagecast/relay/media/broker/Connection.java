@@ -95,6 +95,7 @@ final class Connection {
     private long audioNs = Long.MIN_VALUE;
     private boolean saysLate;
     private long aliveSinceNs;
+    private long lastFrameNs;
     private long overtakenNs = Long.MIN_VALUE;
     private long betterSinceNs = Long.MAX_VALUE;
 
@@ -213,6 +214,7 @@ final class Connection {
     /** For each new frame. A mixer's say nothing, since it goes on sending for a while when it gets no voices. */
     void onFrame(FrameHead frame, long nowNs) {
         long ageNs = nowNs - frame.captureNs();
+        lastFrameNs = nowNs;
         expiry.onFrame(microphone.isVoice ? ageNs <= Lateness.IN_TIME_FOR_MIX_NS : !frame.isTooOld(nowNs), nowNs);
         if (clock.isKnown() && !microphone.speaker.equals(Names.STAGE)) {
             arrival.set(1, ageNs);
@@ -224,8 +226,9 @@ final class Connection {
         betterSinceNs = isBetter ? Math.min(betterSinceNs, nowNs) : Long.MAX_VALUE;
     }
 
-    boolean hasProvedBetter(long nowNs) {
-        return betterSinceNs <= nowNs - BETTER_FOR_NS;
+    /** An application may have muted after one late frame, so only the time until its last frame counts against it. */
+    boolean hasProvedBetter(Connection live, long nowNs) {
+        return betterSinceNs <= (live.hello.yields() ? nowNs : live.lastFrameNs) - BETTER_FOR_NS;
     }
 
     /** For an application: its audio is late, and that of the backup on air is not. */

@@ -253,7 +253,7 @@ final class Microphone {
                 && beatsLiveSource(
                         claimant,
                         each -> each.isAlive(nowNs)
-                                ? claimant.hasProvedBetter(nowNs)
+                                ? claimant.hasProvedBetter(each, nowNs)
                                         && claimant.arrival.overtakes(
                                                 each.arrival, Lateness.IN_TIME_NS + each.distanceNs())
                                 : each.hello.yields()
@@ -477,7 +477,7 @@ final class Microphone {
         if (!holder.isAlive(nowNs)) {
             return false;
         }
-        if (claimant.hasProvedBetter(nowNs)) {
+        if (claimant.hasProvedBetter(holder, nowNs)) {
             return false;
         }
         if (holder.arrival.isBetterThan(claimant.arrival, inTimeUpToNs(claimant))) {

@@ -139,10 +139,12 @@ class StageLinksTest {
     @Test
     void anApplicationThatSendsNothingKeepsItsBackupWaiting() throws OpusException {
         Booth.Caster app = applicationWithBackup();
+        app.ageNs = 300 * MS; // of its last frame
         app.periodNs = 60_000 * MS;
         booth.run(3000);
 
-        assertThat(booth.heard.hears(BO, BOS_BACKUP)).isEmpty();
+        assertThat(booth.heard.hears(BO)).isEmpty();
+        assertThat(booth.heard.since(booth.now() - 3000 * MS)).noneMatch(piece -> piece.has(BOS_BACKUP));
     }
 
     @Test
