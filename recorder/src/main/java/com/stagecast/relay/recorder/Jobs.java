@@ -72,11 +72,13 @@ final class Jobs {
 
         long end;
 
-        /** The report of the last edition that this recorder has made. */
+        /** The report of the last edition that this recorder has made, or its question about that. */
         @Nullable
         RecorderMessage assembled;
 
         long assembledEdition;
+
+        RecorderMessage.@Nullable Regranted regranted;
 
         @Nullable
         Ending ending;
@@ -123,6 +125,14 @@ final class Jobs {
         if (job != null && job.step == Step.HANDED_IN && !job.isUnfiled) {
             job.step = Step.FINISHED;
             job.ending = ending;
+        }
+    }
+
+    void onRegranted(RecorderMessage.Regranted answer) {
+        Job job = byId.get(answer.recording());
+        if (job != null && job.assembled instanceof RecorderMessage.Reopened) {
+            job.regranted = answer;
+            job.assembled = null;
         }
     }
 
@@ -238,7 +248,8 @@ final class Jobs {
             }
             case HANDED_IN -> {
                 List<RecorderMessage> made = new ArrayList<>();
-                run(job, in -> made.add(assemble(in, recording)), () -> {
+                RecorderMessage.Regranted regranted = job.regranted;
+                run(job, in -> made.add(assemble(in, recording, regranted)), () -> {
                     job.assembled = made.getFirst();
                     job.assembledEdition = recording.edition();
                 });
@@ -261,9 +272,15 @@ final class Jobs {
         }
     }
 
-    private static RecorderMessage assemble(Store store, Recording recording) throws IOException {
+    private static RecorderMessage assemble(
+            Store store, Recording recording, RecorderMessage.@Nullable Regranted regranted) throws IOException {
         Ending ending = new Pieces(store, recording).ending();
-        return ending == null ? Assembly.make(store, recording) : Assembly.makeSequel(store, recording, ending);
+        if (ending == null) {
+            return Assembly.make(store, recording);
+        } else if (regranted == null || regranted.edition() != recording.edition()) {
+            return new RecorderMessage.Reopened(recording.id(), recording.edition(), ending.version());
+        }
+        return Assembly.makeSequel(store, recording, ending, regranted.atMs());
     }
 
     private void run(Job job, Errands.StoreWork work, Runnable onSuccess) {

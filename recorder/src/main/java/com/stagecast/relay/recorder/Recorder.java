@@ -73,11 +73,12 @@ public final class Recorder implements Machine {
             }
         });
         mesh.on(Topic.RECORDING, (from, in) -> {
-            if (from.role() != Role.REGISTRY
-                    || !(RecorderMessage.read(in) instanceof RecorderMessage.Finished finished)) {
-                throw new MalformedException("not the registry's answer to a recorder");
+            switch (RecorderMessage.read(in)) {
+                case RecorderMessage.Finished finished
+                when from.role() == Role.REGISTRY -> jobs.onFinished(finished.recording(), finished.ending());
+                case RecorderMessage.Regranted answer when from.role() == Role.REGISTRY -> jobs.onRegranted(answer);
+                default -> throw new MalformedException("not the registry's answer to a recorder");
             }
-            jobs.onFinished(finished.recording(), finished.ending());
         });
     }
 

@@ -3,6 +3,7 @@ package com.stagecast.relay.recorder;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.StuckMark;
@@ -44,6 +45,7 @@ final class Tape {
     private long takeCapturedNs;
     private long grant;
     private long highest;
+    private long highestAgeMs;
 
     Tape(Spool spool, TapeClock clock, Recording recording, Room room) {
         this.spool = spool;
@@ -73,6 +75,7 @@ final class Tape {
     /** Frames are noted as they come, late ones too. Only the assembly puts them in order, so none is given up for lost. */
     void onFrame(FrameBuffer frame) {
         if (!seen.has(frame.grant(), frame.sequence())) {
+            noteAge(frame);
             onLastFrame(frame);
         }
     }
@@ -100,6 +103,17 @@ final class Tape {
     void onFed(Note.Bridge bridge) {
         if (bridge.oneOf() <= recording.recorders().size()) { // or else it would prove nothing
             bridges.get(bridge.lane().ordinal()).onFed(bridge, clock.nowMs());
+        }
+    }
+
+    private void noteAge(FrameBuffer frame) {
+        if (frame.isAfter(grant, highest)) {
+            long ageMs = Math.max(0, clock.nowMs() - clock.msOf(frame.captureNs()));
+            boolean isFirst = frame.grant() != grant || frame.sequence() / Checkpoint.STEP != highest / Checkpoint.STEP;
+            if (ageMs > Note.Age.RISE_MS + (isFirst ? 0 : highestAgeMs)) {
+                add(Note.writeAge(note.clear(), Mark.of(frame), ageMs));
+            }
+            highestAgeMs = ageMs;
         }
     }
 

@@ -4,6 +4,7 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
+import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.wire.Role;
@@ -63,6 +64,10 @@ final class CellCheck {
         cluster.nodes().stream()
                 .filter(node -> node.roles().contains(Role.REGISTRY) && node.health() != Health.UP)
                 .forEach(node -> faults.add("the registry's member " + node.name() + " is not up"));
+        cluster.nodes().stream()
+                .filter(node -> node.roles().contains(Role.RECORDER) && !nodes.contains(node))
+                .filter(node -> node.health() != Health.UP && node.drainByMs() == 0)
+                .forEach(node -> faults.add("the recorder " + node.name() + " is not up"));
         otherCells()
                 .filter(other -> other.health() != Health.UP || other.canary() == CanaryState.DEAF)
                 .forEach(other ->
@@ -77,6 +82,16 @@ final class CellCheck {
                     "if the upgrade went wrong, " + seats + " seats would be left for " + listeners() + " listeners");
         }
         return faults;
+    }
+
+    /** A restart leaves a recording to its other recorder, which may be in any cell. */
+    static List<String> faultsOf(List<RecordingInfo> recordings) {
+        return recordings.stream()
+                .filter(each -> each.state() == RecordingInfo.State.RECORDING
+                        && !each.trouble().isEmpty())
+                .map(each -> "a recording is in trouble (" + each.trouble() + ")")
+                .distinct()
+                .toList();
     }
 
     /** @param build the one that every node must run, or empty for any one */

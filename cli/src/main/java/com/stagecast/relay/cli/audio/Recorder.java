@@ -31,7 +31,7 @@ final class Recorder {
                 boolean wasClosed = inbox.isClosed();
                 long emptyUntilNs = inbox.openUntilNs();
                 switch (inbox.poll(POLL)) {
-                    case Inbox.Heard(Frame frame) -> recording.add(frame);
+                    case Inbox.Heard(Frame frame) -> recording.add(frame, inbox.openUntilNs() - frame.captureNs());
                     case Inbox.Stall(long sinceNs, long untilNs) -> {
                         if (output == Output.LIVE) {
                             recording.onStall(sinceNs, untilNs);

@@ -6,9 +6,11 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
+import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
@@ -46,6 +48,43 @@ class CellCheckTest {
                 .singleElement()
                 .asString()
                 .contains("on air through w1");
+    }
+
+    @Test
+    void noUpgradeBeginsWhileARecorderOfAnyCellIsDownOrDeaf() {
+        NodeInfo dead = new NodeInfo(
+                "rec",
+                Health.DOWN,
+                "",
+                List.of(Role.RECORDER),
+                "east",
+                Lane.A,
+                false,
+                "",
+                "m",
+                "",
+                0,
+                0,
+                WELL,
+                0,
+                false);
+        RecordingInfo running = new RecordingInfo(
+                2,
+                "final",
+                1,
+                RecordingInfo.State.RECORDING,
+                1,
+                0,
+                RecordingFile.NONE,
+                List.of("rec"),
+                List.of(),
+                "rec hears no bridge");
+
+        assertThat(check(west(), east(), dead).faultsBefore()).containsExactly("the recorder rec is not up");
+        assertThat(CellCheck.faultsOf(List.of(running)))
+                .singleElement()
+                .asString()
+                .contains("rec hears no bridge");
     }
 
     @Test

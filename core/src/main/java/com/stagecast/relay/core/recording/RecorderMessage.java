@@ -59,6 +59,12 @@ public sealed interface RecorderMessage {
         }
     }
 
+    /** The assembler has found that the recording had finished at this catalog version, and asks what has happened since. */
+    record Reopened(long recording, long edition, long endedInVersion) implements RecorderMessage {}
+
+    /** The registry's answer: when the floor was first given again, or 0. */
+    record Regranted(long recording, long edition, long atMs) implements RecorderMessage {}
+
     /** From the registry: the recording has its final file, so its pieces may go. It has no ending if it is too old to be remembered. */
     record Finished(long recording, @Nullable Ending ending) implements RecorderMessage {}
 
@@ -74,6 +80,10 @@ public sealed interface RecorderMessage {
                 out.u8(4).varint(recording);
                 yield ending == null ? out : ending.write(out);
             }
+            case Reopened(long recording, long edition, long version) ->
+                out.u8(7).varint(recording).varint(edition).varint(version);
+            case Regranted(long recording, long edition, long atMs) ->
+                out.u8(8).varint(recording).varint(edition).varint(atMs);
             case EndedBefore ended -> ended.writeFields(out.u8(5));
         };
     }
@@ -86,6 +96,8 @@ public sealed interface RecorderMessage {
             case 4 -> new Finished(in.varint(), in.remaining() > 0 ? Ending.read(in) : null);
             case 5 -> EndedBefore.readFields(in);
             case 6 -> new Unfiled(Recording.read(in));
+            case 7 -> new Reopened(in.varint(), in.varint(), in.varint());
+            case 8 -> new Regranted(in.varint(), in.varint(), in.varint());
             default -> throw new MalformedException("unknown message of a recorder");
         };
     }

@@ -60,25 +60,49 @@ public final class Assembly {
         return new RecorderMessage.Assembled(recording.id(), recording.edition(), index.recorders(), index.file());
     }
 
-    /** For a recording that a restore has brought back after its final file. Only what was said since then gets a file. */
-    public static RecorderMessage.EndedBefore makeSequel(Store store, Recording recording, Ending ending)
-            throws IOException {
+    /**
+     * For a recording that a restore has brought back after its final file. Only what was said since then gets a file. That starts at the
+     * first word, or at the first grant if a word may have gone unseen.
+     *
+     * @param grantedAtMs when the floor was first given again, or 0
+     */
+    public static RecorderMessage.EndedBefore makeSequel(
+            Store store, Recording recording, Ending ending, long grantedAtMs) throws IOException {
         Pieces pieces = new Pieces(store, recording, ending.version());
         List<String> receipts = List.of(); // a recorder that was slow to clear the first pieces may have deleted them
-        Frame first = pieces.firstFrame(pieces.list(receipts));
-        if (first == null || first.captureNs() >= cutOf(recording)) {
+        List<String> keys = pieces.list(receipts);
+        Frame first = pieces.firstFrame(keys);
+        long fromMs = (first == null || first.captureNs() >= cutOf(recording)) ? 0 : first.captureNs() / Timing.MS;
+        if (grantedAtMs != 0
+                && !isWatched(recording, pieces, keys, grantedAtMs, fromMs == 0 ? recording.stoppedAtMs() : fromMs)) {
+            fromMs = grantedAtMs;
+        }
+        if (fromMs == 0) {
             return new RecorderMessage.EndedBefore(
                     ending,
                     0,
                     new RecorderMessage.Assembled(
                             recording.id(), recording.edition(), recording.handedIn(), RecordingFile.NONE));
         }
-        RecordingIndex sequel =
-                findOrMake(store, recording.sequelFrom(first.captureNs() / Timing.MS), pieces, receipts);
+        RecordingIndex sequel = findOrMake(store, recording.sequelFrom(fromMs), pieces, receipts);
         return new RecorderMessage.EndedBefore(
                 ending,
                 sequel.startedAtMs(),
                 new RecorderMessage.Assembled(recording.id(), recording.edition(), sequel.recorders(), sequel.file()));
+    }
+
+    private static boolean isWatched(Recording recording, Pieces pieces, List<String> keys, long fromMs, long toMs)
+            throws IOException {
+        Timeline timeline = new Timeline(recording);
+        for (String key : keys) {
+            var _ = timeline.takeBefore(pieces.lowestOf(key));
+            timeline.addPiece(pieces.read(key));
+        }
+        long startMs = recording.startedAtMs();
+        return Proof.of(timeline, startMs, new Spans())
+                        .lacking(fromMs - startMs, toMs - startMs)
+                        .length()
+                == 0;
     }
 
     /** A file of pieces that came too late for the final one, and hold frames that it lacks. */
@@ -142,10 +166,11 @@ public final class Assembly {
         OpusWriter ogg =
                 new OpusWriter(counted(out), Long.hashCode(recording.startedAtMs() + recording.id())).inStereo();
         Soundtrack track = new Soundtrack(ogg);
+        Pauses pauses = new Pauses((frame, ageNs) -> write(frame, ageNs, track, ogg));
         Takeovers takeovers = new Takeovers((frame, followsLoss) -> {
             gaps.onFrame(frame, followsLoss);
             if (frame.captureNs() < cutAtNs) {
-                write(frame, track, ogg);
+                pauses.add(frame, timeline.takeAgeNs(frame));
             }
         });
         for (String key : keys) {
@@ -154,6 +179,7 @@ public final class Assembly {
         }
         passBefore(Mark.LAST, takeovers);
         takeovers.flush();
+        pauses.flush();
         ogg.silenceUntil(1000 * (Math.min(stopMs, timeline.stopMs() + SAME_STOP_WITHIN_MS) - recording.startedAtMs()));
         ogg.close();
         durationMs = ogg.endUs() / 1000;
@@ -184,12 +210,12 @@ public final class Assembly {
         }
     }
 
-    private void write(Frame frame, Soundtrack track, OpusWriter ogg) throws IOException {
+    private void write(Frame frame, long ageNs, Soundtrack track, OpusWriter ogg) throws IOException {
         long before = track.packets();
         if (before == 0) {
             ogg.silenceUntil(frame.captureNs() / 1000 - 1000 * recording.startedAtMs());
         }
-        track.add(frame);
+        track.add(frame, ageNs);
         if (track.packets() > before) {
             speech.onFrame(frame, Math.max(0, ogg.endUs() - frame.durationUs()) / 1000, ogg.endUs() / 1000);
         } else {

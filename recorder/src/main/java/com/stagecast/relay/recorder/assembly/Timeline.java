@@ -37,6 +37,7 @@ final class Timeline {
     private final List<Tape> placed = new ArrayList<>();
 
     private final NavigableMap<Mark, Copy> waiting = new TreeMap<>(Pieces.IN_ORDER);
+    private final NavigableMap<Mark, Long> agesMs = new TreeMap<>(Pieces.IN_ORDER);
     private long latestNs;
 
     private record Copy(Frame frame, Tape tape) {
@@ -83,6 +84,7 @@ final class Timeline {
                     tape.hasStopped = true;
                     tape.stopMs = stoppedAtMs == recording.stoppedAtMs() ? atMs : 0;
                 }
+                case Note.Age(Mark mark, long ms) -> agesMs.merge(mark, ms, Math::min);
                 case Note.Holder _, Note.Setback _ -> {}
             }
         }
@@ -97,6 +99,12 @@ final class Timeline {
                 .toList();
         due.clear();
         return frames;
+    }
+
+    /** Removes the frame's {@link Note.Age}, and returns 0 if it has none. */
+    long takeAgeNs(Frame frame) {
+        Long ms = agesMs.remove(Mark.of(frame));
+        return ms == null ? 0 : ms * Timing.MS;
     }
 
     /** When the recording stopped. A slow link makes a tape date that a little late, and a tape that slept through it is far too early. */
@@ -185,9 +193,8 @@ final class Timeline {
     /** A slow link can only make a frame look older. Between dates that agree, the earlier tape's counts. */
     private boolean isBetter(Copy copy, Copy other) {
         long laterNs = copy.atNs() - other.atNs();
-        return Math.abs(laterNs) > Timing.WALL_SKEW_NS && Math.abs(laterNs) < STEP_MS * Timing.MS
-                ? laterNs > 0
-                : placed.indexOf(other.tape()) > placed.indexOf(copy.tape());
+        boolean differ = Math.abs(laterNs) > Timing.WALL_SKEW_NS && Math.abs(laterNs) < STEP_MS * Timing.MS;
+        return differ ? laterNs > 0 : placed.indexOf(other.tape()) > placed.indexOf(copy.tape());
     }
 
     /** Shifts a tape by the frames that it has in common with some others, and says whether there were any. */
@@ -215,7 +222,7 @@ final class Timeline {
                 .orElse(0L);
     }
 
-    private static Frame shifted(Frame frame, long byNs) {
+    static Frame shifted(Frame frame, long byNs) {
         return new Frame(
                 frame.grant(),
                 frame.sequence(),

@@ -20,6 +20,8 @@ public final class Soundtrack {
     private long lastStartUs;
     /** By how much the takes so far have outrun the clock. The pauses that follow make up for it. */
     private long aheadUs;
+    /** How much too early the last frame may be that was placed by its date. */
+    private long anchorDoubtUs;
 
     private long stalledUs; // not yet taken out of the silence
     private long missedUntilNs;
@@ -31,6 +33,12 @@ public final class Soundtrack {
     }
 
     public void add(Frame frame) throws IOException {
+        add(frame, 0);
+    }
+
+    /** A date is the earliest possible. So it may be too early by as much as {@code ageNs}, which is how old the frame looked when it came. */
+    public void add(Frame frame, long ageNs) throws IOException {
+        long doubtUs = Math.clamp(ageNs / 1000, DRIFT_US, Timing.MAX_AGE_NS / 1000);
         try {
             OpusFrames.read(frame.payload()); // players stop at a packet whose lengths do not add up
         } catch (MalformedException e) {
@@ -49,7 +57,8 @@ public final class Soundtrack {
             long lastUs = out.endUs() - lastStartUs;
             long aheadByMediaUs = aheadUs + byMediaUs - byClockUs;
             boolean isPause = byMediaUs - last.durationUs() > MAX_CONCEALED_US;
-            boolean keepsTime = sameTake && aheadByMediaUs >= -DRIFT_US && (!isPause || aheadByMediaUs <= DRIFT_US);
+            boolean keepsTime = sameTake && aheadByMediaUs >= -anchorDoubtUs && (!isPause || aheadByMediaUs <= doubtUs);
+            anchorDoubtUs = keepsTime ? anchorDoubtUs : doubtUs;
             long stepUs = keepsTime ? byMediaUs : Math.max(byClockUs - aheadUs, lastUs);
             lastStartUs += stepUs;
             // Only a step of the clock takes it back that far, and it must not swallow the pauses after it.
@@ -63,6 +72,7 @@ public final class Soundtrack {
             out.silenceUntil(lastStartUs);
         } else {
             lastStartUs = out.endUs();
+            anchorDoubtUs = doubtUs;
         }
         out.write(frame.payload());
         last = frame;

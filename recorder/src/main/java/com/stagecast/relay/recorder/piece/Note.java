@@ -1,5 +1,6 @@
 package com.stagecast.relay.recorder.piece;
 
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -11,6 +12,11 @@ import com.stagecast.relay.protocol.wire.Writer;
 public sealed interface Note {
     /** Its {@code captureNs} is a Unix time too. */
     record Audio(Frame frame) implements Note {}
+
+    /** How old a frame looked when it came. It is noted for a source's first, and for one that is much older than the one before. */
+    record Age(Mark frame, long ms) implements Note {
+        public static final long RISE_MS = 80;
+    }
 
     /** Whose the frames of a grant are. */
     record Holder(long grant, String speaker) implements Note {}
@@ -58,6 +64,10 @@ public sealed interface Note {
         return out;
     }
 
+    static Writer writeAge(Writer out, Mark frame, long ms) {
+        return frame.write(out.u8(9)).varint(ms);
+    }
+
     static Writer writeHolder(Writer out, long grant, String speaker) {
         return out.u8(2).varint(grant).text(speaker);
     }
@@ -103,6 +113,7 @@ public sealed interface Note {
             }
             case 7 -> new Stop(in.varint(), in.varint());
             case 8 -> new Watch(new Bridge(in.choice(Lane.values()), in.text(), in.count()), in.varint(), in.varint());
+            case 9 -> new Age(Mark.read(in), in.varint());
             default -> throw new MalformedException("unknown note");
         };
     }

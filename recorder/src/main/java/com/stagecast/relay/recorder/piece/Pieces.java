@@ -27,7 +27,7 @@ public final class Pieces {
             Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence);
 
     private static final int FORMAT = 1;
-    /** It adds four kinds of note to the first. */
+    /** It adds several kinds of note to the first. */
     private static final int PIECE_FORMAT = 2;
 
     private static final String PIECE = ".piece";
@@ -69,7 +69,7 @@ public final class Pieces {
                 case Note.Audio(Frame frame) -> lowest = lowest.isAfter(Mark.of(frame)) ? Mark.of(frame) : lowest;
                 case Note.Watch watch -> watchedToMs = watch.toMs();
                 case Note.Setback _ -> lowest = Mark.NONE;
-                case Note.Holder _, Note.Clock _, Note.Stop _ -> {}
+                case Note.Age _, Note.Holder _, Note.Clock _, Note.Stop _ -> {}
             }
         }
         lowest = lowest.equals(Mark.LAST) ? Mark.NONE : lowest; // it may name the holder of later frames

@@ -126,6 +126,15 @@ class SoundtrackTest {
     }
 
     @Test
+    void cutsNoHoleWhereOnlyTheDatesImprove() throws IOException {
+        for (int i = 0; i < 200; i++) {
+            recording.add(frame(1, i, 20L * i, 20L * i + (i < 100 ? 0 : 120)), i < 100 ? 260_000_000 : 20_000_000);
+        }
+
+        assertThat(startsMs(SPEECH.length)).hasSize(200).endsWith(3980L);
+    }
+
+    @Test
     void makesUpInTheNextPauseForAllThatCameFasterThanRealTime() throws IOException {
         for (int i = 0; i < 250; i++) {
             recording.add(frame(1, i, 20L * i, 4L * i));

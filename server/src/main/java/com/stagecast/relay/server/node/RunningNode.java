@@ -264,6 +264,8 @@ public final class RunningNode implements AutoCloseable {
                     RecorderHost host = keep(new RecorderHost(dir, config.name()));
                     run(role, loop, host::start);
                     shipRecordings = host::shipAll;
+                    Counter bridges = loop.counters().get(Mesh.SOURCES_GAUGE);
+                    health.readyWhen("recorder hears no bridge", () -> bridges.value() > 0);
                 }
                 case DIRECTORY -> {
                     loop.stampArrivals();

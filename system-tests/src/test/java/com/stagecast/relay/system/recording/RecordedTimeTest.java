@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,51 @@ class RecordedTimeTest {
                                 - (frame.capturedNs() - frames.getFirst().capturedNs()) / 1_000_000)
                         .distinct())
                 .allMatch(offMs -> Math.abs(offMs) < 30);
+    }
+
+    @Test
+    void aCastersLinkThatGetsQuickerCutsNoHoleInItsSpeech() throws IOException {
+        Taping small = new Taping(1, 2);
+        Taping.Caster ann = small.open();
+        long slowUntilNs = small.cluster.world().nowNs() + 4 * SECOND;
+        small.cluster.world().setNetwork((from, to, _, arrive) -> {
+            boolean isSlow = List.of(from, to).contains(ann.device.address());
+            arrive.accept(
+                    isSlow
+                            ? Math.clamp(
+                                    (slowUntilNs - small.cluster.world().nowNs()) / 4, SECOND / 100, SECOND * 13 / 100)
+                            : 100_000);
+        });
+        small.run(6 * SECOND);
+        small.end(ann);
+
+        List<Taping.Placed> frames = small.framesOf(small.await(RecordingInfo.State.FINISHED));
+
+        assertThat(frames.getLast().startUs() - frames.get(frames.size() - 200).startUs())
+                .isEqualTo(199 * 20_000);
+    }
+
+    /** As an edge sends it: the five frames after the pause are dated by their timestamps, which leave it out. */
+    @Test
+    void anEncodersShortPauseIsWhereItWasMade() throws IOException {
+        Taping small = new Taping(1, 2);
+        Taping.Caster edge = small.open();
+        edge.talking = false;
+        small.run(SECOND);
+        for (int i = 0; i < 100; i++) {
+            int count = i;
+            long lateNs = (i >= 50 && i < 55) ? SECOND / 4 : 0;
+            byte[] packet = Arrays.copyOf(new byte[] {0x78}, 80);
+            small.run(SECOND / 50 + (i == 50 ? SECOND / 4 : 0));
+            edge.device.post(() ->
+                    edge.machine.send(100 + count, 20_000L * count, packet, 20_000, edge.device.nowNs() - lateNs));
+        }
+        small.end(edge);
+
+        List<Taping.Placed> frames = small.framesOf(small.await(RecordingInfo.State.FINISHED));
+
+        assertThat(frames.get(50).startUs() - frames.get(49).startUs()).isBetween(260_000L, 280_000L);
+        assertThat(frames.get(99).startUs() - frames.get(50).startUs()).isEqualTo(49 * 20_000);
     }
 
     @Test

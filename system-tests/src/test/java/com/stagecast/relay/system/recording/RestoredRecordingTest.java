@@ -10,7 +10,6 @@ import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +108,6 @@ class RestoredRecordingTest {
     }
 
     @Test
-    @KnownIssue("some file is not whole")
     void aTurnInItsReopenedRoomThatNoRecorderSawIsReported() throws IOException {
         finishAndRestore(Backup.WHILE_IT_RUNS);
         taping.recorders.forEach(taping.cluster.fleet()::kill);
@@ -122,6 +120,23 @@ class RestoredRecordingTest {
         assertThat(taping.announced())
                 .as("some file is not whole")
                 .anyMatch(info -> !info.file().whole());
+    }
+
+    @Test
+    void soIsOneBeforeTheFirstWordThatTheySaw() throws IOException {
+        finishAndRestore(Backup.WHILE_IT_RUNS);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        Taping.Caster bob = taping.giveFloor(ROOM, "bob");
+        taping.run(2 * SECOND);
+        bob.talking = false;
+        taping.run(4 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+        taping.run(2 * SECOND);
+        Taping.Caster cy = taping.giveFloor(ROOM, "cy");
+        taping.run(2 * SECOND);
+        taping.end(cy);
+
+        assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThanOrEqualTo(2000);
     }
 
     /** One recorder sleeps through the end, so its part of the old copy reaches the store after the restore. */

@@ -47,7 +47,7 @@ final class Taping {
     /** Offers a frame every 20 ms while it talks. */
     final class Caster implements SpeakerEvents {
         final SimProcess device = cluster.client();
-        private final SpeakerMachine machine;
+        final SpeakerMachine machine;
         boolean talking = true;
         /** Its frames are too old to send, as those that reach an edge after a stall are. */
         boolean isStalled;

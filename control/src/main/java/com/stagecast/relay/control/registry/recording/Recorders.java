@@ -64,7 +64,9 @@ public final class Recorders {
                 onAssembled(from, made, new Command.FileRecording(made, clock.nowMs()));
             case RecorderMessage.EndedBefore found ->
                 onAssembled(from, found.sequel(), new Command.RefileRecording(found, clock.nowMs()));
-            case RecorderMessage.Finished _ -> throw new MalformedException("only the registry says what is finished");
+            case RecorderMessage.Reopened asked -> onReopened(from, asked);
+            case RecorderMessage.Finished _, RecorderMessage.Regranted _ ->
+                throw new MalformedException("only the registry answers");
         }
     }
 
@@ -116,6 +118,17 @@ public final class Recorders {
         Recording listed = state.catalog().recording(made.recording());
         if (listed != null && listed.assembler().equals(from.node())) {
             proposer.propose(filing);
+        }
+    }
+
+    /** A member that knows the edition has every event up to the stop. */
+    private void onReopened(Link from, RecorderMessage.Reopened asked) {
+        Recording listed = state.catalog().recording(asked.recording());
+        if (listed != null
+                && listed.edition() == asked.edition()
+                && listed.assembler().equals(from.node())) {
+            long atMs = state.events().firstGrantAtMs(listed.room(), asked.endedInVersion());
+            from.send(new RecorderMessage.Regranted(listed.id(), listed.edition(), atMs).write());
         }
     }
 

@@ -66,6 +66,16 @@ public final class EventLog {
                 .map(Event::room);
     }
 
+    /** When a room's floor was first given after a catalog version, or 0. */
+    public long firstGrantAtMs(long room, long afterVersion) {
+        return byId.tailMap(afterVersion, false).values().stream()
+                .filter(event -> event.roomId() == room && event.grant() > afterVersion)
+                .filter(event -> event.type() == Event.Type.FLOOR_GRANTED || event.type() == Event.Type.STAGE_CHANGED)
+                .mapToLong(Event::atMs)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Where the last restore or recovery leapt to, or 0. */
     public long lastGap() {
         return gaps.isEmpty() ? 0 : gaps.last();
