@@ -16,6 +16,7 @@ The first and the third option were tried in a small program against the classes
 | One certificate for all of a cell's joined servers, shown only to clients | A listener checks the name of the standby that it was given (`Line`), so it would refuse every joined standby |
 | A stock of identities, signed in advance and kept by the members | The `Trust` of 0.4.0 accepts them. 4,096 of them take 2.6 MB in a rotation, and 4.4 s to sign on a busy machine. See below |
 | The key sealed on the members' disks, and opened by a secret in the token | It guards a copied folder, but not a host that is broken into, which sees the key at every renewal. An old token and a copied folder would open it for good |
+| The stock, sealed under a key that only a cell's join tokens hold and that is never sent | A member's thief could use nothing. But it has the stock's troubles below, the tokens of 0.4.0 lack that key, and a member could no longer give running servers their identities after a rotation, which ends every token |
 | A second signature, by a key that stays with the operator, on every fixed node | Nodes would refuse a forged broker, but released clients would not, and every cluster would need new identities |
 
 The stock came nearest. The first guess was that its size would rule it out, and that was wrong. The trouble is what happens to an identity after its server has gone:

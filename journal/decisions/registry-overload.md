@@ -60,6 +60,9 @@ A member cannot tell distance from the others' queue, but the directory can: it 
 **One lossy cell had everybody's pages refused,** since lost questions held its window for a second. Work that has been overtaken now counts as finished.
 With 70% of loss at one cell of three, refusals fell from 48% to 8% of 400 reads a second. With 80% of loss they are still 32%. The cost: when every directory is suddenly delayed by 220 ms, 2% of 15 s of reads are refused, where none were.
 
+**A way that suddenly grows longer still costs refusals.** At 2,000 writes a second, a round trip to the cells of 400 ms needs a window of 800. The window grows only as calls finish, which takes several such trips, and until then the longer way looks just like a queue.
+With 3 s of patience in place of 1 s, `RegistryOverloadTest.aLoadThatFits…` passed. That was not kept: a real overload would then hold a write for 3 of its 4.5 s, and a read for all of its time.
+
 ## One handful a turn
 
 `Intake` begins 32 calls a turn, and a busy thread's turns last longer than a millisecond. That limit, and not the thread, sets the simulated peak above.

@@ -269,6 +269,27 @@ class CellSurveyTest {
     }
 
     @Test
+    void aNodeWhoseDirectoryIsNotHeardDoesNotPassForUp() {
+        ok(new Write.PutNode(new Node(
+                "both",
+                List.of(Role.VOICE, Role.DIRECTORY),
+                "east",
+                Lane.A,
+                false,
+                "",
+                "m8",
+                Address.ipv4(8, 7000),
+                10,
+                0)));
+        east.servers.add(new CellRecords.Server("both", 0, Vitals.UNKNOWN, true));
+
+        assertThat(ok(new Read.GetCluster()).nodes())
+                .filteredOn(node -> node.name().equals("both"))
+                .extracting(ClusterInfo.NodeInfo::health)
+                .containsExactly(ClusterInfo.Health.UNKNOWN);
+    }
+
+    @Test
     void takesNoCellsWordAboutAnothersNodes() {
         west.servers.add(new CellRecords.Server("node-7", 99, Vitals.UNKNOWN, true));
         west.report("node-6");
@@ -438,6 +459,25 @@ class CellSurveyTest {
         assertThat(pages)
                 .hasSizeGreaterThan(90)
                 .allSatisfy(page -> assertThat(page).asString().contains("ann", "silentCells=[west]"));
+    }
+
+    @Test
+    void soDoesOneThatLosesMostDatagrams() {
+        east.seat("ann", 1, "server");
+        Address lossy = NODES.get(2).addressOf(Role.DIRECTORY);
+        world.setNetwork((from, to, _, arrive) -> {
+            if (!(from.equals(lossy) || to.equals(lossy)) || world.random().nextInt(5) == 0) {
+                arrive.accept(100_000);
+            }
+        });
+        List<Answer<Read.ListenerPage>> pages = new ArrayList<>();
+        for (int step = 0; step < 4000; step++) {
+            member.env().post(() -> registry.call("", new Read.ListListeners("final", "", 10), pages::add));
+            world.runFor(SECOND / 400);
+        }
+        world.runFor(3 * SECOND);
+
+        assertThat(pages).hasSize(4000).allMatch(page -> page.toString().contains("participant=ann"));
     }
 
     /** It looks just like a device that has moved, and whose old server has yet to miss it. */

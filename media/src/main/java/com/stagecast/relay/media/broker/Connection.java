@@ -177,8 +177,8 @@ final class Connection {
     }
 
     /**
-     * A token only names a room, and a broker that is cut off may take the name for a room that has ended. It can be
-     * sure once the room has outlived a lease that was asked for after the speaker came.
+     * A token only names a room, and a broker that is cut off may take the name for a room that has ended. It is
+     * sure if it held its lease as the speaker came, or once the room has outlived a lease that was asked for since.
      */
     boolean isSureOfRoom() {
         return sureOfRoom;

@@ -35,7 +35,6 @@ final class Statuses {
     private final NodeContext context;
     private final Env env;
     private final Catalog catalog;
-    private final CatalogFeed feed;
     private final Lease lease;
     private final Airtime airtime;
     private final Microphones microphones;
@@ -60,7 +59,6 @@ final class Statuses {
         this.context = context;
         this.env = context.env();
         this.catalog = mesh.catalog();
-        this.feed = mesh.feed();
         this.lease = lease;
         this.airtime = airtime;
         this.microphones = microphones;
@@ -134,25 +132,9 @@ final class Statuses {
             news.start(connections.stream()
                     .filter(each -> uses(each.microphone, slot))
                     .toList());
-        } else if (entry instanceof Entry.Removal && change.before() != null) {
-            confirmEnded(change.before());
+
         } else if (entry == null) {
             news.start(connections);
-        }
-    }
-
-    /** A broker that is up to date, and knows no later room of this name, is sure that the speakers came for the one that ended. */
-    private void confirmEnded(Room room) {
-        List<Connection> unsure = microphones.in(room.id()).stream()
-                .flatMap(microphone -> microphone.connections.stream())
-                .filter(connection -> !connection.isSureOfRoom())
-                .toList();
-        if (!unsure.isEmpty()) {
-            feed.whenCurrent(isCurrent -> {
-                if (isCurrent && lease.isHeld(env.nowNs()) && catalog.room(room.name()) == null) {
-                    unsure.forEach(Connection::confirmRoom);
-                }
-            });
         }
     }
 

@@ -123,9 +123,12 @@ public final class ClusterView {
         };
         boolean isOutOfReach =
                 node.has(Role.VOICE) && replies.byCell().containsKey(node.cell()) && reports.runsUnseen(node);
+        Link directory = mesh.link(node.name(), Role.DIRECTORY);
+        boolean lacksDirectory =
+                health == Health.UP && node.has(Role.DIRECTORY) && (directory == null || !directory.isUp());
         return new ClusterInfo.NodeInfo(
                 node.name(),
-                isOutOfReach ? Health.UNKNOWN : health,
+                isOutOfReach || lacksDirectory ? Health.UNKNOWN : health,
                 build,
                 node.roles(),
                 node.cell(),

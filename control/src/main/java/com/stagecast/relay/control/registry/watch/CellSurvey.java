@@ -59,6 +59,11 @@ public final class CellSurvey implements Cells {
 
     private final Map<String, InFlight> askedByCell = new HashMap<>();
     private final Map<String, Long> behindAtNs = new HashMap<>();
+
+    /** For what share of about the last second each cell has had no room. */
+    private final Map<String, Double> timeBehind = new HashMap<>();
+
+    private long lookedAtNs;
     private String laggard = "";
 
     /** How many of the open ones count towards {@link #MAX_OPEN}. */
@@ -204,9 +209,14 @@ public final class CellSurvey implements Cells {
     public boolean isKeptUpWith() {
         behindAtNs.values().removeIf(atNs -> env.nowNs() - atNs > TIMEOUT_NS);
         laggard = behindAtNs.containsKey(laggard) ? laggard : "";
+        timeBehind.keySet().retainAll(behindAtNs.keySet());
+        double weight = Math.min(1, (double) (env.nowNs() - lookedAtNs) / TIMEOUT_NS);
+        lookedAtNs = env.nowNs();
         boolean keptUp = true;
         for (Cell cell : mesh.catalog().cells()) {
+            timeBehind.computeIfPresent(cell.name(), (_, share) -> share * (1 - weight));
             if (!asked(cell.name()).hasRoom()) {
+                timeBehind.merge(cell.name(), weight, Double::sum);
                 behindAtNs.put(cell.name(), env.nowNs());
                 keptUp &= cell.name().equals(laggard);
             }
@@ -214,11 +224,15 @@ public final class CellSurvey implements Cells {
         return keptUp;
     }
 
-    /** For a read that has waited too long. If one cell alone has lately held reads up, they stop waiting for it, and this says so. */
+    /** For a read that has waited too long. If one cell has lately held reads up for twice as long as any other, they stop waiting
+     * for it, and this says so. The others are not blameless, since the reads that it held up fill their windows for a moment. */
     public boolean leaveLoneLaggardBehind() {
-        laggard = behindAtNs.size() == 1 && mesh.catalog().cells().size() > 1
-                ? behindAtNs.keySet().iterator().next()
-                : "";
+        double most = timeBehind.values().stream().reduce(0.0, Math::max);
+        List<String> worst = timeBehind.entrySet().stream()
+                .filter(each -> 2 * each.getValue() >= most)
+                .map(Map.Entry::getKey)
+                .toList();
+        laggard = worst.size() == 1 && mesh.catalog().cells().size() > 1 ? worst.getFirst() : "";
         return !laggard.isEmpty();
     }
 
