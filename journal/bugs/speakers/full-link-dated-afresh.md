@@ -11,7 +11,7 @@
 A route that gains a fixed delay looks exactly like a pause, and [has to be measured](slow-route-taken-for-a-pause.md).
 
 A later model-run test of the clients found that the rule against losses silenced a healthy encoder for up to 20 s: it had fifteen breaks of 60 ms on a link that lost 5%, so hardly a watch was without a loss.
-A lag that came mostly in steps, each followed by four level packets, now counts as one sudden break. A queue does not stay level: it grows with each packet, or falls between its steps. `RtpStreamTest.norDoTheyOnALinkThatLoses…` lost up to 93% of its packets before that.
+A lag that came mostly in steps, each larger than the jitter and followed by eight level packets, is now forgiven at once. A queue does not stay level: it grows with each packet, or falls between its steps. `RtpStreamTest.norDoTheyOnALinkThatLoses…` lost up to 93% of its packets before that.
 
 **Cost.** An encoder that itself runs over 1% slower than real time now becomes late and then silent, where it was played with breaks.
 

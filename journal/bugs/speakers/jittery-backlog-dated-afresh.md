@@ -8,6 +8,12 @@
 
 **Fix.** If the packets have over 5 ms of jitter the first stretch is 150 ms, the pace must be within a third of real time, and each stretch that shows a rush doubles the next, up to 1.2 s. Watching every pause for 150 ms failed the promise that a break costs under 100 ms. A backlog that drains more slowly than that is still taken for a pause.
 
+A later model-run test of the clients found that the doubling cost a gated encoder up to 27% of its speech, with 40 ms of jitter: each pause failed a watch, and phrases were shorter than the next.
+Now a further pause doubles nothing, a long pause starts the watch afresh, and [short breaks](full-link-dated-afresh.md) need no watch. A phrase of under 150 ms between two long pauses is still lost on such a link.
+
+The risk is a full link whose jitter feigns breaks. Of 3,500 simulated links that carried 60 to 90% of the audio with 40 ms of jitter, about one in ten had some audio played late while breaks had to explain 100 ms and half of the lag.
+With 150 ms and two thirds it was 19, and eight gated encoders lost 8 of 16,000 packets.
+
 **Cost.** The first packets after the pause of an encoder with jitter wait 150 ms, where they waited 50.
 
-**Test.** `RtpStreamTest.aBacklogThatDrainsWithJitterKeepsItsAge`.
+**Test.** `RtpStreamTest.aBacklogThatDrainsWithJitterKeepsItsAge` and `aGatedEncoderOnALinkWithJitter…`.

@@ -146,13 +146,13 @@ final class RtpStream {
 
         long ageNs = packet.arrivalNs() - captureNs;
         fellBehindAtOnce = ageNs > BEHIND_NS && (fellBehindAtOnce || ageNs - lastAgeNs > BEHIND_NS);
-        boolean isSudden = breaks.explain(ageNs) || fellBehindAtOnce;
+        Onset slowOnset = breaks.explain(ageNs) ? Onset.IN_BREAKS : Onset.GRADUAL;
         lastAgeNs = ageNs;
         lastTimestamp = packet.header().timestamp();
         if (!renumbered && ageNs <= Math.max(BEHIND_NS, route.delayNs() + Route.JITTER_NS)) {
             stragglers.clear();
         } else {
-            Onset onset = renumbered ? Onset.RENUMBERED : isSudden ? Onset.SUDDEN : Onset.GRADUAL;
+            Onset onset = renumbered ? Onset.RENUMBERED : fellBehindAtOnce ? Onset.SUDDEN : slowOnset;
             List<RtpPacket> run = stragglers.add(packet, onset, renumbered || route.allowsSlip(ageNs));
             if (!run.isEmpty()) {
                 startOver(run, renumbered ? count + WRAP : count, sink);
@@ -237,10 +237,11 @@ final class RtpStream {
     }
 
     private void startOver(List<RtpPacket> run, long lastCount, Consumer<Place> sink) {
-        route.onForgiven(clock.restartAt(run.getFirst(), route.delayNs()));
+        long forgivenNs = clock.restartAt(run.getFirst(), route.delayNs());
+        route.onForgiven(forgivenNs);
+        breaks.onForgiven(forgivenNs);
         fellBehindAtOnce = false;
         lastAgeNs = route.delayNs();
-        breaks.restartAt(lastAgeNs);
         for (int i = 0; i < run.size(); i++) {
             RtpPacket packet = run.get(i);
             place(packet, packet.header().indexNear(lastCount), clock.date(packet, route.delayNs()), i == 0, sink);

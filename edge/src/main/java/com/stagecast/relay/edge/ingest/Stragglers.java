@@ -27,6 +27,7 @@ final class Stragglers {
 
     private final Deque<RtpPacket> run = new ArrayDeque<>();
     private @Nullable RtpPacket first;
+    private Onset lastOnset = Onset.GRADUAL;
     private int failures;
     private boolean hasJitter;
 
@@ -34,7 +35,9 @@ final class Stragglers {
     enum Onset {
         RENUMBERED,
         SUDDEN,
-        /** By short breaks, or in a queue that is still growing. Only an exact pace tells those apart. */
+        /** By {@link Breaks}, between which it has kept its pace, so it needs no watch. */
+        IN_BREAKS,
+        /** By tiny breaks, or in a queue that is still growing. Only an exact pace tells those apart. */
         GRADUAL
     }
 
@@ -43,13 +46,21 @@ final class Stragglers {
      * cause. Until then it returns nothing.
      */
     List<RtpPacket> add(RtpPacket packet, Onset onset, boolean routeIsClear) {
+        if (onset == Onset.SUDDEN && lastOnset == Onset.GRADUAL) {
+            clear();
+        }
+        lastOnset = onset;
         first = first == null ? packet : first;
         run.add(packet);
         if (run.size() > MOST_KEPT) {
             run.removeFirst();
         }
+        if (onset == Onset.IN_BREAKS) {
+            return release(routeIsClear);
+        }
         long elapsedNs = packet.arrivalNs() - first.arrivalNs();
-        hasJitter |= Math.abs(packet.afterNs(first) - elapsedNs) > STEADY_NS;
+        long gainedNs = packet.afterNs(first) - elapsedNs;
+        hasJitter |= Math.abs(gainedNs) > STEADY_NS;
         long watchNs = onset == Onset.GRADUAL || (onset == Onset.SUDDEN && hasJitter) ? WATCH_NS : BRIEF_WATCH_NS;
         if (elapsedNs < watchNs << failures) {
             return List.of();
@@ -59,19 +70,29 @@ final class Stragglers {
         // A queue that has filled keeps the pace, by losing packets.
         boolean isOverflow = onset == Onset.GRADUAL
                 && ((packet.header().sequence() - run.getFirst().header().sequence()) & 0xffff) >= run.size();
-        if (Math.abs(packet.afterNs(first) - elapsedNs) < leewayNs && !isOverflow) {
-            if (!routeIsClear) {
-                return List.of();
-            }
-            List<RtpPacket> watched = List.copyOf(run);
-            clear();
-            return watched;
+        // Over a short watch, jitter can hide a queue's growth.
+        boolean mayBeChance = onset == Onset.GRADUAL && hasJitter && failures < MOST_DOUBLINGS - 1;
+        if (Math.abs(gainedNs) < leewayNs && !isOverflow && !mayBeChance) {
+            return release(routeIsClear);
         }
-        failures = Math.min(MOST_DOUBLINGS, failures + 1);
+        boolean hasPausedAgain = onset == Onset.SUDDEN && gainedNs < 0;
+        if (hasPausedAgain && gainedNs > -RtpStream.BEHIND_NS) {
+            return List.of();
+        }
+        failures = hasPausedAgain ? failures : Math.min(MOST_DOUBLINGS, failures + 1);
         first = packet;
         run.clear();
         run.add(packet);
         return List.of();
+    }
+
+    private List<RtpPacket> release(boolean routeIsClear) {
+        if (!routeIsClear) {
+            return List.of();
+        }
+        List<RtpPacket> watched = List.copyOf(run);
+        clear();
+        return watched;
     }
 
     void clear() {

@@ -167,6 +167,37 @@ class RtpStreamTest {
                 .isEqualTo(sent);
     }
 
+    /** Its timestamps stand still between its phrases. One that is shorter than a watch may be lost. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aGatedEncoderOnALinkWithJitterLosesNextToNothing(int seed) {
+        Random random = new Random(seed);
+        long[] pausesMs = {60, 80, 80, 300, 600};
+        long pausedMs = 0;
+        long arrivalMs = 0;
+        for (int i = 0, phraseEnd = 100; i < 2000; i++) {
+            if (i == phraseEnd) {
+                pausedMs += pausesMs[random.nextInt(pausesMs.length)];
+                phraseEnd += 4 * random.nextInt(2, 16);
+            }
+            arrivalMs = Math.max(arrivalMs, 20L * i + pausedMs + random.nextInt(41));
+            stream.offer(packet(i, arrivalMs), null, 0, places::add);
+        }
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct().count())
+                .isGreaterThan(1960);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 65, 70, 75, 80, 85, 90})
+    void norIsAFullLinkWithJitterTakenForThat(int percentCarried) {
+        Random random = new Random(percentCarried);
+        long[] lastMs = {0};
+        send(0, 2000, i -> lastMs[0] = Math.max(lastMs[0], 2000L * i / percentCarried + random.nextInt(41)));
+
+        assertThat(stale()).size().isZero();
+    }
+
     @Test
     void aFullLinkThatSendsInTurnsIsNotTakenForBreaks() {
         send(0, 1000, i -> 118L * (i / 5));
