@@ -13,6 +13,8 @@ A server that drains keeps the path open but takes no share. A standby passes th
 
 Ways to have no limit were argued, and dropped. A bound on what the dead server used, from the time or from the player's reports, fails when both have sent through a partition. A new SSRC is a new stream to the player. A record on disk can be lost or put back.
 
+A share could be given again once the index has passed all that its last holder can have used, if each server limited how fast its index rises. That rate is 400 packets a second times 14, so a holder that was last heard an hour of silence ago blocks its share for 20 million indexes. It was not built.
+
 **Still open.** A player is lost with both of its servers, and each may come back six times. Firefox and real NATs were not tried.
 
 **Cost.** While one server is away, the sequence jumps every 1,024 packets, where it did every 8,192. GStreamer paused for its jitter buffer at a takeover's jump, and may at these. Sending a packet does no more work than before.

@@ -27,6 +27,14 @@ final class Route {
         return lagNs - delayNs > JITTER_NS && !(answersChecks() && lagNs - answeredLagNs > JITTER_NS);
     }
 
+    /** No route is slower than a packet that has just come by it. */
+    void onPacket(long lagNs) {
+        long goneNs = Math.max(0, delayNs - lagNs);
+        delayNs -= goneNs;
+        transitNs -= goneNs;
+        answeredLagNs = Math.min(answeredLagNs, lagNs);
+    }
+
     void onForgiven(long lagNs) {
         answeredLagNs = delayNs;
         forgivenNs += lagNs;
@@ -41,13 +49,16 @@ final class Route {
 
     /**
      * Takes a report's arrival on our clock, less its departure on the sender's. Returns how much of what was forgiven since the
-     * last report was the route's after all. A step of the sender's clock makes no packet lag, and so changes nothing.
+     * last report was the route's after all. A delay that the packets have not had is a step of the sender's clock.
      */
     long onReport(long newTransitNs, long lagNs) {
         if (answersChecks()) {
             return 0;
         }
-        delayNs = hasReported ? Math.clamp(delayNs + newTransitNs - transitNs, 0, lagNs + forgivenNs) : 0;
+        long reportedNs = hasReported ? delayNs + newTransitNs - transitNs : 0;
+        if (reportedNs <= lagNs + forgivenNs + RtpStream.BEHIND_NS) {
+            delayNs = Math.clamp(reportedNs, 0, lagNs + forgivenNs);
+        }
         transitNs = newTransitNs;
         forgivenNs = 0;
         hasReported = true;

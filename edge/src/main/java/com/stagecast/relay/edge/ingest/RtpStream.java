@@ -145,6 +145,7 @@ final class RtpStream {
         long captureNs = clock.date(packet, route.delayNs());
 
         long ageNs = packet.arrivalNs() - captureNs;
+        route.onPacket(ageNs);
         fellBehindAtOnce = ageNs > BEHIND_NS && (fellBehindAtOnce || ageNs - lastAgeNs > BEHIND_NS);
         Onset slowOnset = breaks.explain(ageNs) ? Onset.IN_BREAKS : Onset.GRADUAL;
         lastAgeNs = ageNs;
@@ -155,6 +156,7 @@ final class RtpStream {
             Onset onset = renumbered ? Onset.RENUMBERED : fellBehindAtOnce ? Onset.SUDDEN : slowOnset;
             List<RtpPacket> run = stragglers.add(packet, onset, renumbered || route.allowsSlip(ageNs));
             if (!run.isEmpty()) {
+                route = renumbered ? new Route() : route;
                 startOver(run, renumbered ? count + WRAP : count, sink);
                 return;
             }

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RtpStreamTest {
@@ -217,14 +218,29 @@ class RtpStreamTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {-5000, 5000})
-    void aStepOfTheSendersClockCostsNoAudio(long stepMs) {
+    @CsvSource({"-5000, 500", "5000, 500", "-1400, 100", "5000, 100"})
+    void aStepOfTheSendersClockCostsNoAudio(long stepMs, int at) {
         for (int i = 0; i < 1000; i += 100) {
-            report(i, 20L * i + (i < 500 ? 0 : stepMs) + (i < 100 ? 0 : 1000), 20L * i + (i < 100 ? 0 : 1000));
+            report(i, 20L * i + (i < at ? 0 : stepMs) + (i < 100 ? 0 : 1000), 20L * i + (i < 100 ? 0 : 1000));
             send(i, i + 100, n -> 20L * n + (n < 50 ? 0 : 1000));
         }
 
         assertThat(fresh().stream().map(RtpStreamTest::number).distinct()).hasSize(1000);
+    }
+
+    @Test
+    void aReportThatWasCaughtInAStallDoesNotSpoilTheNextPause() {
+        report(0, 0, 0);
+        send(0, 101, i -> i < 100 ? 20L * i : 2600);
+        report(100, 2000, 2600);
+        send(101, 400, i -> Math.max(2600, 20L * i + (i < 150 ? 0 : 500)));
+
+        assertThat(fresh().stream()
+                        .map(RtpStreamTest::number)
+                        .filter(number -> number >= 150)
+                        .distinct()
+                        .count())
+                .isEqualTo(250);
     }
 
     /** An encoder that reads the first seconds of a file at once sends just the same. */

@@ -192,6 +192,18 @@ final class Show implements Client {
         return due - played.stream().mapToInt(Packet::frames).sum();
     }
 
+    /** Frames are missing only where the player changed servers, and no more than this many at each change. */
+    void assertEachTakeoverSkipsAtMost(int frames) {
+        List<Packet> played = played();
+        for (int i = 1; i < played.size(); i++) {
+            Packet before = played.get(i - 1);
+            Packet packet = played.get(i);
+            assertThat(packet.timestamp() - before.timestamp() - 960 * before.frames())
+                    .as("ticks missing before %s", packet)
+                    .isBetween(0, packet.from().equals(before.from()) ? 0 : 960 * frames);
+        }
+    }
+
     /** The longest wait between two played packets, or since the last. */
     long gapMs() {
         List<Packet> played = played();

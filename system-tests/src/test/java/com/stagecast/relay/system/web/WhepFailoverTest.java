@@ -78,7 +78,7 @@ class WhepFailoverTest {
         show.edges.kill(show.owner);
         show.run(15_000);
 
-        assertThat(show.missingFrames()).isBetween(0, Show.DOUBTFUL_FRAMES);
+        show.assertEachTakeoverSkipsAtMost(Show.DOUBTFUL_FRAMES);
         assertThat(show.gapMs()).isLessThan(100);
         assertThat(show.counter(show.standby, "listeners")).isEqualTo(1);
         show.assertSafe();

@@ -72,7 +72,12 @@ class WhepPackingTest {
         assertThat(show.packets)
                 .as("where each packet ends")
                 .allMatch(each -> ((each.timestamp() - first.timestamp()) / 960 + each.frames()) % 3 == 0);
-        assertThat(show.missingFrames()).isLessThanOrEqualTo(Show.DOUBTFUL_FRAMES + 2);
+        Packet standbysFirst = show.packets.stream()
+                .filter(each -> !each.from().equals(first.from()))
+                .findFirst()
+                .orElseThrow();
+        assertThat(show.packets).allMatch(each -> each.frames() == 3 || each.equals(standbysFirst));
+        show.assertEachTakeoverSkipsAtMost(Show.DOUBTFUL_FRAMES + 2); // two may have waited for their packet
         assertThat(show.gapMs()).isLessThan(140);
         assertThat(reports).isPositive().isLessThan(show.reportsOpened());
         assertThat(show.phone.counters().dropped("forged_or_replayed").value()).isZero();

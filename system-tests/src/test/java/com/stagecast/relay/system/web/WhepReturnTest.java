@@ -34,7 +34,7 @@ class WhepReturnTest {
             show.run(4000);
         }
 
-        assertHeardAllBut(13 * Show.DOUBTFUL_FRAMES, show);
+        assertHeardAllBut(Show.DOUBTFUL_FRAMES, show);
     }
 
     @ParameterizedTest
@@ -69,6 +69,21 @@ class WhepReturnTest {
         show.run(2000);
 
         assertThat(show.gapMs()).as("the gap with both of its servers gone").isLessThan(500);
+    }
+
+    @Test
+    @KnownIssue("the gap after seven restarts")
+    void outlivesSevenRestartsOfEachServer() throws Exception {
+        Show show = new Show(1);
+
+        for (int turn = 0; turn < 14; turn++) {
+            Node sender = turn % 2 == 0 ? show.owner : show.standby;
+            show.edges.kill(sender);
+            show.edges.start(sender);
+            show.run(4000);
+        }
+
+        assertThat(show.gapMs()).as("the gap after seven restarts").isLessThan(500);
     }
 
     /** They add up to a step in the index of over 32,767, which SRTP would take for one backwards. */
@@ -323,7 +338,7 @@ class WhepReturnTest {
                     .isZero();
         }
         assertThat(show.gapMs()).isLessThan(100);
-        assertThat(show.missingFrames()).isBetween(0, frames);
+        show.assertEachTakeoverSkipsAtMost(frames);
         show.assertSafe();
     }
 }
