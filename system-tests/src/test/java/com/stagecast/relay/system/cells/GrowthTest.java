@@ -82,9 +82,13 @@ class GrowthTest {
         show.rig.nodes().forEach(node -> node.roles().forEach(role -> roles.put(node.addressOf(role), role)));
         Map<Role, Long> bytes = new EnumMap<>(Role.class);
         show.cluster.world().setNetwork((from, to, datagram, arrive) -> {
-            List.of(from, to)
-                    .forEach(
-                            end -> bytes.merge(roles.getOrDefault(end, Role.VOICE), (long) datagram.length, Long::sum));
+            boolean isOfClient = !roles.containsKey(from) || !roles.containsKey(to);
+            for (Address end : List.of(from, to)) {
+                Role role = roles.get(end);
+                if (role != null && (role != Role.VOICE || isOfClient)) {
+                    bytes.merge(role, (long) datagram.length, Long::sum);
+                }
+            }
             arrive.accept(MS / 10);
         });
         List<Map<Role, Long>> work = new ArrayList<>();
@@ -104,7 +108,8 @@ class GrowthTest {
         }
 
         assertThat(work.getLast().get(Role.VOICE))
-                .isGreaterThan(3 * work.getFirst().get(Role.VOICE));
+                .as("the bytes between voice servers and their clients")
+                .isGreaterThan(9 * work.getFirst().get(Role.VOICE));
         for (Role role : List.of(Role.REGISTRY, Role.BROKER, Role.DIRECTORY)) {
             assertThat(work.getLast().get(role))
                     .as("%s", role)
