@@ -32,3 +32,16 @@ With the registry 150 ms away, a second grant had cost a far listener 560 ms. `s
 A broker that is lost between its promise and its word holds the successor up until its voters have reported. If most of them, or all members, are lost with it, the room is silent until they return. Before, the successor started in that case.
 
 `tools/model/holdover.pml` has 13,167 states and no fenced frame, and finds its ten planted faults.
+
+## What distance still costs
+
+Without wall clocks, a listener knows a deadline only to within the round trips of its path. It must stop that much early, and hears the successor late. With regions 200 ms apart and a listener 200 ms from its server:
+
+| Far from the brokers | Margins and frames | Listener | Cell to broker | Between the brokers | Measured |
+|---|---|---|---|---|---|
+| The registry | 60 ms | 200 ms | | | 260 ms |
+| The registry, the cell, and each other | 60 ms | 200 ms | 200 ms | 100 ms | 560 ms |
+
+So 500 ms is out of reach in the second row, and a failover on top of such a hand-off passes it too. Both have expected failures in `HandoffSilenceTest`.
+
+A planned move still goes by way of the registry, which costs its round trip. If the deposed broker gave its word to its successor, as the two lanes now do, that would go. It needs a link between brokers of one lane, and has not been tried.

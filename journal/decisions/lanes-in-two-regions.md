@@ -32,7 +32,7 @@ With the brokers of a room's region killed, `LanesApartTest` finds no gap of 100
 
 ## What is left
 
-The registry does not know how far regions are from each other, so the second lane is the least used one and not the nearest.
+The registry [now weighs distance](../bugs/floor/placement-ignores-distance.md) when a room is made.
 Nothing balances rooms between regions afterwards: after a region returns, each lane may end up in one region, with the other brokers idle.
 
 ## The exact rules in 0.4.0

@@ -35,3 +35,7 @@ The same clocks can still have a frame played late, and no rule can prevent that
 | Faulty | 220 and 0 ms | 200 and 0 ms | 110 ms apart | 420 ms |
 
 Every message arrives at the same readings of every clock in both. P6 wants the frame played in the first, and P3 forbids it in the second.
+
+We tried a credit of at most 10 ms for each hop. The test of the lopsided route then had no late frame. But a far phone played 214 frames of 250 with clocks only 20 ms apart, which the fault model allows. So the credit stays.
+
+A speaker who does not pass a door's time on is the same case: its broker cannot tell a long way from a queue on its uplink. The SDK of 0.3.0 can so get no credit. A speaker with no UDP could ask through a tunnel, which has not been built.

@@ -4,6 +4,7 @@
 
 **Fix.** Bridges see every floor in order, so they keep the last one while the next is pending (`Leavers`), and send both to a server that asks.
 
-Putting that name in the catalog's entry was not built. It would also serve a bridge that has started during the hand-off, but would change the stored format and lengthen every grant.
+A bridge that has started during the hand-off has no such name. A server that gets none goes on asking all of its bridges.
+Putting the name in the catalog's entry would serve even if they had all restarted, but would change the stored format and lengthen every grant.
 
 **Test.** `SpeakerNamesTest.theFirstListenerOfAServer…`, which failed first.

@@ -155,11 +155,16 @@ public final class FollowedFloors {
             Floor leaver = in.bool() ? new Floor(in.varint(), in.text(), false) : null;
             if (entry instanceof Room room && stale.contains(room.id()) && version >= byRoom.get(room.id()).changedAt) {
                 Followed followed = byRoom.get(room.id());
+                boolean isNews =
+                        leaver != null || followed.knownAt < followed.changedAt || !room.equals(followed.known);
                 followed.known = room;
                 followed.leaver = leaver;
-                followed.knownAt = version;
-                stale.remove(room.id());
-                amend(room.id()).ifPresent(onChange);
+                followed.knownAt = followed.changedAt = version;
+                // A bridge that has started in the hand-off has no leaver, so the others are asked too.
+                if (leaver != null || !room.notice().isGiven()) {
+                    stale.remove(room.id());
+                }
+                amend(room.id()).filter(_ -> isNews).ifPresent(onChange);
             }
         }
     }

@@ -27,6 +27,7 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,10 +194,10 @@ final class Airtime {
      * Gives each turn before the fence a deadline, or moves it as asked.
      *
      * @param firstNs the deadline for a turn that has none
-     * @param wasTalking whether any of the room's frames is under 400 ms old
+     * @param mayTalk whether a speaker has use for a holdover
      * @return the latest of their deadlines and {@code firstNs}
      */
-    long close(FenceMessage.Close close, long firstNs, boolean wasTalking) {
+    long close(FenceMessage.Close close, long firstNs, Predicate<String> mayTalk) {
         long latestNs = firstNs;
         for (Turn turn : turnsOf(close.room())) {
             if (turn.fence <= close.version()) {
@@ -206,7 +207,7 @@ final class Airtime {
                     turn.holdsOverFromNs = turn.promisedNs + Timing.MAX_AGE_NS - HOLDOVER_LEAD_NS - lease.roundTripNs();
                     turn.promisedTo = close.asker();
                     turn.mayExtend = true;
-                    turn.mayHoldOver = wasTalking;
+                    turn.mayHoldOver = mayTalk.test(turn.speaker);
                 }
                 // Each asker counts on the deadline moving only at its own word, so with two it never moves.
                 turn.mayExtend &= turn.promisedTo == close.asker();

@@ -65,7 +65,6 @@ public final class Broker implements Machine {
         Holds holds = new Holds(env);
         airtime = new Airtime(env, mesh, lease, holds);
         holdover = new Holdover(env, mesh, self, lease, airtime, holds);
-        witness = new Witness(env, mesh.catalog(), airtime, holdover);
         filing = new Filing(mesh, self);
         CellCopies cells = new CellCopies(context, mesh);
         RoomSizes sizes = new RoomSizes(env, mesh);
@@ -73,6 +72,7 @@ public final class Broker implements Machine {
         Microphones microphones = new Microphones(env, mesh, filing, cells);
         ledgers = new Ledgers(env, mesh, self, lease, microphones, bridges);
         flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, ledgers);
+        witness = new Witness(env, mesh.catalog(), airtime, holdover, microphones);
         stages = new Stages(env, mesh.catalog(), microphones);
         speakers = new Speakers(
                 context,

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A broker's part in the barrier: it confirms fences to the registry, and says when its last frame expires. */
 final class Witness {
@@ -22,6 +23,7 @@ final class Witness {
     private final Catalog catalog;
     private final Airtime airtime;
     private final Holdover holdover;
+    private final Microphones microphones;
     private final long startedNs;
     private final Long2LongMap lastCaptureByRoom = new Long2LongOpenHashMap();
     private final List<Waiting> waiting = new ArrayList<>();
@@ -31,7 +33,8 @@ final class Witness {
 
     private record Waiting(long version, Runnable answer) {}
 
-    Witness(Env env, Catalog catalog, Airtime airtime, Holdover holdover) {
+    Witness(Env env, Catalog catalog, Airtime airtime, Holdover holdover, Microphones microphones) {
+        this.microphones = microphones;
         this.holdover = holdover;
         this.airtime = airtime;
         this.env = env;
@@ -97,10 +100,13 @@ final class Witness {
         long now = env.nowNs();
         Room room = catalog.room(close.room());
         long expiresNs = orStart(lastCaptureByRoom.get(close.room())) + Timing.MAX_AGE_NS;
+        Predicate<String> mayTalk = speaker -> now < expiresNs
+                || microphones.in(close.room()).stream()
+                        .anyMatch(each -> each.hasConnected && each.speaker.equals(speaker));
         long cueNs = room == null ? 0 : airtime.untilCueNs(room);
         long silentAtNs = room != null && room.fastHandoff()
-                ? airtime.close(close, now + cueNs, now < expiresNs)
-                : airtime.close(close, cueNs > 0 ? Math.max(expiresNs, now + cueNs) : expiresNs, now < expiresNs)
+                ? airtime.close(close, now + cueNs, mayTalk)
+                : airtime.close(close, cueNs > 0 ? Math.max(expiresNs, now + cueNs) : expiresNs, mayTalk)
                         + Timing.CLOCK_MARGIN_NS;
         long leftNs = Math.max(0, silentAtNs - now);
         if (room != null) {

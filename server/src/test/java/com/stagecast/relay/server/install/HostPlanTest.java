@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.LaneOverlap;
@@ -19,6 +20,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostPlanTest {
+    @Test
+    void givesEachLaneASpareOnSevenHosts() {
+        List<InetAddress> seven = IntStream.rangeClosed(1, 7)
+                .mapToObj(host -> InetAddress.ofLiteral("10.0.0." + host))
+                .toList();
+
+        assertThat(HostPlan.deal(seven, 2, 100, 7000))
+                .filteredOn(Node::spare)
+                .extracting(Node::lane)
+                .containsExactly(Lane.A, Lane.B);
+    }
+
     @Test
     void noHostHoldsTwoNodesThatBackEachOtherUp() {
         for (int cells = 1; cells <= 6; cells++) {

@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -250,6 +253,65 @@ class HandoffSilenceTest {
                     .as("two hand-offs' round trips")
                     .isLessThan(500 * MS);
         }
+    }
+
+    @Test
+    void staysUnder500MsForAFarListenerWhenTheRegistryIsFarFromTheBrokers() {
+        assertThat(silenceAbroadNs(acrossRegions(name -> name.startsWith("registry") ? 1 : 0)))
+                .isLessThan(500 * MS);
+    }
+
+    /** The listener's two hops cost a round trip each, and the word between the brokers half of one. */
+    @Test
+    @KnownIssue("three regions")
+    void staysUnder500MsForAFarListenerWhoseCellIsFarFromBothBrokers() {
+        assertThat(silenceAbroadNs(acrossRegions(name -> name.startsWith("broker-a")
+                        ? 1
+                        : name.startsWith("broker-b") || name.matches("ann|bob") ? 2 : 0)))
+                .as("three regions")
+                .isLessThan(500 * MS);
+    }
+
+    /** The hand-off alone is silent for nearly as long. */
+    @Test
+    @KnownIssue("a far listener's server fails")
+    void staysUnder500MsWhenAFarListenersServerFailsInACellFarFromTheBrokers() {
+        for (long atNs = 400 * MS; atNs <= 800 * MS; atNs += 100 * MS) {
+            for (String server : List.of("cell-1-voice-1", "cell-1-voice-2")) {
+                Stage stage = acrossRegions(name -> name.startsWith("cell") ? 1 : 0);
+                stage.world.after(atNs, () -> stage.lose(server, "abroad"));
+
+                assertThat(silenceAbroadNs(stage))
+                        .as("a far listener's server fails")
+                        .isLessThan(500 * MS);
+            }
+        }
+    }
+
+    /** Regions are 200 ms apart, and the listener 200 ms from its server. */
+    private static Stage acrossRegions(ToIntFunction<String> region) {
+        Stage stage = new Stage(3, 1);
+        stage.harm((from, to, _) -> from.equals("abroad") || to.equals("abroad")
+                ? 100 * MS
+                : region.applyAsInt(from) == region.applyAsInt(to) ? 0 : 100 * MS);
+        stage.cluster
+                .nodes(Role.BRIDGE)
+                .forEach(bridge -> stage.restart(bridge.node().name())); // to forget the round trips of before
+        stage.world.runFor(3 * SECOND);
+        stage.listen("abroad", "cell-1");
+        stage.world.runFor(4 * SECOND);
+        return stage;
+    }
+
+    private static long silenceAbroadNs(Stage stage) {
+        long askedNs = stage.world.nowNs();
+        stage.grant("bob");
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.turns("abroad")).containsExactly("ann", "bob");
+        assertThat(stage.fencedFrames()).isEmpty();
+        System.out.println("DBG " + stage.longestGapNs("abroad", askedNs));
+        return stage.longestGapNs("abroad", askedNs);
     }
 
     private static long oneWayNs(String one, String other) {

@@ -11,6 +11,7 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,39 @@ class HoldoverTest {
         }
     }
 
+    @Test
+    void bringsBackAHolderWhoWasQuietWhenTheBrokersPromised() {
+        Stage stage = new Stage(3, 1);
+        stage.hush("ann");
+        stage.world.runFor(SECOND);
+        grantUpToThePromises(stage);
+        stage.world.runFor(SECOND);
+
+        stage.unhush("ann");
+
+        assertThat(stage.await(each -> each.speaker().equals("ann"))).isLessThan(200 * MS);
+    }
+
+    /** One broker has the wait, and nobody is left to say that the other has stopped holding over. */
+    @Test
+    @KnownIssue("with neither the registry nor the other broker")
+    void staysUnder500MsWhenABrokerIsLostWithEveryMemberAsTheWaitComes() {
+        Stage stage = new Stage(3, 1);
+        String lost = leadBesideABroker(stage).equals("broker-a1") ? "broker-b1" : "broker-a1";
+        stage.delay(lost, 10 * MS);
+        stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
+        stage.world.runUntil(() -> stage.catalog().room(Stage.ROOM).notice().isScheduled(), SECOND);
+        stage.world.runFor(8 * MS);
+
+        stage.kill(lost);
+        stage.killRegistry();
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1"))
+                .as("with neither the registry nor the other broker")
+                .isLessThan(500 * MS);
+    }
+
     /** Lane B hears nothing of the wait, and its voters go on renewing its lease. */
     @Test
     void startsNoSuccessorWhileTheOtherLanesVotersLackTheWait() {
@@ -165,11 +199,9 @@ class HoldoverTest {
         boolean[] scheduled = {false};
         stage.harm((from, to, bytes) -> {
             scheduled[0] |= stage.cluster.nodes(Role.REGISTRY).stream()
-                    .anyMatch(member -> member.machine(Registry.class)
-                            .catalog()
-                            .room(Stage.ROOM)
-                            .notice()
-                            .isScheduled());
+                    .map(member -> member.machine(Registry.class).catalog().room(Stage.ROOM))
+                    .anyMatch(
+                            room -> room.notice().isScheduled() || room.floor().isHeldBy("bob"));
             return scheduled[0] && REGISTRY_UNHEARD.delayNs(from, to, bytes) == Harm.LOST
                     ? Harm.LOST
                     : besides.delayNs(from, to, bytes);

@@ -17,7 +17,9 @@ import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -63,6 +65,37 @@ class LanesApartTest {
 
             assertThat(regionsOf(stage, "room-" + room)).contains("asia");
         }
+    }
+
+    /** Two brokers cannot be in four regions, so some speaker's neighbours hear it by way of another. */
+    @Test
+    @KnownIssue("frames that the phone played")
+    void aFarPhoneHearsASpeakerOfItsOwnRegionThoughNeitherBrokerIsThere() {
+        Stage stage = stage(4, List.of("eu", "uk", "us", "asia"));
+        Set<String> far = stage.cluster.layout().nodes().stream()
+                .filter(node -> node.region().equals("asia"))
+                .map(Node::name)
+                .collect(Collectors.toCollection(HashSet::new));
+        far.add("dan");
+        stage.harm((from, to, _) -> from.equals("phone") || to.equals("phone")
+                ? 100 * MS
+                : far.contains(from) == far.contains(to) ? 0 : 100 * MS);
+        stage.cluster
+                .nodes(Role.BRIDGE)
+                .forEach(bridge -> stage.restart(bridge.node().name()));
+        stage.world.runFor(3 * SECOND);
+        stage.speak("dan");
+        stage.grant("dan");
+        stage.cluster.ok(new Write.AssignCells(Stage.ROOM, List.of("cell-4")));
+        stage.listen("phone", "cell-4");
+        stage.world.runFor(4 * SECOND);
+        int before = stage.heardBy("phone").size();
+
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.heardBy("phone").size() - before)
+                .as("frames that the phone played")
+                .isGreaterThanOrEqualTo(99);
     }
 
     @Test

@@ -4,10 +4,16 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.ClusterInfo;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
@@ -72,6 +78,43 @@ class PlannedMoveTest {
         assertThat(heard.getLast().frame().sequence() - heard.getFirst().frame().sequence() + 1)
                 .isEqualTo(heard.size());
         assertThat(stage.fencedFrames()).isEmpty();
+    }
+
+    @Test
+    void waitsForAVoiceThatReachesNoOtherBroker() {
+        Stage stage = new Stage(3, 1);
+        stage.cluster.ok(new Write.SetStage(Stage.ROOM, List.of(new StageVoice("ann"), new StageVoice("bob"))));
+        stage.harm(Stage.Harm.between("bob", "broker-b"));
+        stage.world.runFor(6 * SECOND);
+
+        stage.cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 60_000));
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.slot(Lane.A).broker()).isEqualTo("broker-a1");
+    }
+
+    @Test
+    void bringsNoMoreStagesToAMainSlotThanItMayMix() {
+        SimCluster cluster = SimCluster.start(Scale.of(4, 2, 100), 1);
+        List<Node> spares =
+                cluster.layout().nodes().stream().filter(Node::spare).toList();
+        spares.forEach(cluster.fleet()::kill);
+        for (int room = 0; room < 6; room++) {
+            cluster.ok(new Write.CreateRoom("room-" + room, Tier.MAIN));
+            cluster.ok(new Write.SetStage("room-" + room, List.of(new StageVoice("ann"))));
+        }
+        List.of("small", "smaller").forEach(room -> cluster.ok(new Write.CreateRoom(room)));
+
+        spares.forEach(cluster.fleet()::start);
+        cluster.world().runFor(30 * SECOND);
+
+        List<ClusterInfo.SlotInfo> slots = cluster.ok(new Read.GetCluster()).slots();
+        assertThat(slots)
+                .filteredOn(slot -> slot.tier() == Tier.MAIN)
+                .extracting(ClusterInfo.SlotInfo::rooms)
+                .containsExactly(4, 4);
+        cluster.world().runFor(6 * SECOND);
+        assertThat(cluster.ok(new Read.GetCluster()).slots()).isEqualTo(slots);
     }
 
     /** Lane B's brokers are in another region than the speaker, the registry's leader and the listeners. */

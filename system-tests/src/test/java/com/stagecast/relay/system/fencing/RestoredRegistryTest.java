@@ -130,6 +130,21 @@ class RestoredRegistryTest {
         assertThat(stage.cluster.call(new Write.CreateRoom("lost"))).isInstanceOf(Answer.Failed.class);
     }
 
+    @Test
+    void grantsInALoneCellWithADeadBridgeThoughASlotHadMoved() throws IOException {
+        stage = new Stage(1, 1);
+        byte[] backup = backUp();
+        moveASlot();
+        stage.kill("cell-1-bridge-a1");
+
+        restore(backup);
+        giveDanTheFloor(List.of("cell-1"));
+
+        assertThat(stage.await(played -> played.speaker().equals("dan"))).isLessThan(15 * SECOND);
+        stage.world.runFor(SECOND);
+        assertThat(grantedNs).isLessThan(stage.world.nowNs());
+    }
+
     private boolean isWithAnn(String name, List<String> brokers) {
         return name.startsWith("broker") ? brokers.contains(name) : !name.matches("registry.*|.*directory.*|dan");
     }

@@ -164,8 +164,19 @@ final class Stage {
         harm = newHarm;
     }
 
+    /** Adds a one-way cut to the present harm. */
+    void lose(String sender, String receiver) {
+        Harm before = harm;
+        harm = (from, to, bytes) ->
+                from.equals(sender) && to.equals(receiver) ? Harm.LOST : before.delayNs(from, to, bytes);
+    }
+
     void hush(String speaker) {
         hushed.add(speaker);
+    }
+
+    void unhush(String speaker) {
+        hushed.remove(speaker);
     }
 
     /** Nothing reaches it any more, while what it sends still arrives. */

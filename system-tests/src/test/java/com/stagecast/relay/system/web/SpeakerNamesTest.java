@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
@@ -20,7 +23,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 
 class SpeakerNamesTest implements ListenerEvents {
     private final Studio studio = new Studio(1);
@@ -67,8 +74,10 @@ class SpeakerNamesTest implements ListenerEvents {
         assertThat(named).containsExactly(grantsHeard.iterator().next() + " cy");
     }
 
-    @Test
-    void theFirstListenerOfAServerIsToldWhomItHearsWhileLaterGrantsArePending() {
+    @ParameterizedTest
+    @NullSource
+    @EnumSource
+    void theFirstListenerOfAServerIsToldWhomItHearsWhileLaterGrantsArePending(@Nullable Lane restarted) {
         SimCluster cluster = studio.cluster;
         cluster.ok(new Write.CreateRoom("unheard"));
         cluster.ok(new Write.GrantFloor("unheard", "dee"));
@@ -84,6 +93,13 @@ class SpeakerNamesTest implements ListenerEvents {
             studio.run(300);
         }
 
+        for (SimNode bridge : cluster.nodes(Role.BRIDGE)) {
+            if (bridge.node().lane() == restarted) {
+                cluster.fleet().kill(bridge.node());
+                cluster.fleet().start(bridge.node());
+            }
+        }
+        studio.run(restarted == null ? 0 : 1500);
         String token = cluster.token("fan", "unheard", Claims.Access.LISTENER);
         phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, this));
         studio.run(2000);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.placement;
 
+import com.stagecast.relay.control.registry.calls.Decisions;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.Placement;
@@ -30,17 +31,19 @@ final class Regrouping {
     final Slot to;
     private final Supplier<Stream<Long>> movers;
     private final Catalog catalog;
+    private final Placement placement;
     private final Map<Integer, Long> passedFences = new HashMap<>();
 
-    private Regrouping(Catalog catalog, Slot from, Slot to, Supplier<Stream<Long>> movers) {
+    private Regrouping(Catalog catalog, Placement placement, Slot from, Slot to, Supplier<Stream<Long>> movers) {
         this.catalog = catalog;
+        this.placement = placement;
         this.from = from;
         this.to = to;
         this.movers = movers;
     }
 
     static Regrouping ofMainRooms(Catalog catalog, Placement placement, Slot from, Slot to) {
-        return new Regrouping(catalog, from, to, () -> placement.mainRooms(from).stream());
+        return new Regrouping(catalog, placement, from, to, () -> placement.mainRooms(from).stream());
     }
 
     static Optional<Regrouping> acrossRegions(Catalog catalog, Placement placement) {
@@ -65,7 +68,8 @@ final class Regrouping {
                             && !other.region().equals(holder.region());
                 })
                 .min(Comparator.comparingInt(placement::rooms))
-                .map(to -> new Regrouping(catalog, from, to, () -> roomsOf(catalog, from, twins)));
+                .map(to -> new Regrouping(catalog, placement, from, to, () -> roomsOf(catalog, from, twins)))
+                .filter(Regrouping::movesAny);
     }
 
     private static Stream<Long> roomsOf(Catalog catalog, Slot slot, List<Slot> twins) {
@@ -92,8 +96,24 @@ final class Regrouping {
         if (fromFence == null || toFence == null) {
             return Optional.empty();
         }
-        List<Long> rooms = movers.get().limit(MAX_ROOMS).toList();
-        return Optional.of(new Command.Regroup(fromFence, toFence, rooms));
+        return Optional.of(
+                new Command.Regroup(fromFence, toFence, rooms().limit(MAX_ROOMS).toList()));
+    }
+
+    boolean movesAny() {
+        return rooms().findAny().isPresent();
+    }
+
+    /** A stage stays where it is if the other slot mixes as many as it may. */
+    private Stream<Long> rooms() {
+        int places = Math.max(0, Decisions.MOST_STAGES_PER_SLOT - placement.stages(to));
+        return Stream.concat(
+                movers.get().filter(this::isStage).limit(places), movers.get().filter(id -> !isStage(id)));
+    }
+
+    private boolean isStage(long id) {
+        Room room = catalog.room(id);
+        return room != null && !room.stage().isEmpty();
     }
 
     boolean isUnderWay() {

@@ -243,7 +243,8 @@ public final class Warden {
                     catalog.slots().size() + 1, spare.get().name()));
         }
         return its.filter(to -> mayMove(to) && !rolls.hasHolderToItself(from, Room::isMain) && mayDepose(from))
-                .map(to -> Regrouping.ofMainRooms(catalog, placement, from, to));
+                .map(to -> Regrouping.ofMainRooms(catalog, placement, from, to))
+                .filter(Regrouping::movesAny);
     }
 
     /** A speaker who reaches no other broker holds a move up, or until the deadline if it is for a drain. */

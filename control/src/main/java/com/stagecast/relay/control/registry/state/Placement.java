@@ -94,6 +94,10 @@ public final class Placement {
                 .orElseThrow(() -> new RefusedException(Problem.CONFLICT, "lane " + lane + " has no broker"));
     }
 
+    public int stages(Slot slot) {
+        return stagesBySlot.get(slot.id());
+    }
+
     /** How many stages the busier of a room's slots has. */
     int stagesBeside(Room room) {
         return Math.max(stagesBySlot.get(room.slotA()), stagesBySlot.get(room.slotB()));

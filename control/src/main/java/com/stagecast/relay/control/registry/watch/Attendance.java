@@ -135,7 +135,8 @@ public final class Attendance {
             if (room == null
                     || !counts.test(room)
                     || room.slot(slot.lane()) != slot.id()
-                    || !room.floor().isHeldBy(each.getKey().participant())) {
+                    || !(room.floor().isHeldBy(each.getKey().participant())
+                            || room.stageWithFloor().voice(each.getKey().participant()) != null)) {
                 return false;
             }
             Node other = catalog.broker(room, slot.lane().other());
