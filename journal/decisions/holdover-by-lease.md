@@ -42,6 +42,6 @@ Without wall clocks, a listener knows a deadline only to within the round trips 
 | The registry | 60 ms | 200 ms | | | 260 ms |
 | The registry, the cell, and each other | 60 ms | 200 ms | 200 ms | 100 ms | 560 ms |
 
-So 500 ms is out of reach in the second row, and a failover on top of such a hand-off passes it too. Both have expected failures in `HandoffSilenceTest`.
+So 500 ms is out of reach in the second row, and with the brokers side by side it is still 460 ms. A failover then made it 490 ms, and a burst of loss besides passes the limit. Both have expected failures in `HandoffSilenceTest`.
 
 A planned move still goes by way of the registry, which costs its round trip. If the deposed broker gave its word to its successor, as the two lanes now do, that would go. It needs a link between brokers of one lane, and has not been tried.

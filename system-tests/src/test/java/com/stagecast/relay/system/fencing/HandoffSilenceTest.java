@@ -272,14 +272,17 @@ class HandoffSilenceTest {
                 .isLessThan(500 * MS);
     }
 
-    /** The hand-off alone is silent for nearly as long. */
+    /** The hand-off alone is silent for nearly as long, and the link loses a burst as the server fails. */
     @Test
     @KnownIssue("a far listener's server fails")
     void staysUnder500MsWhenAFarListenersServerFailsInACellFarFromTheBrokers() {
-        for (long atNs = 400 * MS; atNs <= 800 * MS; atNs += 100 * MS) {
+        for (long atNs = 600 * MS; atNs <= 1000 * MS; atNs += 100 * MS) {
             for (String server : List.of("cell-1-voice-1", "cell-1-voice-2")) {
                 Stage stage = acrossRegions(name -> name.startsWith("cell") ? 1 : 0);
-                stage.world.after(atNs, () -> stage.lose(server, "abroad"));
+                stage.world.after(atNs, () -> {
+                    stage.lose(server, "abroad", 5 * SECOND);
+                    stage.lose("cell-1", "abroad", 150 * MS);
+                });
 
                 assertThat(silenceAbroadNs(stage))
                         .as("a far listener's server fails")
@@ -310,7 +313,6 @@ class HandoffSilenceTest {
 
         assertThat(stage.turns("abroad")).containsExactly("ann", "bob");
         assertThat(stage.fencedFrames()).isEmpty();
-        System.out.println("DBG " + stage.longestGapNs("abroad", askedNs));
         return stage.longestGapNs("abroad", askedNs);
     }
 

@@ -165,10 +165,12 @@ final class Stage {
     }
 
     /** Adds a one-way cut to the present harm. */
-    void lose(String sender, String receiver) {
+    void lose(String sender, String receiver, long forNs) {
         Harm before = harm;
-        harm = (from, to, bytes) ->
-                from.equals(sender) && to.equals(receiver) ? Harm.LOST : before.delayNs(from, to, bytes);
+        long untilNs = world.nowNs() + forNs;
+        harm = (from, to, bytes) -> world.nowNs() < untilNs && from.startsWith(sender) && to.equals(receiver)
+                ? Harm.LOST
+                : before.delayNs(from, to, bytes);
     }
 
     void hush(String speaker) {
