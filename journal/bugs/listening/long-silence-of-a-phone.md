@@ -12,7 +12,7 @@
 
 At 80f5efb4, one listener in seed 8 of `phones-in-tunnels` waited through 5 s of speech and never heard any. It was the only one in 150 seeds, and has not been traced.
 
-**A lead.** In a jam, `Search` pauses for 6 to 12 s while its own server still answers, and does not cut that short if the server then dies.
+**A lead, mended.** In a jam, `Search` pauses for 6 to 12 s while its own server still answers, and did not cut that short if the server then died. It does now. Of ten such listeners with no standby, five heard within 6 s before, and all do now (`WayBackTest.aListenerThatRestsInAJam…`). Whether that was this phone's silence is not known. [Frames that are too late](late-frames-pass-for-listening.md) would explain it too.
 
 **Standbys' share.** On such links standbys still send about 4.2% of the audio. No fix was tried; [spare.md](../../decisions/spare.md#cheaper-false-alarms) has the earlier attempts.
 

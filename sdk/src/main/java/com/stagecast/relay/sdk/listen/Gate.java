@@ -57,6 +57,9 @@ final class Gate {
 
     private static final long REMEMBER_LOSS_NS = 60 * Timing.SECOND;
 
+    /** Longer than a pause for breath, or a stall of the link. */
+    private static final long REMEMBER_LATE_NS = 2 * Timing.SECOND;
+
     final Jam jam = new Jam();
     final Repeats repeats = new Repeats();
     final Succession succession = new Succession();
@@ -79,6 +82,8 @@ final class Gate {
     private long leftNs; // of the last new frame
     private @Nullable Frame last;
     private long lastPlayedNs;
+    private long firstLateNs = Long.MAX_VALUE; // of the frames that have come too late since one was played
+    private long lastLateNs;
     private long played;
     private long lost;
     private long late;
@@ -101,6 +106,11 @@ final class Gate {
 
     boolean isLossy(long nowNs) {
         return nowNs < lossyUntilNs;
+    }
+
+    /** Whether frames keep coming, and none in time. The server's beacons may be in time all the while. */
+    boolean getsOnlyLateFrames(long nowNs) {
+        return lastLateNs - Timing.MAX_AGE_NS >= firstLateNs && nowNs - lastLateNs < REMEMBER_LATE_NS;
     }
 
     boolean isJammed() {
@@ -213,6 +223,7 @@ final class Gate {
         gaps.onPlayed(nowNs);
         last = frame;
         lastPlayedNs = nowNs;
+        firstLateNs = Long.MAX_VALUE;
         played++;
         return frame;
     }
@@ -335,8 +346,12 @@ final class Gate {
             from.readClockAgain(nowNs);
         }
         if (isTooOld) {
-            tooOld = news ? place : tooOld;
-            late += news ? 1 : 0;
+            if (news) {
+                tooOld = place;
+                late++;
+                firstLateNs = nowNs - lastLateNs < REMEMBER_LATE_NS ? Math.min(firstLateNs, nowNs) : nowNs;
+                lastLateNs = nowNs;
+            }
             return Mark.NONE;
         }
         long itsLeftNs = waitsUntilNs(frame) - nowNs;

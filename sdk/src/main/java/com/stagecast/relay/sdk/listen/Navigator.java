@@ -69,6 +69,7 @@ final class Navigator {
     private boolean isUsual(Line line, long nowNs) {
         return line == lines.server()
                 && silentSinceNs == 0
+                && status.state() == ListenerState.LISTENING
                 && failover.state() == Failover.State.TRUSTING
                 && line.heard.isSound(nowNs)
                 && gate.isWhole(nowNs)
@@ -231,6 +232,10 @@ final class Navigator {
     private void report(@Nullable Line server, boolean hears, long nowNs) {
         if (hears) {
             search.onSound();
+        }
+        if (gate.getsOnlyLateFrames(nowNs) && (hears || answers(server, nowNs))) {
+            status.onTooLate();
+        } else if (hears) {
             status.onHearing();
         } else {
             status.onSilence(server, nowNs - silentSinceNs, nowNs);

@@ -163,7 +163,12 @@ final class Search implements Locator.Events, Race.Owner {
 
     /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
     void pursue(Goal newGoal, @Nullable Address notThis, long nowNs) {
+        boolean hasLostServer = skipped != null && notThis == null;
         skipped = notThis;
+        if (hasLostServer && askAtNs != Long.MAX_VALUE) {
+            // A jam's long pause is for a listener whose server still answers.
+            askAtNs = Math.min(askAtNs, nowNs + pauseNs(0));
+        }
         Line line = race.greeted();
         boolean seeThrough =
                 line != null && (newGoal != Goal.NONE || line.cell().equals(cell));

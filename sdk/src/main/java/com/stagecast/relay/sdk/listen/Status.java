@@ -63,6 +63,14 @@ final class Status {
         show(ListenerState.LISTENING, Cause.NONE);
     }
 
+    void onTooLate() {
+        if (state == ListenerState.LISTENING) {
+            show(ListenerState.RECONNECTING, Cause.TOO_LATE);
+        } else if (cause != Cause.TOO_LATE) {
+            onSetback(Cause.TOO_LATE);
+        }
+    }
+
     /** Neither the server nor the standby has been heard for this long. */
     void onSilence(@Nullable Line server, long silentNs, long nowNs) {
         boolean heardSince = server != null && server.heardNs() >= nowNs - silentNs;

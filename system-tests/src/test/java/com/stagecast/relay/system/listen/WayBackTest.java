@@ -116,6 +116,44 @@ class WayBackTest {
     }
 
     @Test
+    void soIsOneThatGetsBeaconsInTimeButEveryFrameTooLate() {
+        Show show = new Show(1, 2, 5);
+        Phone phone = show.seat(1, 300).getFirst();
+        show.delayNs = (from, _) -> from.equals(show.casterProcess.address()) ? 120 * Timing.MS : Timing.MS / 10;
+        show.run(3000);
+        phone.startCounting();
+        for (int breath = 0; breath < 10; breath++) {
+            show.talking = false;
+            show.run(200);
+            show.talking = true;
+            show.run(400);
+        }
+        assertThat(phone.played).isZero();
+        assertThat(phone.states).doesNotContain(ListenerState.LISTENING);
+        assertThat(phone.machine.cause()).isEqualTo(Cause.TOO_LATE);
+
+        show.delayNs = (_, _) -> Timing.MS / 10;
+        phone.awaitFirstFrameMs();
+        show.run(20);
+        assertThat(phone.machine.state()).isEqualTo(ListenerState.LISTENING);
+    }
+
+    @Test
+    void aListenerThatRestsInAJamLooksForAnotherServerOnceItsOwnDies() {
+        Show show = new Show(2, 1, 5);
+        List<Phone> phones = show.seat(10, 20);
+        phones.forEach(phone -> phone.downlinkNs = 700 * Timing.MS);
+        show.run(5000);
+
+        show.kill(show.serverOf(phones.getFirst()));
+        phones.forEach(phone -> phone.downlinkNs = 10 * Timing.MS);
+        phones.forEach(Phone::startCounting);
+        show.run(6000);
+
+        assertThat(phones).map(phone -> phone.played).doesNotContain(0L);
+    }
+
+    @Test
     void aListenerWhoseMoveWasCalledOffGivesWayToANewerDevice() {
         Show show = new Show(2, 2, 6);
         Phone first = show.seat(1, 20).getFirst();
