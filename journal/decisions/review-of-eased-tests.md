@@ -14,3 +14,11 @@ Several limits were loosened while 0.4.0 was built. A model-run review, by a rea
 | A WebRTC takeover may repeat 400 ms, not one frame | The old promise was right | Not restored, and listed as a bug |
 | The independent check excused WHEP repeats, and turns with no name | The old rules were right, so its passes do not show that WHEP has no repeats | Its scripts are not in the project |
 | It excused unwatched time while both recorders were down | The old rule was wrong | Accepted |
+
+## Attempts to restore them
+
+The old limits of `ShardsTest` and `AdmissionQueueTest` are back as expected failures, beside the eased ones.
+
+Turning a flood's newcomers away after 1 s met the queue's old limit. But the doors then stopped only 1,108 of 1,660 visitors, where `JoinFloodTest` wants over 1,328. Counting those who had been turned away as still waiting changed nothing, nor did making them all rest. It was not kept.
+
+Cover for one shard's listeners was not built. Standbys know their wards only by server, so a late server would have to name thousands of seats to them at each hiccup.

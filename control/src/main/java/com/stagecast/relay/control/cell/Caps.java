@@ -39,9 +39,8 @@ final class Caps {
     private int allOnTrial;
     private boolean knowsAllSeats;
     private boolean hasBeenCurrent;
-    private boolean hasAllReports;
+    private boolean awaitsOlderClaims = true;
     private boolean maySellOut = true;
-    private boolean expectsUnknownListeners;
     /** Those of servers that are down count too, so that a failover never finds the cell sold out to others. */
     private long cellSeats;
 
@@ -63,7 +62,7 @@ final class Caps {
             return Ruling.ADMITTED;
         }
         Ruling ruling = Ruling.ADMITTED;
-        if (report.standing() != Seat.Standing.ADMITTED) {
+        if (!hasKeptItsSeat(report)) {
             ruling = byCell(report);
             ruling = ruling == Ruling.ADMITTED && isCapped ? byRoom(report) : ruling;
         } else if (isCapped) {
@@ -79,18 +78,21 @@ final class Caps {
         return ruling;
     }
 
+    /** A dropout ends a standby at about the same time as the seat, but can end the seat alone. */
+    private boolean hasKeptItsSeat(Seat.Report report) {
+        return switch (report.standing()) {
+            case ADMITTED -> true;
+            case STOOD_BY -> !table.hasLapsed(report.seat()) && !isOnTrial(report.seat());
+            case NEW -> false;
+        };
+    }
+
     private Ruling byCell(Seat.Report report) {
-        if (report.hears() && maySellOut && awaitsBetterClaims(report)) {
+        if (report.hears() && maySellOut && awaitsOlderClaims) {
             return Ruling.PENDING;
         }
         boolean isSoldOut = cellSeats > 0 && table.listedCount() - allOnTrial >= cellSeats;
-        // A cell that has shrunk can be over its seats, and a leader that had known the lost server would keep these.
-        boolean failsOver = report.standing() == Seat.Standing.STOOD_BY && expectsUnknownListeners;
-        return isSoldOut && !failsOver ? Ruling.REFUSED : Ruling.ADMITTED;
-    }
-
-    private boolean awaitsBetterClaims(Seat.Report report) {
-        return !hasAllReports || (report.standing() == Seat.Standing.NEW && expectsUnknownListeners);
+        return isSoldOut ? Ruling.REFUSED : Ruling.ADMITTED;
     }
 
     private Ruling byRoom(Seat.Report report) {
@@ -102,9 +104,7 @@ final class Caps {
                 : taken(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
         if (others >= report.cap().listeners() || (!report.hears() && !knowsAllSeats)) {
             return Ruling.REFUSED;
-        } else if (report.hears()
-                && (awaitsBetterClaims(report)
-                        || (report.standing() == Seat.Standing.NEW && inDoubt.unlisted(room) > 0))) {
+        } else if (report.hears() && (awaitsOlderClaims || inDoubt.unlisted(room) > 0)) {
             shares.state(room);
             return Ruling.PENDING;
         }
@@ -166,9 +166,8 @@ final class Caps {
         cellSeats = mesh.catalog().nodes(Role.VOICE, cell).stream()
                 .mapToLong(Node::seats)
                 .sum();
-        hasAllReports = lookout.hasAllReports();
+        awaitsOlderClaims = !lookout.hasAllReports() || lookout.expectsUnknownListeners();
         maySellOut = lookout.statedClaims() + allOnTrial >= cellSeats;
-        expectsUnknownListeners = lookout.expectsUnknownListeners();
         onTrial.entrySet().removeIf(room -> room.getValue().isEmpty() || table.listedCount(room.getKey()) == 0);
         allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
         shares.onRound();

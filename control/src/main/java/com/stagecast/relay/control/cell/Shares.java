@@ -226,7 +226,11 @@ final class Shares {
         int filled = taken.applyAsInt(room);
         int withMovers = filled + count(movers, room);
         return new ShareMessage.Need(
-                room, Math.max(filled, seats.get(room)), withMovers + count(newcomers, room), withMovers);
+                room,
+                seats.get(room),
+                Math.max(filled, seats.get(room)),
+                withMovers + count(newcomers, room),
+                withMovers);
     }
 
     private static int count(Map<Long, Waiting> kind, long room) {

@@ -13,7 +13,7 @@ import java.util.List;
  */
 public sealed interface ShareMessage {
     /** So many rooms with the longest numbers fit a datagram. */
-    int MAX_ROOMS = 48;
+    int MAX_ROOMS = 40;
 
     /**
      * One part of a round.
@@ -26,11 +26,12 @@ public sealed interface ShareMessage {
     /**
      * What a cell has and needs in one room.
      *
-     * @param holds the seats that the cell has filled or may fill
+     * @param share the seats that the cell has been given
+     * @param holds the same, or those that it has filled if they are more
      * @param wants those that it has filled, and one for everybody who waits
      * @param withMovers the same without the newcomers
      */
-    record Need(long room, int holds, int wants, int withMovers) {}
+    record Need(long room, int share, int holds, int wants, int withMovers) {}
 
     /** The question's session was not the leader's, which has proved through its log that it leads, and offers this one. */
     record Opened(long round, long session) implements ShareMessage {}
@@ -66,6 +67,7 @@ public sealed interface ShareMessage {
                         .list(
                                 ask.needs,
                                 (row, need) -> row.varint(need.room)
+                                        .varint(need.share)
                                         .varint(need.holds)
                                         .varint(need.wants)
                                         .varint(need.withMovers));
@@ -101,7 +103,7 @@ public sealed interface ShareMessage {
                         in.varint(),
                         in.count(),
                         in.bool(),
-                        in.list(row -> new Need(row.varint(), row.count(), row.count(), row.count())));
+                        in.list(row -> new Need(row.varint(), row.count(), row.count(), row.count(), row.count())));
             case 2 -> new Opened(in.varint(), in.varint());
             case 3 ->
                 new Answer(

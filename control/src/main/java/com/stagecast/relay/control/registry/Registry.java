@@ -148,7 +148,7 @@ public final class Registry implements Machine, Operations {
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
         voters = new Voters(env, state, brokers);
-        emptyRooms = new EmptyRooms(env, mesh, state, turnout, rolls.speakers, proposer);
+        emptyRooms = new EmptyRooms(env, mesh, state, turnout, rolls, proposer);
         coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
         franchise = new Franchise(state, voters, brokers, rolls);
         warden = new Warden(env, mesh.clock(), state, brokers, voters, coverage, rolls, proposer);

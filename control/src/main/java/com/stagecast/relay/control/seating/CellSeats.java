@@ -171,6 +171,11 @@ public final class CellSeats {
         return seats.claims(rows.find(seat)).newest();
     }
 
+    /** Whether this leader has seen the seat freed, and nobody has claimed it since. It remembers that for a minute. */
+    public boolean hasLapsed(Seat seat) {
+        return !departures.isEmpty() && departures.contains(rows.find(seat));
+    }
+
     public boolean isSeated(Seat seat) {
         return seats.claims(rows.find(seat)).highestSeated() != 0;
     }

@@ -21,6 +21,10 @@ final class Departures {
         lapsedAtSweep.remove(row);
     }
 
+    boolean contains(int row) {
+        return lapsedAtSweep.containsKey(row);
+    }
+
     boolean isEmpty() {
         return lapsedAtSweep.isEmpty();
     }

@@ -76,6 +76,9 @@ public final class Census {
     /** A speaker who has missed {@link #CHANCES} calls at this broker, or was never there. */
     public record Absent(long room, String participant) implements Line {}
 
+    /** A room with an {@code empty_timeout_s}, in which a voice listens to the others by its monitor. */
+    public record Monitored(long room) implements Line {}
+
     /** From the registry, about a speaker whose name is overdue. */
     public record Query(long room, String participant) implements Line {}
 
@@ -122,6 +125,7 @@ public final class Census {
                         case 3 -> new Absent(in.varint(), in.text());
                         case 4 -> new Query(in.varint(), in.text());
                         case 5 -> new Recount();
+                        case 9 -> new Monitored(in.varint());
                         default -> throw new MalformedException("unknown line in a census");
                     });
         }
@@ -147,6 +151,7 @@ public final class Census {
             case Absent(long room, String participant) -> out.u8(3).varint(room).text(participant);
             case Query(long room, String participant) -> out.u8(4).varint(room).text(participant);
             case Recount _ -> out.u8(5);
+            case Monitored(long room) -> out.u8(9).varint(room);
         }
     }
 }

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.admit.AdmissionQueue.Passage;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -42,6 +43,19 @@ class AdmissionQueueTest {
                 .allMatch(visitor -> visitor.awayNs >= 250 * MS);
         assertThat(visitors).allMatch(visitor -> visitor.wasServed() || visitor.awayNs > 0);
         assertThat(visitors).filteredOn(Visitor::wasServed).allMatch(visitor -> visitor.waitedNs < 3100 * MS);
+    }
+
+    @Test
+    @KnownIssue("the longest wait")
+    void aLastingFloodKeepsNobodyWaitingForOverASecond() {
+        flood(3, n -> host(n + 1));
+        List<Visitor> visitors = flood(4, n -> host(n + 100_000));
+        world.runFor(2 * SECOND);
+
+        assertThat(visitors)
+                .filteredOn(Visitor::wasServed)
+                .as("the longest wait")
+                .allMatch(visitor -> visitor.waitedNs < 1100 * MS);
     }
 
     @Test

@@ -91,6 +91,10 @@ final class CensusTaker {
         nodes.forEach(roll::node);
         nodes.clear();
         microphones.forEach(microphone -> {
+            Room monitored = microphone.hasMonitor(nowNs) ? mesh.catalog().room(microphone.room) : null;
+            if (monitored != null && monitored.options().emptyTimeoutS() != 0) {
+                roll.add(new Census.Monitored(microphone.room));
+            }
             // A muted encoder's frames are far enough apart for its edge to pass for idle between them.
             boolean spoke = microphone.weigh(nowNs);
             boolean attended = microphone.isAttended(nowNs);

@@ -519,6 +519,10 @@ final class Microphone {
         return connections.stream().anyMatch(each -> isLive(each) && each.isAlive(nowNs) && each.supply != Supply.IDLE);
     }
 
+    boolean hasMonitor(long nowNs) {
+        return connections.stream().anyMatch(each -> each.isMonitor() && each.isAlive(nowNs));
+    }
+
     /** A broker that is short of CPU may call the roll before it has read the latest pings. */
     boolean wasAttendedSince(long sinceNs) {
         return connections.stream()

@@ -14,6 +14,7 @@ import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,17 +42,27 @@ class LeavingTest {
 
     @Test
     void manyServersThatLeaveTogetherDoNotSwampAFewSlowOnes() {
+        assertNotSwampedIfReadingTakes(MS);
+    }
+
+    @Test
+    @KnownIssue("frames lost")
+    void norOnesThatLackTheTimeForAllTheirListeners() {
+        assertNotSwampedIfReadingTakes(6 * MS / 5);
+    }
+
+    private void assertNotSwampedIfReadingTakes(long readNs) {
         Show show = new Show(Scale.of(1, 3, 200), 1);
         List<SimNode> stayers = show.cluster.nodes(Role.VOICE);
         List<Node> leavers = Joiner.join(show, 9, ONE, 200);
         List<Show.Fan> fans = show.seat(200, ONE);
-        stayers.forEach(server -> server.process().setDatagramCostsNs(30_000, MS));
+        stayers.forEach(server -> server.process().setDatagramCostsNs(30_000, readNs));
         show.runFor(4 * SECOND);
 
         terminate(show, leavers, 0);
 
         show.runFor(2 * SECOND);
-        assertThat(fans).allMatch(fan -> fan.machine.stats().lost() == 0);
+        assertThat(fans).as("frames lost").allMatch(fan -> fan.machine.stats().lost() == 0);
         assertThat(fans).allMatch(fan -> fan.machine.stats().longestGapNs() < 200 * MS);
     }
 

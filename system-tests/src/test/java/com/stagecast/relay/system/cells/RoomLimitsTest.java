@@ -79,6 +79,19 @@ class RoomLimitsTest {
     }
 
     @Test
+    void soDoesAVoiceThatIsConnectedOnlyByItsMonitor() {
+        create(2, 0);
+        cluster.ok(new Write.SetStage(LOUNGE, List.of(new StageVoice("ann", 0, false)), Write.ANY_GRANT));
+        SimProcess desk = connectAnn(LOUNGE, SpeakerOptions.MONITOR);
+        show.runFor(20 * SECOND);
+        assertThat(isOpen(LOUNGE)).as("open while it is monitored").isTrue();
+        desk.kill();
+        show.runFor(8 * SECOND);
+
+        assertThat(isOpen(LOUNGE)).isFalse();
+    }
+
+    @Test
     void aStageWhoseVoicesHaveGoneKeepsNoRoomOpen() {
         create(5, 0);
         cluster.ok(new Write.SetStage(LOUNGE, List.of(new StageVoice("ann", 0, false)), Write.ANY_GRANT));
@@ -384,8 +397,39 @@ class RoomLimitsTest {
         assertThat(seated(second)).hasSize(1);
     }
 
+    @Test
+    void aRoomThatHasHadNoListenerFillsWithoutTheRegistry() {
+        create(0, 10);
+        show.runFor(SECOND);
+        show.nodes(Role.REGISTRY, "").forEach(cluster.fleet()::kill);
+        List<Show.Fan> crowd = new ArrayList<>(show.join(8, LOUNGE, "cell-1"));
+        crowd.addAll(show.join(8, LOUNGE, "cell-2"));
+        show.runFor(10 * SECOND);
+
+        assertThat(seated(crowd)).hasSize(10);
+    }
+
+    @Test
+    void cellsKeepTheirSharesAndTheirFailoversThroughAnElectionBesideASilentCell() {
+        create(0, 30);
+        List<Show.Fan> fans = new ArrayList<>(show.join(4, LOUNGE, "cell-1"));
+        show.runFor(4 * SECOND);
+        show.nodes(Role.DIRECTORY, "cell-2").forEach(cluster.fleet()::kill);
+        cluster.fleet().kill(registryLeader());
+        show.runFor(8 * SECOND);
+        fans.addAll(show.join(8, LOUNGE, "cell-1"));
+        show.runFor(4 * SECOND);
+        assertThat(seated(fans)).isEqualTo(fans);
+
+        cluster.fleet().kill(show.leaders("cell-1").getFirst());
+        cluster.fleet().kill(show.serverOf(fans.getFirst()));
+        show.runFor(10 * SECOND);
+
+        assertThat(seated(fans)).isEqualTo(fans).allMatch(fan -> fan.refusals == 0);
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"drained", "assigned", "unfed", "cut off"})
+    @ValueSource(strings = {"drained", "drained with no directory", "assigned", "unfed", "cut off"})
     void theListenersOfAFullRoomKeepTheirSeatsWhenTheyMustChangeCells(String cause) {
         create(0, 6);
         List<Show.Fan> first = new ArrayList<>(show.join(4, LOUNGE, "cell-1"));
@@ -394,8 +438,13 @@ class RoomLimitsTest {
         List<Show.Fan> waiting = show.join(20, LOUNGE, "cell-1");
         List<Node> outside = new ArrayList<>(show.nodes(Role.BROKER, ""));
         outside.addAll(cause.equals("cut off") ? show.nodes(Role.REGISTRY, "") : List.of());
+        if (cause.endsWith("no directory")) {
+            show.nodes(Role.DIRECTORY, "cell-1").forEach(cluster.fleet()::kill);
+            show.runFor(3 * SECOND);
+        }
         switch (cause) {
-            case "drained" -> cluster.ok(new Write.Drain(Write.Target.CELL, "cell-1", 20_000));
+            case "drained", "drained with no directory" ->
+                cluster.ok(new Write.Drain(Write.Target.CELL, "cell-1", 20_000, true));
             case "assigned" -> cluster.ok(new Write.AssignCells(LOUNGE, List.of("cell-2")));
             default -> show.nodes("cell-1").forEach(node -> show.cut(node, outside));
         }
@@ -575,12 +624,16 @@ class RoomLimitsTest {
     }
 
     private SimProcess connectAnn(String room) {
+        return connectAnn(room, SpeakerOptions.DEFAULT);
+    }
+
+    private SimProcess connectAnn(String room, SpeakerOptions options) {
         SimProcess desk = cluster.client();
         desk.run(new SpeakerMachine(
                 desk,
                 cluster.relay(),
                 cluster.token("ann", room, Claims.Access.SPEAKER),
-                SpeakerOptions.DEFAULT,
+                options,
                 new SpeakerEvents() {}));
         return desk;
     }

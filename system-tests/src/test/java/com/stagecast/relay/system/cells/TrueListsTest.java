@@ -14,6 +14,7 @@ import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -128,6 +129,20 @@ class TrueListsTest {
         show.runFor(6 * SECOND);
         show.assertListsExactly(fans);
         assertThat(counts().silentCells()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue("those who are counted")
+    void itsListenersAreStillCounted() {
+        List<Fan> fans = show.seat(10, ONE);
+        List<Node> host = List.of(
+                show.serverOf(fans.getFirst()), show.nodes(Role.BRIDGE, ONE).getFirst());
+        List<Node> rest =
+                show.nodes(ONE).stream().filter(node -> !host.contains(node)).toList();
+        host.forEach(node -> show.cut(node, rest));
+        show.runFor(12 * SECOND);
+
+        assertThat(counts().listeners()).as("those who are counted").isEqualTo(fans.size());
     }
 
     @Test

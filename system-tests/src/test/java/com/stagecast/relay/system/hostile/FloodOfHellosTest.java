@@ -37,9 +37,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One host asks for more checks than a voice server can make. */
 class FloodOfHellosTest {
-    private final SimCluster cluster = SimCluster.start(Scale.of(1, 2, 100), 1);
-    private final SimNode voice = cluster.nodes(Role.VOICE).getFirst();
-    private final Address server = voice.node().addressOf(Role.VOICE);
+    private SimCluster cluster;
+    private SimNode voice;
+    private Address server;
+
+    FloodOfHellosTest() {
+        startWithSeats(100);
+    }
+
+    private void startWithSeats(int each) {
+        cluster = SimCluster.start(Scale.of(1, 2, each), 1);
+        voice = cluster.nodes(Role.VOICE).getFirst();
+        server = voice.node().addressOf(Role.VOICE);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -57,6 +67,13 @@ class FloodOfHellosTest {
     @Test
     @KnownIssue("an honest join's wait")
     void othersStillJoinAtOnceIfItHasManyGoodTokens() {
+        cluster.ok(new Write.CreateRoom("final"));
+        assertOthersJoinAtOnce(goodTokens(500), true);
+    }
+
+    @Test
+    void theyDoIfItCannotFillTheSeats() {
+        startWithSeats(50_000);
         cluster.ok(new Write.CreateRoom("final"));
         assertOthersJoinAtOnce(goodTokens(500), true);
     }

@@ -4,7 +4,9 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A server's listeners all report a queue for 2 s, so it takes the network for full. Then some of them leave. */
@@ -31,7 +33,19 @@ class DepartedCrowdTest {
         assertThat(newcomer.played).isZero();
     }
 
+    @Test
+    @KnownIssue("the newcomer's wait")
+    void aNewcomerIsSeatedSoonAfterMostHaveVanished() {
+        Phone newcomer = newcomerAfter(LISTENERS * 9 / 10, phone -> phone.process.kill());
+
+        assertThat(newcomer.awaitFirstFrameMs()).as("the newcomer's wait").isLessThan(5000);
+    }
+
     private Phone newcomerAfter(int leavers) {
+        return newcomerAfter(leavers, Phone::leave);
+    }
+
+    private Phone newcomerAfter(int leavers, Consumer<Phone> goes) {
         List<Phone> crowd = show.seat(LISTENERS, 20);
         show.run(3000);
         for (int ms = 0; ms < 2000; ms += 20) {
@@ -39,7 +53,7 @@ class DepartedCrowdTest {
             crowd.forEach(phone -> phone.downlinkNs = downlinkNs);
             show.run(20);
         }
-        crowd.subList(0, leavers).forEach(Phone::leave);
+        crowd.subList(0, leavers).forEach(goes);
         crowd.forEach(phone -> phone.downlinkNs = 10 * MS);
         show.run(100);
         return show.phone(show.token("newcomer"), ListenerOptions.DEFAULT, 20);

@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -34,6 +35,25 @@ class SettlingTest {
         show.run(3000);
 
         assertThat(phone.gapMs()).isLessThan(500);
+    }
+
+    @Test
+    @KnownIssue("frames missed")
+    void aLostDatagramIsRepairedMeanwhile() {
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, 10);
+        phone.awaitFirstFrameMs();
+        show.run(200);
+        queue(_ -> true, phone.process.address());
+        for (; queueMs < 125; queueMs += 25) {
+            show.run(50);
+        }
+        show.run(500);
+        show.loses = (_, to, _) -> to.equals(phone.process.address());
+        show.run(20);
+        show.loses = (_, _, _) -> false;
+        show.run(1000);
+
+        assertThat(phone.missed).as("frames missed").isZero();
     }
 
     /** The crowd slows its standby too, though far less. */

@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,16 @@ class ShardsTest {
 
     @Test
     void aShardThatStandsStillFailsTheRollCallSoItsListenersNeedNotAskForCover() {
+        assertCoveredUnaskedWithin(180);
+    }
+
+    @Test
+    @KnownIssue("the worst gap")
+    void theyAreCoveredAsSoonAsThoseOfADeadServer() {
+        assertCoveredUnaskedWithin(100);
+    }
+
+    private void assertCoveredUnaskedWithin(long gapMs) {
         List<Phone> crowd = show.seat(120, 20);
         SimNode server = show.serverOf(crowd.getFirst());
 
@@ -28,7 +39,7 @@ class ShardsTest {
         show.loses = (from, _, _) -> show.byAddress.containsKey(from);
         show.run(1500);
 
-        assertThat(show.worstGapMs()).isBetween(40L, 180L);
+        assertThat(show.worstGapMs()).as("the worst gap").isBetween(40L, gapMs);
         assertThat(show.mostMissed()).isZero();
     }
 

@@ -135,6 +135,13 @@ public final class Allotter {
                     account.holds.remove(change.before().id());
                     account.recalled.remove(change.before().id());
                 }
+            } else if (change.entry() instanceof Room room
+                    && room.options().maxListeners() != 0
+                    && (change.before() == null || !change.before().cells().equals(room.cells()))) {
+                // Its cells get their shares now, in case the registry is away when listeners come.
+                accounts.values().stream()
+                        .filter(each -> room.allows(each.cell))
+                        .forEach(each -> each.recall(room));
             }
         });
     }
@@ -171,7 +178,7 @@ public final class Allotter {
         return seats.stream().mapToInt(DirectoryMessage::bytesOf).sum() <= DirectoryMessage.MAX_SEAT_BYTES;
     }
 
-    /** A cell that has failed cannot say who its listeners were, so anybody may be. */
+    /** A silent cell cannot say who its listeners are, so anybody may be. */
     private void passOn(Account asker, Link from, List<Seat> seats) {
         for (Account other : accounts.values()) {
             List<Seat> mayHave = seats.stream()
@@ -187,7 +194,7 @@ public final class Allotter {
             if (mayHave.isEmpty()) {
                 continue;
             }
-            if (!other.isFed && other.isSilent()) {
+            if (other.isSilent()) {
                 from.send(new ShareMessage.Sitting(asker.session, mayHave).write());
             } else {
                 other.send(new ShareMessage.WhoSits(asker.session, mayHave));
@@ -274,13 +281,13 @@ public final class Allotter {
         List<Account> staying = others.stream()
                 .filter(each -> !asker.isFed || !each.isBeingLeft(room))
                 .toList();
-        if (accounts.values().stream().noneMatch(each -> each.holds.containsKey(room.id()))) {
-            staying.forEach(
-                    each -> each.recall(room)); // They get their shares now, in case the registry is away later.
-        }
         int seats = Math.max(
                 Math.min(withSpare(room, need.wants(), staying.size() + 1), leftBy(others, room)),
                 Math.min(need.withMovers(), leftBy(staying, room)));
+        // A share shrinks only for the sake of seats that others are known to hold.
+        long known =
+                others.stream().mapToLong(each -> each.holds.get(room.id())).sum();
+        seats = Math.max(seats, Math.clamp(room.options().maxListeners() - known, 0, need.share()));
         asker.holds.put(room.id(), Math.max(seats, need.holds()));
         if (seats > Math.max(need.holds(), leftBy(others, room))) {
             // The cells that the movers leave must not fill those seats again.

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.watch.Attendance;
+import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.ClusterClock;
@@ -20,7 +21,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * At the leader: ends each room that has had no listener, no speaker and no event for its {@code empty_timeout_s}. Only time that this
+ * At the leader: ends each room that has had no listener, no speaker or monitor and no event for its {@code empty_timeout_s}. Only time that this
  * leader has seen counts, and every cell must prove its counts after the time is up.
  */
 public final class EmptyRooms {
@@ -51,16 +52,16 @@ public final class EmptyRooms {
     private long seenSinceNs;
     private long tendAtNs;
 
-    public EmptyRooms(
-            Env env, Mesh mesh, RegistryState state, Turnout turnout, Attendance speakers, Proposer proposer) {
+    public EmptyRooms(Env env, Mesh mesh, RegistryState state, Turnout turnout, Rolls rolls, Proposer proposer) {
         this.env = env;
         this.clock = mesh.clock();
         this.state = state;
         this.catalog = state.catalog();
         this.turnout = turnout;
-        this.speakers = speakers;
+        speakers = rolls.speakers;
         this.proposer = proposer;
         turnout.watch(room -> restart(catalog.room(room)));
+        rolls.watchMonitors(room -> restart(catalog.room(room)));
     }
 
     public void reset(boolean leads) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** What the brokers' {@link Census} says. Every member hears them, so a new leader has it at hand. */
@@ -34,6 +35,7 @@ public final class Rolls {
     private final List<CallRun> unlapsed = new ArrayList<>();
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
     private List<Slot> slots = List.of();
+    private LongConsumer onMonitored = _ -> {};
     private long tendAtNs;
 
     public Rolls(Env env, ClusterClock clock, Catalog catalog, ConnectedSpeakers recorded) {
@@ -41,6 +43,11 @@ public final class Rolls {
         this.clock = clock;
         this.catalog = catalog;
         speakers = new Attendance(env, catalog, recorded, this::witnessesOf);
+    }
+
+    /** Calls back at each roll call with the rooms that a monitor keeps from timing out. */
+    public void watchMonitors(LongConsumer watcher) {
+        onMonitored = watcher;
     }
 
     public void onMessage(Link from, Reader in) {
@@ -57,6 +64,7 @@ public final class Rolls {
                     }
                 }
                 case Census.Present present -> speakers.onPresent(run, present, nowNs);
+                case Census.Monitored(long room) -> onMonitored.accept(room);
                 case Census.Absent absent -> speakers.onAbsent(from.node(), absent);
                 case Census.Query _, Census.Recount _ ->
                     throw new MalformedException("only the registry asks about speakers");
