@@ -105,10 +105,10 @@ class OverbookingTest {
             show.phone(show.token("other" + n), ListenerOptions.DEFAULT, 20);
         }
         away.forEach(phone -> phone.process.pause());
-        show.run(awayS * 1000);
+        show.run(awayS * 1000L);
         if (sinceLeaderDiedS >= 0) {
             show.kill(leader());
-            show.run(sinceLeaderDiedS * 1000);
+            show.run(sinceLeaderDiedS * 1000L);
         }
         away.forEach(phone -> phone.process.resume());
         show.run(10_000);
