@@ -10,6 +10,6 @@
 
 **Rejected.** A new grant for such a call, which would cut off a speaker who is bound to the old one. Counting removals, which would fail a stage call whenever a listener is removed: a removed voice is kept out by its removal.
 
-**Cost.** A floor call that changes nothing takes a catalog version. The registry keeps one more number for each room that has had a floor call.
+**Cost.** A floor call that changes nothing takes a catalog version. At first its answer waited for that version to reach the cells, which `KeyBudgetTest` caught. It now waits only for the last real change. The registry keeps one more number for each room that has had a floor call.
 
 **Tests.** `LateWritesTest.nobodyGoesOnAirAfterARevocationThatFoundTheFloorFree` and `nothingLateUndoesAGrantToTheHolder`.

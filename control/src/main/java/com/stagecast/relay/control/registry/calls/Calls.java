@@ -325,7 +325,11 @@ public final class Calls {
 
     private void answerOnceSpread(Open call, Room room) {
         call.expire = () -> failAsPending(call);
-        spread.await(room, call.deadlineNs, () -> finish(call, new Answer.Ok<>(Objects.requireNonNull(call.answer))));
+        spread.await(
+                room,
+                state.lastChange(),
+                call.deadlineNs,
+                () -> finish(call, new Answer.Ok<>(Objects.requireNonNull(call.answer))));
     }
 
     /** Listeners are shut out by no fence. But the catalog goes wherever a broker's audio does. */

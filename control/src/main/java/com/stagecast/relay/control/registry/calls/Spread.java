@@ -30,9 +30,9 @@ public final class Spread {
         this.brokers = brokers;
     }
 
-    /** Calls back once this member's present catalog has left the registry, and gives up at the deadline. */
-    void await(Room room, long deadlineNs, Runnable done) {
-        waiters.add(new Waiter(room, catalog.version(), deadlineNs, done));
+    /** Calls back once this version of the catalog has left the registry, and gives up at the deadline. */
+    void await(Room room, long version, long deadlineNs, Runnable done) {
+        waiters.add(new Waiter(room, version, deadlineNs, done));
     }
 
     /** The version that enough of either lane's voters have. */

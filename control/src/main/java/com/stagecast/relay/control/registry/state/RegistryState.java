@@ -160,6 +160,11 @@ public final class RegistryState implements ReplicatedState {
         return recentWrites.spent;
     }
 
+    /** A node that has this version of the catalog lacks nothing. Later ones have only raised rooms' revisions. */
+    public long lastChange() {
+        return revisions.lastChange();
+    }
+
     /** A catalog version that has every write so far that {@linkplain Write#withdraws withdraws} nodes. */
     public long lastWithdrawal() {
         return lastWithdrawal;

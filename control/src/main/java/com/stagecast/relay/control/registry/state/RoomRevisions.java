@@ -23,6 +23,11 @@ final class RoomRevisions {
     private final Catalog catalog;
     private final CatalogFeed feed;
 
+    /** The versions after the first, up to the second, were taken by calls that changed nothing. No snapshot has these. */
+    private long idleAfter;
+
+    private long idleUpTo;
+
     /** One of the two. */
     final class Part {
         private final String name;
@@ -46,7 +51,9 @@ final class RoomRevisions {
             long before = catalog.version();
             Room room = change.get();
             if (catalog.version() == before) {
+                idleAfter = lastChange();
                 feed.publish(room);
+                idleUpTo = catalog.version();
             }
             byRoom.put(room.id(), catalog.version());
             return room;
@@ -70,6 +77,10 @@ final class RoomRevisions {
         return new RoomInfo.Revisions(
                 Math.max(first.stage(), stage.byRoom.getOrDefault(room.id(), 0L)),
                 recording.byRoom.getOrDefault(room.id(), first.recording()));
+    }
+
+    long lastChange() {
+        return catalog.version() == idleUpTo ? idleAfter : catalog.version();
     }
 
     Room onEnded(Room room) {
