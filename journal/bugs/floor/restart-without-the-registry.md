@@ -22,7 +22,8 @@ Both lanes were also given the same seconds, since each avoided only those that 
 
 **Second fix.** That left a bridge of each lane that restart together, or all of one lane's voters: they may be the only ones that had a fence. A model-run check of a whole show met it in most seeds, with 7 s of silence.
 A voter's reports reach the registry only through its cell's room servers. Each now remembers the highest that it passed on, and a voter that starts may vote once it has the highest of all their answers, with no wait.
-A room server that has restarted answers only after the voter has reported while caught up. A voter reports no new version until most room servers know of a newly added one, so that its next run knows whom to ask.
+A room server that has restarted answers only after the voter has reported while caught up. A voter reports no new version until a room server that it already uses knows of a newly added one, so that its next run knows whom to ask.
+A voter that has just started needs most of them for that, so it reports nothing while half are down. At first every voter did, and a model's reading found that replacing a dead room server then stopped hand-offs.
 That assumes that a cell's room servers are not outnumbered by new ones while all of them run on behind a cut.
 
 | Another witness | Why not |

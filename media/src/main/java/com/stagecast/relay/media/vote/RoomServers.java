@@ -18,7 +18,8 @@ final class RoomServers {
 
     private List<String> names = List.of();
     private long namedIn = Long.MAX_VALUE;
-    private boolean knowEachOther;
+    /** The last list under which the voter has reported. */
+    private List<String> inUse = List.of();
 
     RoomServers(Mesh mesh, String cell) {
         this.mesh = mesh;
@@ -41,15 +42,21 @@ final class RoomServers {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Until most of them have had this list, a report could go through one whom the voter's next run would not know to ask. */
+    /**
+     * Whether this list has reached one that is in use already, or else most of them. Until then a report could go through one
+     * whom the voter's next run would not know to ask.
+     */
     boolean knowEachOther() {
-        knowEachOther = knowEachOther
-                || 2
-                                * mesh.links(Role.DIRECTORY).stream()
-                                        .filter(link -> link.catalogVersion() >= namedIn)
-                                        .count()
-                        > names.size();
-        return knowEachOther;
+        if (!inUse.equals(names)) {
+            List<String> aware = mesh.links(Role.DIRECTORY).stream()
+                    .filter(link -> link.catalogVersion() >= namedIn)
+                    .map(Link::node)
+                    .toList();
+            if (aware.stream().anyMatch(inUse::contains) || 2 * aware.size() > names.size()) {
+                inUse = names;
+            }
+        }
+        return inUse.equals(names);
     }
 
     private void list(String cell) {
@@ -59,7 +66,6 @@ final class RoomServers {
         if (mesh.catalog().version() > 0 && !listed.equals(names)) {
             if (!names.containsAll(listed)) {
                 namedIn = mesh.catalog().version();
-                knowEachOther = false;
             }
             names = listed;
         }

@@ -15,6 +15,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.Redundancy;
@@ -267,6 +268,25 @@ class VotersTest {
         stage.world.runFor(4 * SECOND);
 
         assertThat(stage.longestGapNs("cell-1")).isLessThan(500 * MS);
+    }
+
+    @Test
+    void handsOffWhileADeadDirectoryNodesReplacementHasYetToStart() {
+        Stage stage = oneCell(3);
+        stage.kill("cell-1-directory-3");
+        stage.cluster.ok(new Write.PutNode(new Node(
+                "replacement",
+                List.of(Role.DIRECTORY),
+                "cell-1",
+                Lane.A,
+                false,
+                "home",
+                "new-machine",
+                Address.ipv4(999_999, 7000),
+                0,
+                0)));
+
+        assertThat(stage.grant("bob")).isLessThan(500 * MS);
     }
 
     /** The lost room server may be the only one that passed on a report of theirs. */
