@@ -22,6 +22,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -121,6 +122,28 @@ class RecordingFaultsTest {
         taping.start(0);
 
         taping.assertWhole();
+    }
+
+    @Test
+    @KnownIssue("files in the store")
+    void anAssemblerThatIsLostBeforeItReportsLeavesNoSecondFile() throws IOException {
+        Taping taping = new Taping(19, 2);
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        Address assembler = taping.cluster
+                .node(taping.newest().recorders().getFirst())
+                .node()
+                .addressOf(Role.RECORDER);
+        taping.cluster.world().setNetwork((from, _, _, arrive) -> {
+            if (!from.equals(assembler) || !hasIndex(taping)) {
+                arrive.accept(MS / 10);
+            }
+        });
+        taping.end(ann);
+
+        taping.assertWhole();
+
+        assertThat(taping.keysButForMarkers()).as("files in the store").hasSize(2);
     }
 
     private static boolean hasIndex(Taping taping) {
