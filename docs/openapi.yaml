@@ -510,7 +510,7 @@ paths:
                     items: { $ref: "#/components/schemas/RoomNow" }
                   unusual:
                     type: array
-                    description: The same for those whose floor is changing hands, those that send over 48 kbit/s, and those that are unprotected.
+                    description: The same for those whose floor is changing hands, those that send over 48 kbit/s, those that are unprotected, and those with a lost voice.
                     items: { $ref: "#/components/schemas/RoomNow" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
@@ -839,6 +839,7 @@ components:
         bitrate_kbit: { type: integer, description: "kbit/s of its audio in the last few seconds, without headers. Each listener is sent that much." }
         listeners: { type: integer }
         speakers: { type: array, items: { type: string }, description: The first ten of those who are connected. }
+        lost_voices: { type: array, items: { type: string }, description: The voices of its stage that are neither muted nor connected. }
 
     Recording:
       description: An event has it only if its type is `recording_finished`.

@@ -81,6 +81,7 @@ export interface RoomNow {
   bitrate_kbit: number;
   listeners: number;
   speakers: string[];
+  lost_voices: string[];
 }
 
 export interface Overview {

@@ -1,10 +1,21 @@
 import { call, type Finding, path } from "./api.js";
 import { fitsAPath } from "./names.js";
 import { find, onSubmit, refreshNow, say } from "./page.js";
-import { type Column, fill, verdict } from "./table.js";
+import { type Column, fill, toned, verdict } from "./table.js";
 
-const FINDINGS: Column<Finding>[] = [
-  ["Step", ({ step, ok }) => verdict(ok, `${ok ? "✓" : "✗"} ${step}`)],
+/** A step that could not be checked has no `ok`. */
+type Row = Omit<Finding, "ok"> & { ok?: boolean };
+
+const UNANSWERED: Row = {
+  step: "link",
+  detail: "Their client does not answer. It is frozen or cut off, or it sends no reports, like a stock WHEP player.",
+};
+
+const FINDINGS: Column<Row>[] = [
+  [
+    "Step",
+    ({ step, ok }) => (ok === undefined ? toned("warn", `? ${step}`) : verdict(ok, `${ok ? "✓" : "✗"} ${step}`)),
+  ],
   ["Finding", ({ step, detail }) => (step === "seat" ? inLocalTime(detail) : detail)],
 ];
 
@@ -19,7 +30,7 @@ function inLocalTime(text: string): string {
 }
 
 function show(findings: Finding[], problem: string): void {
-  fill(find("#findings"), FINDINGS, findings);
+  fill(find("#findings"), FINDINGS, findings.at(-1)?.step === "server" ? [...findings, UNANSWERED] : findings);
   find("#findings").hidden = findings.length === 0;
   say("#undiagnosed", problem);
 }

@@ -28,6 +28,15 @@ function whyDead({ room: { floor, stage }, air }: RoomNow): string {
   return `${stage.length > 0 ? "its stage" : legible(floor.speaker)} ${air === "lost" ? "is not connected" : sound}`;
 }
 
+function lostVoices(rooms: RoomNow[]): string[] {
+  return rooms
+    .filter(({ lost_voices }) => lost_voices.length > 0)
+    .slice(0, NAMED)
+    .map(
+      (now) => `On the stage of ${legible(now.room.name)}, but not connected: ${some(now.lost_voices.map(legible))}.`,
+    );
+}
+
 function recordingFaults(recordings: Recording[]): string[] {
   return about(
     recordings.map((recording) => ({ ...recording, name: recording.room })),
@@ -37,7 +46,7 @@ function recordingFaults(recordings: Recording[]): string[] {
 }
 
 /** What listeners notice, or will with the next failure. The worst comes first. */
-function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[] {
+function faults(cluster: Cluster, { dead_air, unusual, silent_cells }: Overview): string[] {
   const { cells, nodes, slots } = cluster;
   const dead = dead_air
     .slice(0, NAMED)
@@ -48,6 +57,7 @@ function faults(cluster: Cluster, { dead_air, silent_cells }: Overview): string[
     ...(cells.some(hasFreeSeat) ? [] : [`Nobody can join: ${noSeat}.`]),
     ...dead,
     ...(more.length === 0 ? [] : [`Dead air in smaller rooms too, such as ${more.slice(0, NAMED).join(", ")}.`]),
+    ...lostVoices(unusual),
     ...about(
       cells,
       (cell) => cell.canary === "deaf",

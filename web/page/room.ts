@@ -7,6 +7,7 @@ import {
   type Speaker,
   type Status,
 } from "../src/index.js";
+import { isOnStage } from "../src/monitor.js";
 import { Backstage, type Pass } from "./backstage.js";
 import { rememberedName } from "./identity.js";
 import { readInvitation } from "./invitation.js";
@@ -40,6 +41,8 @@ let backstage: Backstage | undefined;
 let listener: Listener | undefined;
 let turn: Turn | undefined;
 let monitor: Monitor | undefined;
+/** Whether the last status had the visitor on the stage. */
+let isVoice = false;
 /** The last that was given to a visitor who may speak. */
 let speakersPass: Pass | undefined;
 /** Ends when the visitor goes to another page, from which the browser may bring this one back as it was. */
@@ -109,18 +112,23 @@ function render(): void {
     describeVoices(listener?.status ?? status, (voice) => backstage?.nameOf(voice) ?? voice),
   );
   if (status || !client) tendMonitor(status);
-  // Speakers would hear their own echo. A voice whose monitor was refused, as with an expired link, has only the mix.
-  if (listener) listener.audio.muted = monitor ? monitor.state !== "ended" : onAir;
+  if (monitor) monitor.audio.muted = wantsSilence || !isVoice;
+  // Speakers would hear their own echo. A voice whose monitor was refused has only the mix.
+  if (listener) listener.audio.muted = isVoice && monitor ? monitor.state !== "ended" : onAir;
 }
 
-/** A voice of the stage hears the others, whether it speaks from this page or from an encoder. */
+/**
+ * A voice of the stage hears the others, whether it speaks from this page or from an encoder. Its monitor connects before
+ * that, since the token may have expired by then.
+ */
 function tendMonitor(status: Status | undefined): void {
-  if (speakersPass && !wantsSilence && status?.stage?.some(({ participant }) => participant === status.participant)) {
-    monitor ??= new Monitor(speakersPass);
-  } else {
+  const wasVoice = isVoice;
+  isVoice = status !== undefined && isOnStage(status);
+  if (!status || (isVoice && !wasVoice && monitor?.state === "ended")) {
     monitor?.close();
     monitor = undefined;
   }
+  if (status && speakersPass) monitor ??= new Monitor(speakersPass);
 }
 
 /** A client that its standby carries counts as connected, though no server is in touch to confirm that. */
@@ -138,7 +146,7 @@ function headline(state: ConnectionState, status: Status | undefined): Headline 
 function notice(state: ConnectionState, status: Status | undefined): string {
   if (isPrompting) return PROMPTING;
   if (state === "ended") return "";
-  if (monitor?.state === "ended" && !listener) return NO_MONITOR;
+  if (isVoice && !wantsSilence && monitor?.state === "ended" && !listener) return NO_MONITOR;
   if (status && turn) return status.onAir ? news.speak.text : speakersNotice(status);
   if (status) return news.listen.text;
   if (!turn && hearsAudio) return PLAYS_ON;

@@ -9,6 +9,8 @@ export class RouteNews {
   #transport: Transport | undefined;
   /** The server that it last had to leave. */
   #left = "";
+  /** Whether a standby would hide the loss of its server. Any other loss comes with a cause. */
+  #mayLoseQuietly = false;
   #wasBlocked = false;
   #cause: RelayError | undefined;
   #news = { text: "", untilMs: 0 };
@@ -24,19 +26,21 @@ export class RouteNews {
     this.#cause ??= cause;
   }
 
-  onStatus({ server }: Status, udpBlocked: boolean, transport: Transport | undefined): void {
+  onStatus({ server, standby, move }: Status, udpBlocked: boolean, transport: Transport | undefined): void {
     if (udpBlocked && !this.#wasBlocked) {
       this.#tell("Your network blocks WebRTC, so the audio now takes another way.");
     } else if (this.tellsOfMoves && this.#server && this.#server !== server) {
       // A listener that has come back by WebSocket goes on to WebRTC, which is still the same move.
-      const isSameMove = !this.#cause && this.#transport === "websocket" && transport === "webrtc";
-      if (!isSameMove) this.#left = this.#server;
+      const isSameMove = this.#transport === "websocket" && transport === "webrtc";
+      if (this.#cause || (this.#mayLoseQuietly && !isSameMove)) this.#left = this.#server;
+      else if (!this.text) this.#left = "";
       const isElsewhere = this.#left !== "" && this.#left !== server;
       if (isElsewhere) this.#tell(`Your server went out of reach, so you were moved from ${this.#left} to ${server}.`);
       else this.#news.untilMs = 0;
     }
     this.#server = server;
     this.#transport = transport;
+    this.#mayLoseQuietly = standby && !move;
     this.#wasBlocked = udpBlocked;
     this.#cause = undefined;
   }

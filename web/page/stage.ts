@@ -11,10 +11,6 @@ const CONNECTS_WITHIN_MS = 2000;
 
 let seen = { grant: 0, sinceMs: 0 };
 
-/** A status in a hand-off names only the next speaker. */
-let holder = { name: "", atMs: -Infinity };
-const HOLDER_KNOWN_MS = 2000;
-
 const cuesDueMs = new WeakMap<object, number>();
 
 /** Counts down between statuses too. It is 0 without a cue. */
@@ -28,12 +24,10 @@ function secondsToCue({ handOff }: Status): number {
 export function listenersHeadline(status: Status): Headline {
   const { speaker, speakerState, handOff, grant, stage } = status;
   const seconds = secondsToCue(status);
-  const stillHolds = seconds && performance.now() - holder.atMs < HOLDER_KNOWN_MS;
-  holder = { name: stillHolds ? holder.name : speaker, atMs: performance.now() };
   if (grant !== seen.grant) seen = { grant, sinceMs: performance.now() };
   if (seconds && handOff?.speaker === status.participant) return { words: `You get the floor in ${seconds} s` };
   if (stage) return { words: "The stage" };
-  if (seconds && holder.name) return { name: holder.name, words: `has the floor for ${seconds} s more` };
+  if (seconds && speaker) return { name: speaker, words: `has the floor for ${seconds} s more` };
   if (handOff) return handOff.speaker ? { name: handOff.speaker, words: "is getting the floor" } : { words: "Nobody" };
   if (!speaker) return { words: "Nobody" };
   const isAway = speakerState === "lost" && performance.now() - seen.sinceMs > CONNECTS_WITHIN_MS;
@@ -61,7 +55,7 @@ export function describeVoices(status: Status | undefined, nameOf: (participant:
 
 /** Why a speaker is not on air. */
 export function speakersNotice(status: Status): string {
-  if (status.speaker !== status.participant) {
+  if (status.handOff || status.speaker !== status.participant) {
     return "You go on air as soon as you are given the floor. Press Leave the floor to close your microphone.";
   }
   return status.late

@@ -1,4 +1,5 @@
 import { type Options, Speaker, type Status } from "../src/index.js";
+import { isOnStage } from "../src/monitor.js";
 import type { Backstage, Pass } from "./backstage.js";
 
 /** A speaker who connects again yields to their own last connection too, but for 300 ms at most. */
@@ -89,7 +90,7 @@ export class Turn {
     const nowMs = performance.now();
     this.#toldAtMs = Date.now();
     this.#yieldingSinceMs = status.yielding ? (this.#yieldingSinceMs ?? nowMs) : undefined;
-    const isOurs = status.speaker === status.participant;
+    const isOurs = !status.handOff && status.speaker === status.participant;
     // A grant to the holder changes nothing, so a later one of ours means that the floor was lost in between.
     if (isOurs && (this.#grant === 0 || !this.#isAnswered)) this.#onGranted(status.grant);
     this.#followHandOffToUs(status);
@@ -115,6 +116,6 @@ export class Turn {
   }
 }
 
-function hasFloor({ participant, speaker, stage = [] }: Status): boolean {
-  return speaker === participant || stage.some((voice) => voice.participant === participant);
+function hasFloor(status: Status): boolean {
+  return status.speaker === status.participant || isOnStage(status);
 }

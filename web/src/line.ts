@@ -19,7 +19,7 @@ export interface Status {
   server: string;
   room: string;
   participant: string;
-  /** Who holds the floor, or empty. */
+  /** Who holds the floor, or empty. The holder keeps it through a cue. */
   speaker: string;
   /** The number of the floor's present grant, which rises with each change. It is 0 during a hand-off. */
   grant: number;

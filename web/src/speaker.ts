@@ -3,6 +3,7 @@ import type { ConnectionState, Options } from "./keeper.js";
 import { newestGrant, type Status } from "./line.js";
 import { notify } from "./notify.js";
 import { RelayError } from "./relay-error.js";
+import { keepApart, machines } from "./teammate.js";
 import type { Transport } from "./transports.js";
 import { baseUrls } from "./urls.js";
 import { type Caster, Way } from "./way.js";
@@ -129,7 +130,7 @@ export class Speaker {
     // Each node settles for itself which grant is the next, so the first to say holds for all.
     if (this.#grant === "next" && told.boundTo) this.bindTo(told.boundTo);
     this.#tendStandIn();
-    this.#keepApart();
+    keepApart(this.#ways());
     const [leading, status] = [this.#leading(), this.status];
     if (status && (way === leading || leading !== this.#reported)) {
       this.#reported = leading;
@@ -150,14 +151,6 @@ export class Speaker {
     if (former !== this.#standIn) former?.close();
   }
 
-  /** Ways that are all on one machine would fail together. The one that is heard stays. */
-  #keepApart(): void {
-    const told = this.#ways().filter((way) => way.status);
-    const mover = told.findLast(({ status }) => !status?.onAir);
-    if (machines(told) > 1) for (const way of told) way.onApart();
-    else if (told.length > 1 && mover?.status?.otherMachines?.length) mover.moveAway();
-  }
-
   #end(cause?: RelayError): void {
     if (this.#state === "ended") return;
     this.#state = "ended";
@@ -171,10 +164,6 @@ export class Speaker {
     this.#state = state;
     notify(() => this.#options.onState?.(state, cause));
   }
-}
-
-function machines(ways: Way[]): number {
-  return new Set(ways.map(({ status }) => status?.machine)).size;
 }
 
 function checked(grant: number): number {

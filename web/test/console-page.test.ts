@@ -3,6 +3,7 @@ import { after, before, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Cluster as Told } from "../console/api.js";
 import { type Cluster, eventually } from "./support/cluster.js";
+import { Ear } from "./support/ear.js";
 import { diagnosis, onScreen, openConsole, press } from "./support/operator.js";
 import { Studio } from "./support/studio.js";
 
@@ -193,4 +194,36 @@ test("a drain that began while the dialog was open keeps its deadline", async (t
   await press(page, "Start the drain");
 
   await page.locator("#drain .problem").getByText("is already drain").waitFor();
+});
+
+test("the banner names a lost voice, though the rest of its stage is on air", async (t) => {
+  const room = await studio.room();
+  await studio.cast(t, room, "ana", "cell-1-1");
+  const ben = await studio.cast(t, room, "ben", "cell-1-1");
+  await cluster.run("stage", room, "ana", "ben", "cy", "--mute", "cy");
+  await (await Ear.at(t, studio, room, "cell-2-1")).hearsMore(50);
+  const page = await consoleWith(t);
+
+  ben.kill("SIGKILL");
+
+  await onScreen(page, "#troubles", `On the stage of ${room}, but not connected: ben.`);
+});
+
+test("a diagnosis says that a listener's client does not answer", async (t) => {
+  const room = await studio.room();
+  await Ear.at(t, studio, room, "cell-2-1");
+
+  await diagnosis(await consoleWith(t), room, "ear", /\? link\s+Their client does not answer/);
+});
+
+test("the canary of a server that returns is not called deaf before it has tried to join", async (t) => {
+  await studio.room();
+  const shows = (state: string) => cluster.metric("cell-1-1", new RegExp(`canary\\{.*"(${state})"`)).catch(() => 0);
+  await cluster.signal("cell-1-1", "SIGKILL");
+  const started = cluster.run("up");
+  t.after(() => started);
+
+  await eventually("its first verdict", () => shows("quiet|hearing|deaf"), 60_000);
+
+  assert.equal(await shows("deaf"), 0);
 });

@@ -69,6 +69,38 @@ test("during a cue, listeners are shown who is heard", async (t) => {
   await bo.sees(/Ann\s+has the floor for \d s more/);
 });
 
+test("so is one who joins during the cue", async (t) => {
+  const { bo, grant } = await show(t);
+  await bo.page.reload();
+  await grant("cy", 5000);
+
+  await bo.press("Listen");
+
+  await bo.sees(/Ann\s+has the floor for \d s more/, 5000);
+});
+
+test("a stage that follows a cue shows the holder as talking, and no voice of an earlier stage", async (t) => {
+  const room = await studio.room();
+  const page = await studio.page(t);
+  const options = { url: await cluster.url("cell-1-1"), token: await cluster.token(room, "fan") };
+  await page.evaluate((given) => probe.listen(given), options);
+  await studio.cast(t, room, "ben", "cell-1-1");
+  await cluster.run("stage", room, "ana");
+  const hum = studio.ana.sendHum(options.url, await cluster.token(room, "ana", "speaker"));
+  t.after(() => hum.kill("SIGKILL"));
+  await eventually("ana to be talking", () => page.evaluate(() => probe.talkers.includes("ana")));
+  await cluster.run("floor", "grant", room, "ben");
+  hum.kill("SIGKILL");
+  await cluster.run("floor", "grant", room, "ana", "--cue-ms=5000");
+  await page.evaluate(() => probe.talkers.splice(0));
+
+  await cluster.run("stage", room, "ana", "ben");
+
+  await eventually("ben to be talking", () => page.evaluate(() => probe.talkers.includes("ben")));
+  assert.equal(await page.evaluate(() => probe.talkers[0]), "ben");
+  assert.doesNotMatch(await page.evaluate(() => probe.talkers.join()), /ana/);
+});
+
 test("the news of a lost floor goes when the floor changes again", async (t) => {
   const { ann, grant } = await show(t);
   await ann.press("Listen");

@@ -13,3 +13,17 @@ test("the return to WebRTC after a move blames no second server", () => {
 
   assert.match(news.text, /moved from one to three/);
 });
+
+for (const [why, last] of [
+  ["that its server asks for", { move: true, standby: true }],
+  ["in search of a standby", { move: false, standby: false }],
+] as const) {
+  test(`a move ${why} blames no server`, () => {
+    const news = new RouteNews(true);
+    news.onStatus({ server: "one", ...last } as Status, false, "webrtc");
+
+    news.onStatus({ server: "two" } as Status, false, "webrtc");
+
+    assert.equal(news.text, "");
+  });
+}

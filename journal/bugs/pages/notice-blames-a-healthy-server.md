@@ -7,7 +7,8 @@
 **Cause.** A listener comes back by WebSocket and then returns to WebRTC, often at another server. The page took each change of server for a loss.
 
 **Fix.** The return to WebRTC counts as part of the same move. The second connection itself stays, since WebSocket is what makes the first one quick.
+The page also blamed a server that had asked for the move, or that the listener had left to get a standby. It now blames one only if the client reported a loss, or had a standby and was not asked to move.
 
 **Cost.** None.
 
-**Test.** `route-news.test.ts`. The kill was not repeated in a browser.
+**Test.** `route-news.test.ts`. `voices.test.ts` repeats the kill in Chromium.

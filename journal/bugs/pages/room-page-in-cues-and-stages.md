@@ -8,6 +8,6 @@
 
 **Fix.** The page counts a cue down by its own clock, and remembers the holder through it. The backend grants nothing to a cued visitor or over a stage, and looks up why a room is missing.
 
-**Cost.** A listener who joins during a cue is still shown only the next speaker.
+**Cost.** A listener who joined during a cue was still shown only the next speaker, until [the status named the holder](status-names-nobody-in-a-cue.md).
 
 **Test.** `cue.test.ts` and `stage.test.ts`.

@@ -3,6 +3,7 @@ import {
   Listener,
   type ListenerEvents,
   type ListenerOptions,
+  Monitor,
   type Options,
   Speaker,
   type SpeakerOptions,
@@ -41,7 +42,10 @@ const MOST_ASKS = 20;
 export class Probe {
   listener: Listener | undefined;
   speaker: Speaker | undefined;
+  monitor: Monitor | undefined;
   states: string[] = [];
+  /** Who was talking, by each of the listener's statuses that showed a stage. */
+  talkers: string[] = [];
   frames: { sequence: number; atMs: number }[] = [];
   /** Where each packet of audio that the stock player has accepted stands on the RTP clock. */
   packetsMs: number[] = [];
@@ -106,6 +110,9 @@ export class Probe {
   #events(): ListenerEvents {
     return {
       onState: (state, cause) => this.states.push(state === "ended" ? `ended: ${cause?.reason}` : state),
+      onStatus: ({ stage }) => {
+        if (stage) this.talkers.push(stage.flatMap((voice) => (voice.talking ? voice.participant : [])).join());
+      },
       onStream: (stream) => {
         this.#stream = stream;
         this.#onStream();
@@ -130,6 +137,10 @@ export class Probe {
   async speak(options: SpeakerOptions): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
     this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
+  }
+
+  hearOthers(options: Options): void {
+    this.monitor = new Monitor({ ...options, onState: this.#events().onState });
   }
 
   /** Notes when each frame is handed to a decoder, which is when a WebSocket listener has let it through. */

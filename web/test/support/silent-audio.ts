@@ -3,7 +3,7 @@ class Silent {
   readonly audioWorklet = { addModule: async () => {} };
   readonly port = {};
   createMediaStreamSource = () => ({ connect() {} });
-  createMediaStreamDestination = () => ({ stream: {} });
+  createMediaStreamDestination = () => ({ stream: { getTracks: () => [] } });
   configure(): void {}
   close(): void {}
 }

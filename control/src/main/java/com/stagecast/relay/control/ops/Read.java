@@ -77,9 +77,16 @@ public sealed interface Read<A> extends Request<A> {
      * @param unprotected whether all of its holder's audio comes in through one machine
      * @param bitrateKbit of its audio in the last few seconds, without headers
      * @param speakers the first ten of those who are connected
+     * @param lostVoices the voices of its stage that are neither muted nor connected
      */
     record RoomNow(
-            RoomInfo room, Air air, boolean unprotected, int bitrateKbit, long listeners, List<String> speakers) {}
+            RoomInfo room,
+            Air air,
+            boolean unprotected,
+            int bitrateKbit,
+            long listeners,
+            List<String> speakers,
+            List<String> lostVoices) {}
 
     /** Unless it is {@code current}, this member hears neither of the room's brokers, and it is the last that was known. */
     record SpeakerPage(List<Speaker> speakers, String next, Air air, boolean unprotected, boolean current) {}

@@ -92,6 +92,12 @@ public final class FollowedFloors {
         return floor != null && floor.grant() == grant ? floor : null;
     }
 
+    /** Who had a followed room's floor before its pending hand-off. It is empty if nobody had, or that is not known. */
+    public String leaver(long room) {
+        Followed followed = byRoom.get(room);
+        return followed == null || followed.leaver == null ? "" : followed.leaver.speaker();
+    }
+
     /** The room with the floor that is known here in place of its own. */
     Room withKnownFloor(Room room) {
         Followed followed = byRoom.get(room.id());

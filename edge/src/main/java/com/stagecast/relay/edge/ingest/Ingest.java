@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.token.Bearer;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.edge.session.Client;
@@ -29,6 +30,9 @@ public final class Ingest {
 
     /** As many as a broker keeps. Without it, one guest's token could take every place from the caster. */
     private static final int MAX_SOURCES_EACH = 8;
+
+    /** A monitor may wait for hours to be put on a stage. A crowd of those must leave places for the people who speak. */
+    private static final int PLACES_FOR_WAITING = MAX_SPEAKERS / 2;
 
     private static final int MAX_CHECKING = 64;
     private static final int RETRY_MS = 1000;
@@ -73,6 +77,9 @@ public final class Ingest {
                 case Bearer.Refused(Reason reason) ->
                     client.onEnded(
                             reason, reason == Reason.UNAVAILABLE || reason == Reason.NO_SUCH_ROOM ? RETRY_MS : 0);
+                case Bearer.Admitted admitted
+                when sources.size() >= PLACES_FOR_WAITING && onlyWaits(admitted, declared) ->
+                    client.onEnded(Reason.OVERLOADED, RETRY_MS);
                 case Bearer.Admitted(long room, Claims claims) -> {
                     String speaker = claims.participant();
                     Source.Owner owner = new Source.Owner(
@@ -81,6 +88,12 @@ public final class Ingest {
                 }
             }
         });
+    }
+
+    private boolean onlyWaits(Bearer.Admitted admitted, Declaration declared) {
+        Room room = catalog.room(admitted.room());
+        return declared.grant() == SpeakerOptions.NO_GRANT
+                && (room == null || room.stage().voice(admitted.claims().participant()) == null);
     }
 
     private void connect(Credential credential, SpeakerOptions options, Source.Owner owner, Consumer<Source> ready) {

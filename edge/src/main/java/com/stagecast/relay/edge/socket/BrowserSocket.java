@@ -2,13 +2,11 @@ package com.stagecast.relay.edge.socket;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Credential;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Places;
-import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -73,7 +71,7 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     private String credential = "";
     private @Nullable Session session;
-    private LocalListeners.@Nullable Handle stageFeed;
+    private @Nullable SpeakerStay stay;
     private List<String> namedMachines = List.of();
     private boolean gone;
     private long room;
@@ -212,7 +210,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     public void channelInactive(ChannelHandlerContext context) {
         sockets.env.post(() -> {
             gone = true;
-            followStage(false);
+            if (stay != null) {
+                stay.close();
+            }
             sockets.statusQueue.remove(room, this);
             if (session != null) {
                 session.close();
@@ -233,6 +233,9 @@ final class BrowserSocket extends SocketHandler implements Client {
             opened.close();
         } else {
             room = opened.status().room();
+            if (stay == null && opened.status().speaks()) {
+                stay = new SpeakerStay(sockets, room);
+            }
             sockets.statusQueue.add(room, this);
             if (sockets.statusQueue.knowsFloor(room)) {
                 onChanged();
@@ -275,8 +278,11 @@ final class BrowserSocket extends SocketHandler implements Client {
         }
         List<String> machines = sockets.otherMachines.urls();
         Session.Status status = session.status();
-        followStage(status.speaks());
-        String report = Statuses.write(sockets, status, last, !machines.equals(namedMachines));
+        if (stay != null) {
+            stay.followStage();
+        }
+        boolean mustMove = status.mustMove() || (stay != null && stay.mustMove());
+        String report = Statuses.write(sockets, status, last, mustMove, !machines.equals(namedMachines));
         namedMachines = machines;
         SocketListener listener = session instanceof SocketListener each ? each : null;
         standsBy = listener != null && listener.standsBy();
@@ -289,18 +295,6 @@ final class BrowserSocket extends SocketHandler implements Client {
         }
         if (listener != null) {
             listener.tend();
-        }
-    }
-
-    /** Only the room's frames say which voices are talking, and a speaker does not otherwise bring them to this server. */
-    private void followStage(boolean speaks) {
-        Room now = speaks ? sockets.voice.mesh().catalog().room(room) : null;
-        boolean follows = now != null && !now.stage().isEmpty() && now.allows(sockets.self.cell());
-        if (follows && stageFeed == null) {
-            stageFeed = sockets.voice.local().subscribe(room);
-        } else if (!follows && stageFeed != null) {
-            stageFeed.close();
-            stageFeed = null;
         }
     }
 

@@ -6,6 +6,7 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.edge.session.Session;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -24,7 +25,8 @@ final class Statuses {
     private Statuses() {}
 
     /** A listener is told of the other machines only when they are news to it, or when it must move. */
-    static String write(Sockets sockets, Session.Status status, Question question, boolean machinesAreNews) {
+    static String write(
+            Sockets sockets, Session.Status status, Question question, boolean mustMove, boolean machinesAreNews) {
         Room room = sockets.voice.mesh().catalog().room(status.room());
         Floor floor = room == null ? Floor.FREE : floorFor(status, room);
         StringWriter text = new StringWriter(USUAL_CHARS);
@@ -37,13 +39,15 @@ final class Statuses {
             json.writeStringField("server", sockets.self.name());
             json.writeStringField("room", room == null ? "" : room.name());
             json.writeStringField("participant", status.participant());
-            json.writeStringField("speaker", floor.pending() ? "" : floor.speaker());
+            json.writeStringField(
+                    "speaker",
+                    room != null && floor.pending() ? heardInHandOff(sockets, status, room) : floor.speaker());
             json.writeStringField(
                     "speakerState",
                     sockets.voice.local().speaker(status.room()).name().toLowerCase(Locale.ROOT));
             json.writeNumberField("ageMs", status.ageNs() / 1e6);
             json.writeBooleanField("standby", status.hasStandby());
-            json.writeBooleanField("move", status.mustMove());
+            json.writeBooleanField("move", mustMove);
             json.writeNumberField("grant", floor.pending() ? 0 : floor.grant());
             json.writeBooleanField("yielding", status.yielding());
             json.writeBooleanField("onAir", status.onAir());
@@ -74,7 +78,7 @@ final class Statuses {
                 json.writeNumberField("boundTo", status.boundTo());
                 json.writeStringField("machine", sockets.self.machine());
             }
-            if (status.speaks() || status.mustMove() || machinesAreNews) {
+            if (status.speaks() || mustMove || machinesAreNews) {
                 json.writeArrayFieldStart("otherMachines");
                 for (String url : sockets.otherMachines.urls()) {
                     json.writeString(url);
@@ -86,6 +90,15 @@ final class Statuses {
             throw new UncheckedIOException(impossible);
         }
         return text.toString();
+    }
+
+    /** The holder keeps the floor through a cue. */
+    private static String heardInHandOff(Sockets sockets, Session.Status status, Room room) {
+        String holder =
+                room.notice().isCued() ? sockets.voice.mesh().feed().floors().leaver(room.id()) : "";
+        boolean isOwnVoice =
+                holder.equals(Names.STAGE) && status.speaks() && room.stage().voice(status.participant()) != null;
+        return isOwnVoice ? status.participant() : holder;
     }
 
     /** The source of a voice is told of the floor as if it held it alone, under its own grant. */

@@ -14,9 +14,12 @@ import java.util.Map;
 public final class Leaving {
     public static final long LOOK_EVERY_NS = 100 * Timing.MS;
 
-    /** Those who would miss it: its listeners, those whose own server may be leaving too, and speakers on air. */
+    /** Counts the speakers and monitors that have a WebSocket here, and so can be asked to move. */
+    public static final String SPEAKER_SOCKETS_GAUGE = "speaker_sockets";
+
+    /** Those who would miss it: its listeners, those whose own server may be leaving too, and speakers. */
     private static final List<String> DEPENDANTS =
-            List.of("joining", "listeners", "standbys", "whep_standing_by", Vitals.ON_AIR_GAUGE);
+            List.of("joining", "listeners", "standbys", "whep_standing_by", Vitals.ON_AIR_GAUGE, SPEAKER_SOCKETS_GAUGE);
 
     private final NodeContext context;
     private final VoiceServer voice;

@@ -67,8 +67,7 @@ public final class Canary implements Machine {
         this.tokens = tokens;
         lookout = new Lookout(context.self().cell(), voice);
         counters = context.env().counters();
-        wellNs = env.nowNs();
-        lookAtNs = wellNs + DEAF_AFTER_NS; // A server that has just started has not yet heard of the others.
+        lookAtNs = env.nowNs() + DEAF_AFTER_NS; // A server that has just started has not yet heard of the others.
     }
 
     @Override
@@ -102,7 +101,9 @@ public final class Canary implements Machine {
 
     private CanaryState follow(Lookout.View view, boolean isSilent, long nowNs) {
         lookAtNs = nowNs + LOOK_EVERY_NS;
-        if (visit != null) {
+        if (visit == null) {
+            wellNs = nowNs;
+        } else {
             measure(visit, nowNs);
             boolean over = nowNs >= visit.untilNs || visit.listener.state() == ListenerState.ENDED;
             Room best = view.best();
@@ -119,7 +120,6 @@ public final class Canary implements Machine {
             visit = join(view.best(), view.servers(), nowNs);
         }
         if (visit == null) {
-            wellNs = nowNs;
             counters.get("canary_frame_age_ms").set(0);
             return view.awake() ? CanaryState.IDLE : CanaryState.NONE;
         } else if (nowNs - wellNs > DEAF_AFTER_NS) {

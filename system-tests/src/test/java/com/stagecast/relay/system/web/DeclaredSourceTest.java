@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
@@ -42,6 +43,21 @@ class DeclaredSourceTest {
         studio.run(1000);
         assertThat(studio.sourcesSince(sinceNs)).isEqualTo("B");
         assertThat(page.status().yielding()).isFalse();
+    }
+
+    @Test
+    void monitorsThatWaitForAStageLeaveTheCasterAPlace() {
+        Declaration monitor = new Declaration(0, false, SpeakerOptions.NO_GRANT);
+        for (int guest = 0; guest < 512; guest++) {
+            String token = studio.cluster.token("guest " + guest, "final", Claims.Access.SPEAKER);
+            studio.new Page('M', 1, monitor, token).on = false;
+            studio.run(5);
+        }
+
+        studio.new Page('A', 1, MAIN);
+        studio.run(1000);
+
+        assertThat(studio.sourcesSince(0)).isEqualTo("A");
     }
 
     @Test

@@ -150,9 +150,13 @@ final class Studio {
         private Source source;
 
         Page(char name, int server, Declaration declared) {
+            this(name, server, declared, token());
+        }
+
+        Page(char name, int server, Declaration declared, String token) {
             this.name = name;
             node = cluster.nodes(Role.VOICE).get(server).node();
-            edges.on(node).speak(token(), declared, this);
+            edges.on(node).speak(token, declared, this);
             send();
         }
 

@@ -13,6 +13,7 @@ import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.RoomTable;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.protocol.env.Env;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,7 +88,8 @@ final class Overviews {
             List<Room> unusual = Stream.<Predicate<Room>>of(
                             room -> room.floor().pending(),
                             room -> attendance.kbitPerS(room) > MOST_USUAL_KBIT,
-                            attendance::isUnprotected)
+                            attendance::isUnprotected,
+                            room -> !lostVoices(state.fences().asHeard(room)).isEmpty())
                     .flatMap(kind -> heard.stream().filter(kind).limit(asked.limit()))
                     .distinct()
                     .toList();
@@ -167,6 +169,14 @@ final class Overviews {
                         .map(each -> each.getKey().participant())
                         // The record of a loss takes a moment longer than the news.
                         .filter(name -> !room.floor().isHeldBy(name) || attendance.air(room) != Read.Air.LOST)
-                        .toList());
+                        .toList(),
+                lostVoices(room));
+    }
+
+    private List<String> lostVoices(Room room) {
+        return room.stage().voices().stream()
+                .filter(voice -> !voice.muted() && attendance.air(room, voice.participant()) == Read.Air.LOST)
+                .map(Stage.Voice::participant)
+                .toList();
     }
 }

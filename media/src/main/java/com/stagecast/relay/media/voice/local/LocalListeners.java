@@ -148,6 +148,11 @@ public final class LocalListeners {
         seats.survey.onReport(room, participant, report);
     }
 
+    /** See {@link Rules#drainByMs}. */
+    public long drainByMs() {
+        return rules.drainByMs();
+    }
+
     public boolean isFeedAlive(long room) {
         return audiences.isFeedAlive(room);
     }
@@ -155,7 +160,7 @@ public final class LocalListeners {
     /** Which voices of the room's stage are talking, if this server carries it. */
     public List<String> talking(long room) {
         Audience audience = audiences.find(room);
-        return audience != null && speaker(room) == SpeakerState.CONNECTED ? audience.talking : List.of();
+        return audience != null && speaker(room) == SpeakerState.CONNECTED ? audience.talking() : List.of();
     }
 
     public SpeakerState speaker(long room) {

@@ -9,6 +9,7 @@ import com.stagecast.relay.media.voice.delivery.RoomAudio;
 import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
@@ -49,8 +50,11 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     long weighedNs;
 
-    /** The voices of its stage that its frames named last. */
-    public List<String> talking = List.of();
+    /** The voices of its stage that its frames named last, and the grant of those frames. */
+    private List<String> talking = List.of();
+
+    private long talkingGrant;
+
     /** The floor that its newest frame was spoken under, if this server has known it. The catalog forgets that at the next grant. */
     public @Nullable Floor heardFloor;
 
@@ -89,6 +93,11 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
     public void onListenersMark(Mark mark) {
         listenersMark = mark.isAfter(listenersMark) ? mark : listenersMark;
+    }
+
+    /** Who is heard in its newest frames. A lone holder's frames name nobody, and may still come when a stage has been set. */
+    public List<String> talking() {
+        return heardFloor == null || heardFloor.speaker().equals(Names.STAGE) ? talking : List.of(heardFloor.speaker());
     }
 
     public int users() {
@@ -155,8 +164,9 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
 
         audioBytes += frame.payloadBytes();
         List<String> named = frame.talking();
-        if (named != null) {
-            talking = named;
+        if (named != null || frame.grant() != talkingGrant) {
+            talking = named != null ? named : List.of();
+            talkingGrant = frame.grant();
         }
         mirrors.onFrame(frame, nowNs);
         broadcast.onFrame(frame, nowNs);

@@ -32,7 +32,7 @@ public final class Rules {
     }
 
     /** The time on this host's wall clock by which this server or its cell must be empty, or 0 if neither is draining. */
-    long drainByMs() {
+    public long drainByMs() {
         long nodeMs = self().drainByMs();
         long cellMs = cellDrainByMs();
         long byMs = nodeMs == 0 || cellMs == 0 ? Math.max(nodeMs, cellMs) : Math.min(nodeMs, cellMs);
