@@ -63,6 +63,9 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Each tape has its own clock](decisions/a-tapes-own-clock.md)
 - [Pieces are deleted only by proof](decisions/deleting-by-proof.md)
 - [What proves that a recording is whole](decisions/proof-of-a-whole-recording.md)
+- [Fencing without wall clocks](decisions/leeway.md)
+- [A broker holds over on its own lease](decisions/holdover-by-lease.md)
+- [Each cell holds a share of a room's cap](decisions/shares-of-a-cap.md)
 
 ## Finding and keeping a server
 
