@@ -13,3 +13,9 @@
 **Cost.** A standby that is asked sends up to two more frames at three a datagram, and five more at six. Not measured on real processes.
 
 **Test.** `PhoneTest.aStandbyMakesUpAllThatALinksFirstBurstTookFromAFullServer`.
+
+## The frames that were made up could be lost too
+
+New messages between nodes shifted the dice, and the same test then missed by two frames. A trace showed that the standby's one datagram of made-up frames died in the same burst. The listener asked again, but that counted only as a renewal.
+
+A standby now sends them again if the listener has played nothing since it last asked. It does not when it is busy, or covers a whole server. The cost is a datagram or two for each repeated request, which a far listener gets needlessly. In 16 seeds the ten phones missed 62 frames in all, against 121, and the worst played 1,983, against 1,978.

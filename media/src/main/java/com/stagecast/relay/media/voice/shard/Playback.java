@@ -31,6 +31,7 @@ final class Playback extends Recipient {
     private boolean isSeated;
     private boolean inDoubt;
     private byte repeats;
+    private int coveredAfter; // the hash of the mark in its last request for cover
 
     Playback(Shared server, RoomAudio audio, Session session) {
         super(session, server.env().random());
@@ -103,10 +104,18 @@ final class Playback extends Recipient {
         }
     }
 
-    /** To a listener who is already being played to, it is only a renewal, so a crowd that asks costs little. */
+    /**
+     * To a listener who is already being played to, it is only a renewal, so a crowd that asks costs little. But one who alone is covered,
+     * and has played nothing since it last asked, may have lost the frames that were made up for it.
+     */
     void cover(Mark after, long nowNs) {
+        boolean isStuck = !after.equals(Mark.NONE) && after.hashCode() == coveredAfter;
+        coveredAfter = after.hashCode();
         if (plays()) {
             coverEndNs = nowNs + COVER_NS;
+            if (isStuck && !isSeated && !playsUnasked() && !server.pace().isBusy()) {
+                catchUp(after, Mark.LAST, nowNs);
+            }
         } else if (server.pace().isBusy()) {
             // The cell would have noticed a death. Overload explains the listener's doubt, and a second stream would
             // make it worse.
