@@ -22,7 +22,7 @@ class GrayServerTest {
     private static final int LISTENERS = 400;
     private static final byte[] ANY = {};
 
-    private final Show show = new Show(1, 4, 1);
+    private Show show = new Show(1, 4, 1);
     private SimNode server;
     private Address gray;
     private long seatedOnGray;
@@ -85,6 +85,11 @@ class GrayServerTest {
     @KnownIssue("frames missed")
     void slowRequestsAfterAShortStallThinNothing() {
         assertSlowRequestsCostNoFrameAfterStallsOf(80);
+        for (int seed = 2; seed <= 12; seed++) { // Only some seeds show it.
+            show = new Show(1, 4, seed);
+            seat();
+            assertSlowRequestsCostNoFrameAfterStallsOf(80);
+        }
     }
 
     @Test
