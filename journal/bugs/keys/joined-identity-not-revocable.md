@@ -10,4 +10,6 @@
 
 **Cost.** Eight characters in the URL. As for any node, a client is safe only once it has the new URL, and `remove-node` alone does not reach clients.
 
+**Left.** A client judges a server by its URL and the handshake alone, and a removal changes neither. So somebody who has a removed server's key, and can answer in place of a door, looks to that client just as the server did before. Only a certificate that expires could end that, and released clients read none. `RunbooksTest.aRemovedServerIsRefusedByClientsToo` is expected to fail.
+
 **Test.** `RunbooksTest.aRevokedServerIsRefusedByClientsAndGetsNoOtherIdentity`.

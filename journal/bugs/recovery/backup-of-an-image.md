@@ -17,4 +17,4 @@
 **A directory** whose members were all put back gave a backup that lacked seated listeners, until its voice servers had reported to it. It now gives none until each server has had all its seats committed again, or a bridge has missed that server. So a directory that runs alone needs `--unconfirmed` too.
 The assignments of listeners who had already left, which last for a minute, are lost with the disks. Having the servers remember the log's position would detect that, and was rejected: no later backup could have them either, and a minute later the directory would have forgotten them.
 
-**Tests.** `RestoreTest.aRegistryThatWasPutBackFromAnImageGivesNoBackup`, `RecordsCommandTest.aRegistryThatHearsNoBroker…` and `DirectoryHistoryTest.aDirectoryThatWasPutBack…`.
+**Tests.** `RestoreTest.aRegistryThatWasPutBackFromAnImageGivesNoBackup`, `RecordsCommandTest.aRegistryThatHearsNoBroker…`, `DirectoryHistoryTest.aDirectoryThatWasPutBack…` and `DeafDirectoryTest.theBackupOfOne…`.

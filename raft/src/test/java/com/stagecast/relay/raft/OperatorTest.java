@@ -500,7 +500,8 @@ class OperatorTest {
         for (Member member : old) { // either may lead by the time of the change
             TestMember running = group.get(member.name());
             Fellows fellows = fellowsOf(running);
-            running.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer);
+            // A leader that resigns with the change in its log needs the newcomer's vote.
+            running.cutFrom = peer -> peer.startsWith("new") && !fellows.lacks(peer) && running.isElected();
         }
         changeMembersUntil(wanted, () -> Disks.logHolds(leaver, "new0"));
         group.stopAll();

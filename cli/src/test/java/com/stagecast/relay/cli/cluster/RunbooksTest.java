@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.install.InstallFiles;
@@ -13,6 +14,7 @@ import com.stagecast.relay.server.join.Membership;
 import com.stagecast.relay.server.keys.Authority;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.node.RunningNode;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -154,6 +156,20 @@ class RunbooksTest {
         assertThat(RelayUrl.parse(operator.dir.relayUrl())
                         .trust()
                         .accepts(server.read(node).used().identity().certificate()))
+                .isFalse();
+    }
+
+    @Test
+    @KnownIssue("a client's trust in a removed server")
+    void aRemovedServerIsRefusedByClientsToo() throws Exception {
+        Membership server = hosts.join(hosts.found());
+        Node node = server.config().node();
+        Certificate removed = server.read(node).used().identity().certificate();
+
+        operator.ok("cluster", "remove-node", node.name());
+
+        assertThat(RelayUrl.parse(operator.dir.relayUrl()).trust().accepts(removed))
+                .as("a client's trust in a removed server")
                 .isFalse();
     }
 
