@@ -137,7 +137,17 @@ class HoldoverTest {
     @KnownIssue("with neither the registry nor the other broker")
     void staysUnder500MsWhenABrokerIsLostWithEveryMemberAsTheWaitComes() {
         Stage stage = new Stage(3, 1);
-        String lost = leadBesideABroker(stage).equals("broker-a1") ? "broker-b1" : "broker-a1";
+        assertOutlastsTheLossOfEveryMemberWith(
+                leadBesideABroker(stage).equals("broker-a1") ? "broker-b1" : "broker-a1", stage);
+    }
+
+    @Test
+    void needsNoMemberToSpeakForABrokerOnTheLeadersMachine() {
+        Stage stage = new Stage(3, 1);
+        assertOutlastsTheLossOfEveryMemberWith(leadBesideABroker(stage), stage);
+    }
+
+    private static void assertOutlastsTheLossOfEveryMemberWith(String lost, Stage stage) {
         stage.delay(lost, 10 * MS);
         stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
         stage.world.runUntil(() -> stage.catalog().room(Stage.ROOM).notice().isScheduled(), SECOND);
