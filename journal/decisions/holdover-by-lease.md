@@ -20,6 +20,7 @@ The price is that nobody may start the successor on the wait alone. It takes a w
 ## What the first version missed
 
 - A leader can tell the other broker of the wait, and be lost with its own broker before any follower has applied it. Nobody can then speak for that lane. So a broker on the leader's machine takes no holdover, and says so before it promises.
+- Two brokers have a link in each direction, and a word that came unasked was ignored for coming on the other one. A mutant that survived showed it.
 - A member's word costs a frame's life from the voters' reports. That broke the 200 ms of `carriesOnWhenABrokerIsLostBeforeItsPromiseForASecondGrant`. A promise now says how soon a holdover can begin, and the leader adds nothing if the voters were quicker.
 
 ## A gain on the side

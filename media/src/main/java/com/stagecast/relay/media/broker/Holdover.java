@@ -87,7 +87,9 @@ final class Holdover {
 
     void onSettled(Link from, FenceMessage.Settled word) {
         Room room = mesh.catalog().room(word.room());
-        if (room != null && (from.role() == Role.REGISTRY || from == linkToTwin(room))) {
+        if (room != null
+                && (from.role() == Role.REGISTRY
+                        || from.node().equals(otherSlot(room).lastHolder()))) {
             airtime.onOtherLane(word);
         }
     }
