@@ -8,6 +8,7 @@ export class Admission {
   /** A request that the application has yet to answer. Its token is still taken if it comes before the next one's. */
   #unanswered: Promise<string> | undefined;
   #isAdmitted = false;
+  #hasWaited = false;
   #receipt: string | undefined;
 
   constructor(
@@ -47,13 +48,16 @@ export class Admission {
       onFailed: () => {
         if (token === this.#token && !this.#isAdmitted) this.#token = undefined;
       },
+      onKeptWaiting: () => {
+        this.#hasWaited ||= token === this.#token;
+      },
       renews: () => {
         if (typeof this.source === "string") return false;
         if (token !== this.#token) return true;
-        const wasAdmitted = this.#isAdmitted;
+        const wasGood = this.#isAdmitted || this.#hasWaited;
         this.#token = this.#receipt = undefined;
-        this.#isAdmitted = false;
-        return wasAdmitted;
+        this.#isAdmitted = this.#hasWaited = false;
+        return wasGood;
       },
     };
   }
@@ -75,6 +79,8 @@ export interface Credential {
   dropsRestored(): boolean;
   /** A token that has let nobody in yet is asked for anew, since it may expire meanwhile. */
   onFailed(): void;
+  /** Not so while the relay is full, or a waiting crowd would flood the application's backend. */
+  onKeptWaiting(): void;
   /** Takes the relay's refusal of the token, and says whether another is worth trying. */
   renews(): boolean;
 }

@@ -4,6 +4,12 @@ import { TwinProgress } from "./twin-progress.js";
 
 export const MAX_AGE_MS = 400;
 
+/** More than one source can count in a frame's life. */
+const FAR_ABOVE = 256n;
+
+/** Longer than any frame, so the source that set the mark has missed its turn. */
+const STUCK_AFTER_MS = 130;
+
 const HEADER_BYTES = 28;
 
 /** In the word of the duration: the frame's place on the timeline of its RTP twins follows the header. */
@@ -41,6 +47,7 @@ export function readFrame(message: ArrayBuffer): Frame | undefined {
 export class Gate {
   #grant = 0n;
   #sequence = 0n;
+  #tellAtMs = Infinity;
   readonly #twins = new TwinProgress();
 
   /** Nothing passes that may have been captured before this local time: an earlier listener may have played it. */
@@ -51,12 +58,27 @@ export class Gate {
     return frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence + 1n);
   }
 
+  /**
+   * What to tell the server now, if anything. Brokers that lose each other may air different sources, and the one with the
+   * higher numbers may end. Whoever is left with its mark says so, and the other is then numbered above it.
+   */
+  takeComplaint(): `stuck ${string}` | undefined {
+    if (performance.now() < this.#tellAtMs) return undefined;
+    this.#tellAtMs = Infinity;
+    return `stuck ${this.#grant} ${this.#sequence}`;
+  }
+
   admit(message: ArrayBuffer, clock: ServerClock): Frame | undefined {
     const frame = readFrame(message);
     if (!frame) return undefined;
     const isNew = frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence);
     const ageMs = clock.ageMs(frame.captureMs);
-    if (!isNew || ageMs >= MAX_AGE_MS || performance.now() - ageMs < this.fromMs) return undefined;
+    if (ageMs >= MAX_AGE_MS || performance.now() - ageMs < this.fromMs) return undefined;
+    if (frame.grant === this.#grant && frame.sequence + FAR_ABOVE < this.#sequence) {
+      this.#tellAtMs = Math.min(this.#tellAtMs, performance.now() + STUCK_AFTER_MS);
+    }
+    if (!isNew) return undefined;
+    this.#tellAtMs = Infinity;
     this.#grant = frame.grant;
     this.#sequence = frame.sequence;
     return this.#twins.advancesTo(frame) ? frame : undefined;

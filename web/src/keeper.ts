@@ -134,7 +134,8 @@ export abstract class Keeper {
       if (isOver()) return;
       if (refusal?.isFinal && credential.dropsRestored()) continue;
       if (trouble.blamesToken && credential.renews()) continue;
-      credential.onFailed();
+      if (trouble.reason === "overloaded") credential.onKeptWaiting();
+      else credential.onFailed();
       if (!refusal) this.doors.onLeaving(trouble);
       const isFinal = refusal && link.wasDialled ? this.doors.onRefused(refusal) : trouble.isFinal;
       // A standby needs no token to play on, however long no new connection could be made.

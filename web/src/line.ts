@@ -36,6 +36,8 @@ export interface Status {
   ageMs: number;
   /** For a WebRTC listener: how many packets this server has sent it. */
   packets?: number;
+  /** With that: the last one's RTP timestamp, less its time on the speaker's clock, which is the same at every server. */
+  rtpOffset?: number;
   /** Whether another server would carry on unasked if this one died. */
   standby: boolean;
   /** Whether to connect again, because the server is being drained or reaches no broker, or to get a standby. */
@@ -136,7 +138,9 @@ export class Line {
   }
 
   /** docs/protocol-web.md says what each order does. */
-  order(what: "cover" | "beacons" | `grant ${number}` | `show ${string}` | `quality ${string}`): void {
+  order(
+    what: "cover" | "beacons" | `grant ${number}` | `show ${string}` | `quality ${string}` | `stuck ${string}`,
+  ): void {
     if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(`!${what}`);
   }
 

@@ -29,6 +29,8 @@ export class Link {
   standbyOffered = false;
   /** What a listener hears. */
   stream: MediaStream | undefined;
+  /** Where that comes from, on WebRTC. */
+  receiver: RTCRtpReceiver | undefined;
   latencyMs: () => Promise<number | undefined> = async () => undefined;
 
   takeReading: () => Promise<Reading> = async () => emptyReading();

@@ -1,4 +1,5 @@
 import { Admission, type TokenSource } from "./admission.js";
+import { canChangeOver, changeOver } from "./changeover.js";
 import { Doors } from "./doors.js";
 import { Gate, MAX_AGE_MS } from "./gate.js";
 import { type Events, Keeper, type Options } from "./keeper.js";
@@ -50,6 +51,8 @@ export class Listener extends Keeper {
   #seat: { url: string; room: string; participant: string } | undefined;
   /** The resumption that it began from, so that a second reload in an outage loses nothing. */
   #restoring: string;
+  /** A WebRTC link that is heard until its successor has come level with it. */
+  #leaving: Link | undefined;
   #unfedSinceMs: number | undefined;
   #standbyWaitMs = FIRST_STANDBY_WAIT_MS;
   #standbyDueMs = Infinity;
@@ -130,6 +133,7 @@ export class Listener extends Keeper {
       const delayMs = delayMeter(peer);
       const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
       link.stream = new MediaStream([receiver.track]);
+      link.receiver = receiver;
       watchWebRtcPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
       watchUdp(link, () => packetsReceived(peer));
       const takeReading = readings(peer);
@@ -155,7 +159,11 @@ export class Listener extends Keeper {
     link.stream = player.stream;
     link.latencyMs = async () => player.takeLatencyMs();
     link.takeReading = async () => player.reader.take();
-    const onAudio = (message: ArrayBuffer, clock: ServerClock) => splice.onAudio(link, message, clock);
+    const onAudio = (message: ArrayBuffer, clock: ServerClock) => {
+      splice.onAudio(link, message, clock);
+      const complaint = this.#gate.takeComplaint();
+      if (complaint) pair.server.order(complaint);
+    };
     const pair = new SocketPair(link, new URL("listen?places", base), token, onAudio, this.#urls);
     if (former) pair.succeed(former);
     return pair.ready;
@@ -163,11 +171,15 @@ export class Listener extends Keeper {
 
   /** The new server sends nothing that it got before the join. The old one may yet, for as long as a frame lives. */
   protected override retire(former: Link, successor: Link): void {
+    this.#leaving?.close();
     const isFed = former.plays && (former.status?.speakerState ?? "unknown") !== "unknown";
     if (isFed && former.stream === successor.stream) {
       const timer = setTimeout(() => former.close(), MAX_AGE_MS);
       former.onClose(() => clearTimeout(timer));
       successor.onClose(() => former.close());
+    } else if (isFed && this.audio.srcObject === former.stream && canChangeOver(former, successor)) {
+      this.#leaving = former;
+      changeOver(former, successor, () => successor === this.link && this.#play(successor));
     } else {
       former.close();
     }
@@ -211,6 +223,10 @@ export class Listener extends Keeper {
     if (link) this.#meter.onConnected(performance.now());
     if (link) this.#transports.onConnected(link.transport);
     if (link && link.transport !== this.#transports.next) link.move();
+    if (!this.#leaving?.plays) this.#play(link);
+  }
+
+  #play(link: Link | undefined): void {
     const stream = link?.stream;
     // To set it again would restart the element.
     if (this.audio.srcObject !== stream) this.audio.srcObject = stream ?? null;

@@ -15,17 +15,26 @@ export class Playhead {
   #windowEndS = 0;
   #leastQueuedS = 0;
   #surplusS = 0;
+  /** And from then on until the surplus, which takes two windows to show, has gone. */
+  #keepsAllUntilS = 0;
+
+  /** The audio that now piles up is no later than it has been, as after a move to a quicker server. Only pauses are cut. */
+  keepAll(nowS: number): void {
+    this.#keepsAllUntilS = nowS + 3 * WINDOW_S;
+  }
 
   /** When to start a frame of this age and length, or undefined to skip it. */
-  place(nowS: number, ageMs: number, durationS: number): number | undefined {
+  place(nowS: number, ageMs: number, durationS: number, isPause = false): number | undefined {
     const queuedS = Math.max(0, this.#endS - nowS);
     this.#watch(nowS, queuedS);
-    if (this.#surplusS >= durationS && queuedS > CUSHION_S) {
+    if (this.#surplusS < durationS && nowS > this.#keepsAllUntilS) this.#keepsAllUntilS = 0;
+    const maySkip = isPause || this.#keepsAllUntilS === 0;
+    if (maySkip && this.#surplusS >= durationS && queuedS > CUSHION_S) {
       this.#surplusS -= durationS;
       return undefined;
     }
     const waitS = queuedS > 0 ? queuedS : Math.min(CUSHION_S, (MAX_AGE_MS - ageMs) / 2000);
-    if (!(ageMs + 1000 * waitS < MAX_AGE_MS) || waitS > MAX_QUEUED_S) return undefined;
+    if (!(ageMs + 1000 * waitS < MAX_AGE_MS) || (maySkip && waitS > MAX_QUEUED_S)) return undefined;
     this.#endS = nowS + waitS + durationS;
     return nowS + waitS;
   }

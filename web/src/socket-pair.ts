@@ -65,6 +65,11 @@ export class SocketPair {
     this.#server.holdAnswerUntil(former.silent);
   }
 
+  /** The line to the server that seats the listener. */
+  get server(): Line {
+    return this.#server;
+  }
+
   #open(url: URL, credential: string, standsBy: boolean): Line {
     const line: Line = new Line(
       url,

@@ -6,6 +6,9 @@ import { RelayError } from "./relay-error.js";
 const SAMPLE_RATE = 48_000;
 const CHANNELS = 2;
 
+/** 40 dB below full scale. */
+const QUIET = 0.01;
+
 /** Decodes and plays the frames of a WebSocket, which has no jitter buffer of its own. */
 export class SocketPlayer {
   readonly reader = new SocketReader();
@@ -33,6 +36,11 @@ export class SocketPlayer {
     if (this.#decoder.state === "closed") this.#decoder = this.#newDecoder();
     this.#decoding.push({ frame, ageMs });
     this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: frame.payload }));
+  }
+
+  /** See {@link Playhead.keepAll}. */
+  keepAll(): void {
+    this.#playhead.keepAll(this.#context.currentTime);
   }
 
   /** The latency of the last frame since this was last called. */
@@ -63,14 +71,17 @@ export class SocketPlayer {
 
   #schedule(audio: AudioData, frame: Frame, ageMs: number): void {
     const nowS = this.#context.currentTime;
-    const running = this.#context.state === "running";
-    const startS = running ? this.#playhead.place(nowS, ageMs, audio.numberOfFrames / audio.sampleRate) : undefined;
+    if (this.#context.state !== "running") return;
+    const buffer = this.#context.createBuffer(audio.numberOfChannels, audio.numberOfFrames, audio.sampleRate);
+    let isPause = true;
+    for (let planeIndex = 0; planeIndex < audio.numberOfChannels; planeIndex++) {
+      const samples = buffer.getChannelData(planeIndex);
+      audio.copyTo(samples, { planeIndex, format: "f32-planar" });
+      isPause &&= samples.every((sample) => Math.abs(sample) < QUIET);
+    }
+    const startS = this.#playhead.place(nowS, ageMs, audio.numberOfFrames / audio.sampleRate, isPause);
     if (startS === undefined) return;
 
-    const buffer = this.#context.createBuffer(audio.numberOfChannels, audio.numberOfFrames, audio.sampleRate);
-    for (let planeIndex = 0; planeIndex < audio.numberOfChannels; planeIndex++) {
-      audio.copyTo(buffer.getChannelData(planeIndex), { planeIndex, format: "f32-planar" });
-    }
     const source = new AudioBufferSourceNode(this.#context, { buffer });
     source.connect(this.#output);
     source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);

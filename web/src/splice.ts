@@ -3,6 +3,9 @@ import type { Link } from "./link.js";
 import type { ServerClock } from "./server-clock.js";
 import { SocketPlayer } from "./socket-player.js";
 
+/** Longer than between two bundles. */
+const STALLED_MS = 140;
+
 /**
  * Plays the frames of a WebSocket link and of its successors as one stream. A new server begins with its next frame, and
  * may be ahead of the old one. So while the old link plays, a frame that would leave a hole waits for it.
@@ -13,6 +16,8 @@ export class Splice {
   /** Those that are open, oldest first. */
   #links: Link[] = [];
   #waiting: { link: Link; frame: Frame; dueMs: number; play(): void }[] = [];
+  /** When the oldest link that plays last brought a frame. */
+  #fedMs = -Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly gate: Gate) {}
@@ -34,10 +39,11 @@ export class Splice {
     };
     const frame = this.#followsAnother(link) ? readFrame(message) : undefined;
     if (frame) {
-      // The other half of what is left of its life is for the player.
+      // If the old link stalls, the other half of what is left of its life is for the player.
       const dueMs = performance.now() + (MAX_AGE_MS - clock.ageMs(frame.captureMs)) / 2;
       this.#waiting.push({ link, frame, dueMs, play });
     } else {
+      this.#fedMs = performance.now();
       play();
     }
     this.#release();
@@ -50,12 +56,13 @@ export class Splice {
   #release(): void {
     clearTimeout(this.#timer);
     for (let first = this.#waiting[0]; first; first = this.#waiting[0]) {
-      const leftMs = first.dueMs - performance.now();
+      const leftMs = Math.max(first.dueMs, this.#fedMs + STALLED_MS) - performance.now();
       if (leftMs > 0 && this.#followsAnother(first.link) && this.gate.wouldSkipTo(first.frame)) {
         this.#timer = setTimeout(() => this.#release(), leftMs);
         return;
       }
       this.#waiting.shift();
+      this.player.keepAll();
       first.play();
     }
   }

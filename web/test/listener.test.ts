@@ -57,3 +57,21 @@ test("under a path prefix, a listener whose URL is gone dials no address behind 
 
   assert.deepEqual(redialled(), ["one", "one", "one"]);
 });
+
+test("a listener that waits for a seat asks for another token only when its own has expired", async (t) => {
+  Object.assign(globalThis, { WebSocket: Socket, ...AUDIO });
+  Socket.opened = [];
+  simulateTime(t);
+  t.mock.method(Math, "random", () => 0);
+  let calls = 0;
+  const listener = new Listener({ url: "http://one", token: () => `t${++calls}`, transport: "websocket" });
+  t.after(() => listener.close());
+  const refuse = (reason: string) => (socket: Socket) => socket.tell({ type: "end", reason, retryMs: 0 });
+  await pass(t, 10);
+
+  await fail(t, 5, refuse("overloaded"));
+  assert.equal(calls, 1);
+
+  await fail(t, 1, refuse("token_expired"));
+  assert.deepEqual([calls, listener.state], [2, "connecting"]);
+});

@@ -12,6 +12,8 @@ interface Cell {
   /** From a frame's capture until its server has it. */
   lagMs: number;
   bundle?: number;
+  /** What its broker adds to each sequence. */
+  base?: number;
 }
 
 /** A server sends each frame that it gets after the listener has joined. A frame's one byte is its sequence. */
@@ -42,7 +44,7 @@ class Server {
     for (; this.#next <= newest; this.#next++) {
       const message = new DataView(new ArrayBuffer(29));
       message.setBigUint64(0, this.#next < this.show.handOffAt ? 1n : 2n);
-      message.setBigUint64(8, BigInt(this.#next));
+      message.setBigUint64(8, BigInt((this.cell.base ?? 0) + this.#next));
       message.setBigInt64(16, BigInt(1000 * (this.show.startMs + this.#next * FRAME_MS)));
       message.setUint32(24, 1000 * FRAME_MS);
       message.setUint8(28, this.#next);
@@ -133,6 +135,7 @@ async function move(t: TestContext, from: Cell, to: Cell, speakerState?: string)
 const MOVES: Record<string, [Cell, Cell]> = {
   "to a cell that is one frame ahead": [{ lagMs: 40 }, { lagMs: 20 }],
   "to a cell that is 150 ms ahead": [{ lagMs: 170 }, { lagMs: 20 }],
+  "to a cell that is 280 ms ahead": [{ lagMs: 300 }, { lagMs: 20 }],
   "to a cell that is 150 ms behind": [{ lagMs: 20 }, { lagMs: 170 }],
   "from a server that bundles": [{ lagMs: 20, bundle: 6 }, { lagMs: 20 }],
   "to a server that bundles": [{ lagMs: 20 }, { lagMs: 20, bundle: 6 }],
@@ -161,6 +164,15 @@ test("a move during a hand-off costs no frame", async (t) => {
   await show.run(1500);
 
   show.assertWhole();
+});
+
+test("a listener tells its new server of a mark that keeps all of its frames out", async (t) => {
+  const { show, next } = await move(t, { lagMs: 20, base: 1e9 }, { lagMs: 20 });
+  await show.run(400);
+  assert.deepEqual(next.socket.orders(), [], "not while the old server's frames still come");
+
+  await show.run(160);
+  assert.deepEqual(next.socket.orders(), [`!stuck 1 ${1e9 + (show.decoded.at(-1) ?? 0)}`]);
 });
 
 test("a move keeps the player, with the audio that it holds", async (t) => {

@@ -31,6 +31,23 @@ test("a queue that bursts keep using is left alone", () => {
   assert.ok(latencies.every((each) => each !== undefined));
 });
 
+for (const aheadMs of [100, 280]) {
+  test(`the delay left by a move to a server that is ${aheadMs} ms ahead is given up only in a pause`, () => {
+    const playhead = new Playhead();
+    const skipped: number[] = [];
+    for (let i = 0; i < 500; i++) {
+      const captureS = 1 + i * FRAME_S;
+      const heldUntilS = 1.01 + Math.min(i, 50) * FRAME_S + aheadMs / 1000;
+      const nowS = Math.max(captureS + 0.01, heldUntilS);
+      if (i === 51) playhead.keepAll(nowS);
+      if (playhead.place(nowS, 1000 * (nowS - captureS), FRAME_S, i >= 400) === undefined) skipped.push(i);
+    }
+
+    assert.equal(skipped[0], 400);
+    assert.ok(skipped.length >= aheadMs / 20 - 1);
+  });
+}
+
 test("nothing is played at 400 ms or later", () => {
   const latencies = latenciesMs((captureS) => Math.max(captureS + 0.01, 3));
   assert.ok(latencies.every((each) => each === undefined || each <= 400));

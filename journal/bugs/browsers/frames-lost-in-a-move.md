@@ -22,7 +22,29 @@ The client answers the new server's first status only when the old link has ende
 | A cell | 3 listeners lost 5 frames | none |
 | A server | 5 listeners lost 7 frames | none |
 
-**Limits.** If the new server is more than about 190 ms ahead, the wait ends first. A listener that has moved to a quicker server is left with more audio queued, and its player then skips frames to shed that delay, as after any burst.
-A browser client on WebRTC still closes its old connection at once, with what its jitter buffer holds. That was found by reading, and not measured.
-
 **Test.** `web/test/move.test.ts`, in simulated time. Before the fix, a new cell that was 20 ms ahead cost one frame, and 150 ms cost eight.
+
+## A server that is far ahead
+
+The wait ended first if the new server was over 190 ms ahead. It now lasts for as long as the old link brings frames.
+The player also skipped frames to shed the audio that a move had piled up. It now cuts only frames that are 40 dB below full scale, so under unbroken noise the listener keeps the delay that it had before the move.
+`move.test.ts` has a cell that is 280 ms ahead, and `playhead.test.ts` the rest.
+
+## WebRTC
+
+The client closed its old connection as soon as the new one was up. Each has a jitter buffer, so a siren in Chromium lost 126 to 235 ms in each of six moves. A new server that was far behind would have repeated some.
+
+**Fix.** A status now says how the RTP clock stands to the speaker's, so the client can compare what its two receivers are playing. The new one plays unheard, and `jitterBufferTarget` holds it back until it is 30 ms behind.
+The old one is then closed, and the new one is heard that much later. Its jitter buffer then makes up the delay by itself.
+
+| Option | Why not |
+|---|---|
+| Change over in a pause of speech | A crowd's noise has none |
+| Let the old link play out while the new one begins | The old server goes on sending, so both play the same words |
+| The old server stops at a frame, and the new one starts with the next | Players share packets, which the two servers cut at different frames |
+
+These were argued, and not built.
+
+**Cost.** A move has a pause of about 30 ms, and both connections run for 1 to 2 s. After 4 s the client changes over as before, as it must in a browser that cannot hold its buffer back. So does a move between the two transports.
+
+**Test.** `changeover.test.ts`, which listens to the decoded tracks. What the audio element itself puts out was not measured.

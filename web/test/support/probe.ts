@@ -8,6 +8,7 @@ import {
   Speaker,
   type SpeakerOptions,
 } from "../../src/index.js";
+import { PITCH_METER, skippedMs } from "./siren.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
   power = 0;
@@ -217,6 +218,30 @@ export class Probe {
       const field = (at: number) => Number(new DataView(data).getBigUint64(at));
       this.frames.push({ sequence: field(8), atMs: performance.now() });
     };
+  }
+
+  /** Has the listener move while it plays a siren. See {@link skippedMs}. */
+  async skipInMoveMs(): Promise<number> {
+    const context = new AudioContext({ sampleRate: 48_000 });
+    await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(PITCH_METER)}`);
+    const runs: number[][] = [];
+    await new Promise<void>((resolve) => {
+      this.#onStream = () => {
+        const meter = new AudioWorkletNode(context, "pitch");
+        const pitches: number[] = [];
+        const isFirst = runs.push(pitches) === 1;
+        meter.port.onmessage = ({ data }) => {
+          if (pitches.push(data) !== 100) return;
+          if (isFirst) Reflect.get(this.listener ?? {}, "link").move();
+          else resolve();
+        };
+        if (this.#stream) context.createMediaStreamSource(this.#stream).connect(meter).connect(context.destination);
+      };
+      this.#onStream();
+    });
+    this.#onStream = () => {};
+    await context.close();
+    return skippedMs(runs[0] ?? [], runs[1] ?? []);
   }
 
   /** The loudness of what is being played, window by window: on the left, or for side 1 on the right. */

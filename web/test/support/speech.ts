@@ -1,5 +1,6 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { join } from "node:path";
+import { SIREN } from "./siren.js";
 
 const FFMPEG = process.env.FFMPEG ?? "ffmpeg";
 const BITRATE = "32k";
@@ -42,6 +43,10 @@ export class Speech {
   sendHum(url: string, token: string): ChildProcess {
     const hum = ["-af", "aeval=sin(2*PI*440*t)/4"];
     return this.#send(BITRATE, ...hum, "-f", "whip", "-authorization", token, `${url}/v1/whip`);
+  }
+
+  sendSiren(url: string, token: string): ChildProcess {
+    return this.#send("64k", "-af", `aeval=${SIREN}`, "-f", "whip", "-authorization", token, `${url}/v1/whip`);
   }
 
   /** Sends plain RTP with this SSRC to one port. */

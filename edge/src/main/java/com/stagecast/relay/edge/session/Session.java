@@ -45,6 +45,7 @@ public interface Session {
      * @param ready whether its audio arrives in time and this server reaches a broker, so that it could go on air
      * @param boundTo the only grant under which it may be heard, or 0 if that is any, or is not yet known
      * @param packets how many RTP packets this server has sent a WebRTC listener
+     * @param rtpOffset the last one's timestamp, less its time on the speaker's clock
      */
     record Status(
             long room,
@@ -58,10 +59,12 @@ public interface Session {
             boolean late,
             boolean ready,
             long boundTo,
-            int packets) {
+            int packets,
+            int rtpOffset) {
         public static Status ofListener(
-                long room, String participant, long ageNs, boolean standby, boolean move, int packets) {
-            return new Status(room, participant, false, ageNs, standby, move, false, false, false, false, 0, packets);
+                long room, String participant, long ageNs, boolean standby, boolean move, int packets, int rtpOffset) {
+            return new Status(
+                    room, participant, false, ageNs, standby, move, false, false, false, false, 0, packets, rtpOffset);
         }
 
         public static Status ofSpeaker(
@@ -73,7 +76,7 @@ public interface Session {
                 boolean late,
                 boolean ready,
                 long boundTo) {
-            return new Status(room, participant, true, 0, false, move, onAir, yielding, late, ready, boundTo, 0);
+            return new Status(room, participant, true, 0, false, move, onAir, yielding, late, ready, boundTo, 0, 0);
         }
     }
 }

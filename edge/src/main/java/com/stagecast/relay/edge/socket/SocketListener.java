@@ -5,6 +5,7 @@ import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.media.voice.local.SeatEvents;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.Unpooled;
@@ -12,11 +13,14 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket's seat, or its standby for a seat on another server. It lives on the voice server's thread. */
 final class SocketListener implements SeatEvents, Session {
     private static final String SHOW = "show ";
+    private static final Pattern STUCK = Pattern.compile("stuck (\\d{1,18}) ([0-8]?\\d{1,18})");
 
     /** Bounds what one client's orders can cost. */
     private static final long AGAIN_AFTER_NS = Timing.SECOND;
@@ -95,7 +99,11 @@ final class SocketListener implements SeatEvents, Session {
 
     void onOrder(String order) {
         long nowNs = sockets.env.nowNs();
-        if (seated || place == null) {
+        Matcher stuck = STUCK.matcher(order);
+        if (place != null && stuck.matches()) {
+            Mark mark = new Mark(Long.parseUnsignedLong(stuck.group(1)), Long.parseUnsignedLong(stuck.group(2)));
+            sockets.voice.local().onStuck(place.crowd().room, mark);
+        } else if (seated || place == null) {
             return;
         } else if (order.equals("take")) {
             handle().takeOver();
@@ -164,7 +172,7 @@ final class SocketListener implements SeatEvents, Session {
     public Status status() {
         SocketListeners.Crowd crowd = place == null ? null : place.crowd();
         return Status.ofListener(
-                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs(), false, mustMove, 0);
+                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs(), false, mustMove, 0, 0);
     }
 
     @Override

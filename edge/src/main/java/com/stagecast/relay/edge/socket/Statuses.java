@@ -72,6 +72,7 @@ final class Statuses {
             }
             if (status.packets() > 0) {
                 json.writeNumberField("packets", status.packets());
+                json.writeNumberField("rtpOffset", status.rtpOffset());
             }
             if (status.speaks()) {
                 json.writeBooleanField("ready", status.ready());

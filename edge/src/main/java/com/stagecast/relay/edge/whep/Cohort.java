@@ -6,6 +6,7 @@ import com.stagecast.relay.media.voice.delivery.Wave;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -37,6 +38,7 @@ final class Cohort extends Wave implements Tempo {
     private final VoiceServer voice;
     private final Schedule schedule;
     private final Packer packer;
+    private final StuckMark stuck = new StuckMark();
     private final Starts starts = new Starts();
     private final Set<Sealer> players = new LinkedHashSet<>();
 
@@ -224,9 +226,10 @@ final class Cohort extends Wave implements Tempo {
     protected long send(long from, long to, boolean chained, long promiseNs, long nowNs) {
         beforeSend.run();
         List<Frame> frames = schedule.backlog.frames(from, to);
+        tellIfStuck(frames, nowNs);
         frames.removeIf(frame -> !timeline.isBefore(frame) || frame.hasExpired(nowNs + Packet.ON_ITS_WAY_OUT_NS));
-
         frames.removeIf(skipped);
+
         List<Packet> packets = new ArrayList<>();
         for (List<Frame> run : packer.runsOf(frames, sheds() ? Packer.UNCUT : schedule.bundle(this))) {
             marked = timeline;
@@ -236,6 +239,14 @@ final class Cohort extends Wave implements Tempo {
             dispatch(packets);
         }
         return to;
+    }
+
+    /** The other server may have left it the mark of a source that never reached this one. */
+    private void tellIfStuck(List<Frame> frames, long nowNs) {
+        var mark = timeline.mark();
+        if (!frames.isEmpty() && stuck.isToBeTold(mark, frames.getLast(), nowNs)) {
+            voice.local().onStuck(room, mark);
+        }
     }
 
     private Packet number(List<Frame> run) {

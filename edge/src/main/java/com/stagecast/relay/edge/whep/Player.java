@@ -205,7 +205,8 @@ final class Player implements Session, Connection.Events {
                 cohort.ageNs(),
                 hasStandby,
                 move,
-                track == null ? 0 : track.packets());
+                track == null ? 0 : track.packets(),
+                cohort.stream.sent().place().offset());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.TwinProgress;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -39,6 +40,10 @@ record Timeline(
     /** Before any frame. The clock already runs, since two servers may each begin with another frame. */
     static Timeline startingAt(long nowNs) {
         return new Timeline(0, 0, 0, 0, nowNs - Timing.MAX_AGE_NS, 0, 0, false, TwinProgress.NONE);
+    }
+
+    Mark mark() {
+        return new Mark(grant, sequence);
     }
 
     boolean isBefore(Frame frame) {
@@ -124,6 +129,11 @@ record Timeline(
 
     int timestamp() {
         return (int) Opus.ticksOf(positionUs);
+    }
+
+    /** How far the timestamp is ahead of the speaker's clock. */
+    int offset() {
+        return timestamp() - (int) Opus.ticksOf(mediaUs % TwinProgress.START_US);
     }
 
     /** What the clock reads for sound that is captured at this time. */

@@ -109,7 +109,7 @@ public final class SimSockets {
             cluster.world().after(STEP_NS, this::step);
         }
 
-        void say(String text) {
+        public void say(String text) {
             receive(new TextWebSocketFrame(text));
         }
 

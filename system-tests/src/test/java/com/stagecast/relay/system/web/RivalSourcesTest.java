@@ -3,9 +3,12 @@ package com.stagecast.relay.system.web;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.source.Checkpoint;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Harness;
+import com.stagecast.relay.edge.socket.SimSockets;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.speak.Origin;
@@ -121,6 +124,23 @@ class RivalSourcesTest {
     }
 
     @Test
+    void soDoesABrowserThatTellsOfItsMark() throws IOException {
+        Studio studio = new Studio(1);
+        Pair pair = Pair.in(studio);
+        Browser browser = new Browser(studio);
+        studio.lost = pair.split(studio);
+        studio.run(1000);
+        studio.cluster.fleet().kill(studio.broker(Lane.B));
+        studio.run(600);
+        long mark = browser.sequence + 2 * Checkpoint.STEP; // as if the lost broker had given it out
+
+        browser.line.say("!stuck " + browser.grant + " " + mark);
+        studio.run(200);
+
+        assertThat(browser.sequence).isGreaterThan(mark);
+    }
+
+    @Test
     void aListenerHearsANewDeviceThoughEveryNodeForgotHowFarTheLastHadCounted() throws IOException {
         Studio studio = new Studio(1);
         studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
@@ -160,6 +180,28 @@ class RivalSourcesTest {
                 .findFirst()
                 .orElseThrow()
                 .addressOf(Role.BRIDGE);
+    }
+
+    private static final class Browser implements SimSockets.Events {
+        final SimSockets.Line line;
+        long grant;
+        long sequence;
+
+        Browser(Studio studio) {
+            String token = studio.cluster.token("fan", "final", Claims.Access.LISTENER);
+            line = new SimSockets(studio.cluster)
+                    .listen(studio.nodes(Role.VOICE).getFirst().name(), token, this);
+        }
+
+        @Override
+        public void onText(SimSockets.Line from, JsonNode message) {
+            grant = message.path("grant").asLong(grant);
+        }
+
+        @Override
+        public void onAudio(long newest) {
+            sequence = newest;
+        }
     }
 
     /** A source on air, and one that waits. */

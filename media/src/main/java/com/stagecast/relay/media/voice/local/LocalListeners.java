@@ -15,6 +15,7 @@ import com.stagecast.relay.media.voice.seat.Seats;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -151,6 +152,14 @@ public final class LocalListeners {
     /** See {@link Rules#drainByMs}. */
     public long drainByMs() {
         return rules.drainByMs();
+    }
+
+    /** Takes a listener's mark that may keep the room's frames out. The brokers are told of it if it does. */
+    public void onStuck(long room, Mark mark) {
+        Audience audience = audiences.find(room);
+        if (audience != null && audience.broadcast.isKeptOutBy(mark)) {
+            audience.onListenersMark(mark);
+        }
     }
 
     public boolean isFeedAlive(long room) {
