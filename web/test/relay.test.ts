@@ -93,9 +93,9 @@ test("a stock player plays on from the standby when its server is killed", async
 
   t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`);
   assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
-  const cameMs = await page.evaluate((first) => probe.packetsMs.slice(first), packets - 1);
-  assert.ok(cameMs.length - new Set(cameMs).size <= 1, "at most one packet comes twice");
-  const heardMs = await page.evaluate((first) => [...new Set(probe.framesMs.slice(first))], from - 1);
+  const cameMs = await page.evaluate((first) => probe.framesMs.slice(first), from - 1);
+  const heardMs = [...new Set(cameMs)];
+  assert.equal(cameMs.length - heardMs.length, 0, "frames that came twice");
   const stepMs = longestStepMs(heardMs);
   const waitMs = longestStepMs(await page.evaluate((first) => probe.arrivalsMs.slice(first), packets - 1));
   const missingMs = Math.max(...heardMs) - Math.min(...heardMs) - FRAME_MS * (heardMs.length - 1);
