@@ -7,9 +7,6 @@ const LOOK_MS = 10;
 /** How far behind the new link must be. An element needs some of it to start, and a packet's position is known to 10 ms. */
 const MARGIN_MS = 30;
 
-/** A receiver puts out this much at a time, and its last block is lost when it is closed. */
-const BLOCK_MS = 10;
-
 /** Slower than a jitter buffer can stretch its audio. */
 const HOLD_BACK_MS_PER_LOOK = 2;
 
@@ -53,7 +50,7 @@ export function changeOver(former: Link, successor: Link, attach: () => void): v
       setTimeout(() => {
         receiver.track.enabled = true;
         receiver.jitterBufferTarget = null;
-      }, behindMs - BLOCK_MS);
+      }, behindMs);
     }
     unheard.srcObject = null;
   });

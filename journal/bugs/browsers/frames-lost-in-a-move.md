@@ -45,6 +45,8 @@ The old one is then closed, and the new one is heard that much later. Its jitter
 
 These were argued, and not built.
 
+Five moves then skipped 9 to 21 ms. Opening the new link 10 ms sooner repeated 11 and 18 ms in two moves of five, so that was undone. By that spread a move can still repeat some 8 ms.
+
 **Cost.** A move has a pause of about 30 ms, and both connections run for 1 to 2 s. After 4 s the client changes over as before, as it must in a browser that cannot hold its buffer back. So does a move between the two transports.
 
 **Test.** `changeover.test.ts`, which listens to the decoded tracks. What the audio element itself puts out was not measured.
