@@ -24,6 +24,14 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Listeners who changed cells counted twice in a room's peak](api/peak-doubles-in-a-move.md)
 - [`empty_timeout_s` ended a room just after a grant, or up to 3 s late](api/timeout-too-soon-or-late.md)
 - [A removal's answer said that a cued speaker had the floor already](api/removal-says-a-cue-is-over.md)
+- [Removing a cued voice changed the stage with no `stage_changed`](api/cued-voice-leaves-unannounced.md)
+- [A cell with no nodes kept every room from timing out](api/empty-cell-stops-timeouts.md)
+- [The leader remembered ended rooms for as long as their timeouts (open)](api/ended-rooms-stay-due.md)
+- [A late call put voices on air after a revocation that had found the floor free](api/late-call-follows-an-idle-revocation.md)
+- [A room timed out while a voice was connected by its monitor](api/monitored-room-times-out.md)
+- [A room's totals lost its peak, and still said `complete`](api/peak-lost-before-a-move.md)
+- [A removal during a cue got another answer when it was repeated](api/repeated-removal-answers-differently.md)
+- [A member's first call could take 6.5 s (open)](api/slow-first-call.md)
 
 ## Browsers and WebRTC
 
@@ -66,6 +74,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Browsers dialled dead servers, or gave up beside live ones](browsers/three-rules-for-the-next-server.md)
 - [One unanswered token request left a browser connecting for good](browsers/token-request-never-answered.md)
 - [A voice's browser was told that nobody on the stage was talking](browsers/voices-see-nobody-talking.md)
+- [A browser with a mark that only a lost broker gave out stayed silent](browsers/browser-keeps-a-stuck-mark.md)
+- [A WHEP player got up to 400 ms of frames from both of its servers](browsers/frames-sent-by-both-servers.md)
+- [A silent server cost a browser's monitor over 2 s](browsers/monitor-has-no-standby.md)
+- [Speakers and monitors were never asked to leave a draining server](browsers/speakers-never-asked-to-move.md)
+- [A browser that waited for a seat asked for a token at every attempt](browsers/waiting-browser-asks-for-tokens.md)
 
 ## The floor and fencing
 
@@ -93,6 +106,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [While a cell's directory was down, the only broker that fed it could be removed](floor/unfed-lane-passes-for-a-broker.md)
 - [A speaker who had just come was carried into the next room of that name](floor/new-speaker-follows-the-name.md)
 - [Removals and reads took no heed of a cue](floor/removals-and-reads-under-a-cue.md)
+- [A fenced speaker is heard after the successor, when a region's clocks are ahead](floor/fence-rests-on-wall-clocks.md)
+- [Planned moves overlooked stages](floor/moves-overlook-stages.md)
+- [Rooms got brokers that were far from their listeners (open)](floor/placement-ignores-distance.md)
+- [A holder who was quiet at the promises stayed silenced](floor/quiet-holder-gets-no-holdover.md)
+- [One lost host can still silence a hand-off for 520 ms (open)](floor/lost-host-with-a-bridge-in-a-hand-off.md)
 
 ## Joins, lists and presence
 
@@ -144,6 +162,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A server that restarted in a sold-out cell gave away the seats that it owed](joins/returning-server-overbooks.md)
 - [A rush took the seats of listeners whose pings were lost](joins/rush-takes-overdue-seats.md)
 - [A player that waited for a seat renewed its token only once](joins/waiting-player-renews-only-once.md)
+- [A room of several cells exceeded its `max_listeners`](joins/cap-exceeded-across-cells.md)
+- [One host with many good tokens gets other newcomers refused (open)](joins/many-tokens-fill-the-seats.md)
+- [A directory's new leader put seated listeners out of capped rooms](joins/new-leader-puts-listeners-out.md)
+- [Listeners who came back by ticket overbooked a sold-out cell](joins/ticket-overbooks-a-cell.md)
+- [Listeners who waited with old receipts took the seats of those who had to move](joins/waiters-pass-for-movers.md)
 
 ## Keys and tokens
 
@@ -177,10 +200,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A player that resumed after a change of the token key ended for good](keys/player-ends-after-a-key-is-retired.md)
 - [A joined server's renewal could hang for good](keys/renewal-hangs.md)
 - [A new cluster key cut off every joined server](keys/rotation-skips-joined-servers.md)
+- [Touching a key set that was put back did not reach joined servers](keys/touch-reaches-no-joined-server.md)
 
 ## Listening and failover
 
-- [In a lone cell with a dead bridge, a restore stops every floor (open)](listening/dead-bridge-after-a-moved-slot.md)
+- [In a lone cell with a dead bridge, a restore stops every floor](listening/dead-bridge-after-a-moved-slot.md)
 - [A wait for audio that never ended was in no histogram](listening/endless-gap-uncounted.md)
 - [A lane with a true delay of 220 ms carries nothing](listening/far-lane-carries-nothing.md)
 - [A few listeners' reports thinned everybody's audio](listening/few-listeners-thin-everybody.md)
@@ -227,6 +251,9 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A listener that resumed while offline sometimes died](listening/resuming-offline-kills-the-listener.md)
 - [`stats()` deadlocked with a player's `frameUse()`](listening/stats-deadlocks-with-frame-use.md)
 - [A stage's voices missed the next speaker's first words](listening/voice-misses-first-words-after-stage.md)
+- [A phone that got every frame too late was told that it was listening](listening/late-frames-pass-for-listening.md)
+- [After its interface was made anew, a server sent by UDP and said AF_XDP](listening/xdp-lost-unnoticed.md)
+- [A thread that returned to AF_XDP threw, and sent audio to the wrong neighbour](listening/xdp-return-uses-old-hops.md)
 
 ## Operations
 
@@ -268,6 +295,10 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Bridges that were added again stayed refused](operations/readded-bridges-stay-refused.md)
 - [`records status` succeeded with members dead that the file no longer listed](operations/status-hides-a-dead-member.md)
 - [A member that did not hear a recorder let it be removed in mid-recording](operations/working-recorder-removed.md)
+- [A directory's member that got no datagrams passed for well (open)](operations/deaf-directory-passes-for-well.md)
+- [A recorder that heard nothing passed every check](operations/deaf-recorder-passes-the-check.md)
+- [Going back to the last release by the manual left every cell without a directory](operations/going-back-leaves-cells-dead.md)
+- [Lane B had no spare, and nothing said so](operations/lane-with-no-spare.md)
 
 ## The room page and the console
 
@@ -291,6 +322,10 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A console's late write unmuted a voice, or recorded a room again](pages/late-write-undoes-a-mute.md)
 - [The room page misled in cues and on stages](pages/room-page-in-cues-and-stages.md)
 - [The room page blamed a healthy server for a move](pages/notice-blames-a-healthy-server.md)
+- [A server that returned called its canary deaf](pages/canary-deaf-at-its-start.md)
+- [The console missed a lost voice and a frozen listener](pages/console-misses-a-voice-or-listener.md)
+- [During a cue, a browser's status named no speaker](pages/status-names-nobody-in-a-cue.md)
+- [The wrong voice, or none, was shown as talking](pages/wrong-voice-shown-as-talking.md)
 
 ## Restores and recovery
 
@@ -315,7 +350,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A restore or a recovery erased every event](recovery/recovery-erases-events.md)
 - [On two hosts, the recovery's runbook took every room off the air for good](recovery/recovery-keeps-dead-voters.md)
 - [Removed cells that the cluster file still listed stopped every floor after a restore or a recovery](recovery/removed-cells-freeze-floors.md)
-- [Cells that were removed after the backup stop every floor after a restore (open)](recovery/removed-cells-in-the-backup.md)
+- [Cells that were removed after the backup stop every floor after a restore](recovery/removed-cells-in-the-backup.md)
 - [A restore that opened an ended room again let its removed participants in](recovery/reopened-room-forgets-removals.md)
 - [A directory that had been replaced, and still ran, took joins and answered for its cell](recovery/replaced-directory-returns.md)
 - [A grown group's first member founded a second when its disk was replaced as it ran](recovery/replaced-disk-founds-again.md)
@@ -407,6 +442,14 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A tunnelled speaker whose address changed was silent for 5 s](speakers/tunnel-kept-after-a-new-address.md)
 - [A voice whose token had expired heard nobody on the stage](speakers/voice-deaf-after-its-token-expired.md)
 - [A microphone that had stood still sent old speech as fresh](speakers/woken-microphone-airs-old-speech.md)
+- [A microphone that gives bursts lost two more after a dropout](speakers/bursty-microphone-loses-words.md)
+- [A stage's voice that came in bursts broke up, on starved cores](speakers/bursty-voice-on-a-stage.md)
+- [A backlog that kept growing was sent as fresh](speakers/growing-backlog-taken-for-pauses.md)
+- [A late application kept its backup encoder waiting](speakers/late-application-keeps-its-backup-waiting.md)
+- [A stage fell silent when one broker died while the other was being replaced](speakers/mixer-lost-in-a-planned-move.md)
+- [A stage lost 0.1 s whenever its room changed brokers](speakers/planned-change-of-mixer.md)
+- [A loud voice with steep edges clipped after the limiter](speakers/shrill-voice-clips.md)
+- [A route that gained a delay was taken for an encoder's pause](speakers/slow-route-taken-for-a-pause.md)
 
 ## Raft and storage
 
@@ -455,7 +498,14 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A file began with speech from before its start](storage/speech-before-the-start.md)
 - [A cut-off mixer's stray frames spoilt a stage's file](storage/stray-frames-of-a-mixer.md)
 - [A file that lacked heard words was called whole](storage/whole-on-one-lane.md)
-- [A file is often called not whole after one fault (open)](storage/not-whole-after-one-fault.md)
+- [A file was often called not whole after one fault](storage/not-whole-after-one-fault.md)
+- [A file was called whole without last words that only the other lane had carried](storage/last-words-on-the-other-lane.md)
+- [Speech after an outage of both lanes lay 400 ms early](storage/misplaced-after-an-outage.md)
+- [Ratis logged `available = -4` in an election](storage/ratis-logs-a-negative-count.md)
+- [A slow member never counted as caught up while the others wrote](storage/slow-member-never-catches-up.md)
+- [A step of the frames' dates put silence in the wrong place](storage/steps-of-the-dates.md)
+- [Nothing reported a turn after a restore that no recorder saw](storage/turn-after-a-restore-unreported.md)
+- [A file kept the wrong one of two sources, or both](storage/two-sources-in-a-file.md)
 
 ## Tests and drills
 
@@ -472,3 +522,5 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Two tests of joins passed by their seeds' luck](testing/two-tests-of-luck.md)
 - [The torture test copied a member that was still running](testing/copy-of-a-running-member.md)
 - [A node could crash, or a suite skip its tests, and CI stayed green](testing/crashes-left-ci-green.md)
+- [CI accepted a void demo, whatever had voided it](testing/any-void-demo-passed.md)
+- [A test of growth counted the servers' idle traffic as load](testing/growth-counted-idle-traffic.md)
