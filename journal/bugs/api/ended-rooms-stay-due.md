@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `EmptyRoomsTest`.
+
+[A patch](three-small-fixes.patch) makes that test pass. It has not been through the whole suite.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `FirstCallTest`.
+
+[A patch](three-small-fixes.patch) makes that test pass. It has not been through the whole suite.

@@ -11,3 +11,5 @@
 **Left.** `/readyz` should fail while the member has no link up.
 
 **Tests.** `DeafDirectoryTest.itIsNotReadyMeanwhile` and `CellSurveyTest.aNodeWhoseDirectoryIsNotHeard…`.
+
+[A patch](../api/three-small-fixes.patch) makes that test pass. It has not been through the whole suite.
