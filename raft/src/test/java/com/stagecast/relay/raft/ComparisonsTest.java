@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.store.Agreement;
 import com.stagecast.relay.raft.store.Archive;
@@ -30,6 +31,7 @@ class ComparisonsTest {
             String odd = group.write("first").name;
             group.settledLines();
             group.get(odd).corrupt("stray");
+            moveTheLogOn(group);
 
             TestGroup.await(
                     "it to notice", () -> group.get(odd).member.trouble().contains("differ from the majority"));
@@ -59,6 +61,7 @@ class ComparisonsTest {
             group.write("first");
             group.settledLines();
             group.names().forEach(name -> group.get(name).corrupt(name));
+            moveTheLogOn(group);
 
             TestGroup.await(
                     "all to notice",
@@ -114,5 +117,15 @@ class ComparisonsTest {
 
             assertThat(member.isInDoubt()).isFalse();
         }
+    }
+
+    /** Members compare again only once their log has grown, and a comparison may have come just before the damage. */
+    private static void moveTheLogOn(TestGroup group) {
+        TestGroup.await(
+                "another entry",
+                () -> group.names().stream().anyMatch(name -> group.get(name).isInDoubt())
+                        || group.findLeader()
+                                .filter(leader -> leader.submit("more").join() instanceof Outcome.Applied)
+                                .isPresent());
     }
 }

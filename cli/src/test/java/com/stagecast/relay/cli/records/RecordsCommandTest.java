@@ -218,6 +218,10 @@ class RecordsCommandTest {
                 RunningNode _ = RunningNode.start(dir, "b", Hooks.NONE);
                 RunningNode _ = RunningNode.start(dir, "core", Hooks.NONE)) {
             insist("cluster", "found");
+            // A directory that has yet to be founded would take the late node as a member.
+            while (!run("records", "status", "--cell", "west").output().matches("(?s).*a +leader +used .*")) {
+                Thread.sleep(20);
+            }
             layout.add("late", InetAddress.getLoopbackAddress(), "west", Lane.A, false, List.of(Role.DIRECTORY));
             dir = ClusterDir.create(folder, ClusterFile.of(layout.nodes()));
             try (RunningNode _ = RunningNode.start(dir, "late", Hooks.NONE)) {
