@@ -73,6 +73,7 @@ public final class RunningNode implements AutoCloseable {
     private static final String NOT_YET_OFFERED = "the registry has yet to hear that it is ready";
     private static final long LOOK_EVERY_MS = 100;
 
+    private final Deque<AutoCloseable> loops = new ArrayDeque<>();
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -206,11 +207,17 @@ public final class RunningNode implements AutoCloseable {
         }
     }
 
+    /** The roles' threads stop first, since each may hand work to the other parts until its last turn is over. */
     @Override
     public synchronized void close() {
-        while (!parts.isEmpty()) {
+        close(loops);
+        close(parts);
+    }
+
+    private void close(Deque<AutoCloseable> newestFirst) {
+        while (!newestFirst.isEmpty()) {
             try {
-                parts.pop().close();
+                newestFirst.pop().close();
             } catch (Exception e) {
                 LOG.warn("a part of {} did not stop cleanly", config.name(), e);
             }
@@ -250,7 +257,6 @@ public final class RunningNode implements AutoCloseable {
                     warmUp(role, loop.counters().get("speakers"));
                     MixerThreads mixers = keep(
                             new MixerThreads(config.bindOf(role), health, failure::complete, hooks.putsAudioFirst()));
-                    keep(loop); // again, so that it stops before the threads that it hands mixers to
                     Mesh mesh = run(role, loop, context -> broker(context, mixers))
                             .machine()
                             .mesh();
@@ -311,7 +317,8 @@ public final class RunningNode implements AutoCloseable {
 
     /** A node without one of its threads is worse than none: it keeps its ports, and nothing restarts it. */
     private MachineLoop loop(String name, Address local, Sending sending) throws IOException {
-        MachineLoop loop = keep(MachineLoop.bind(name, local, sending));
+        MachineLoop loop = MachineLoop.bind(name, local, sending);
+        loops.push(loop);
         var _ = loop.failure().thenAccept(failure::complete);
         return loop;
     }
@@ -405,7 +412,6 @@ public final class RunningNode implements AutoCloseable {
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
         HttpServer server =
                 keep(HttpServer.startBesideAudio(voiceThreads(), config.bindOf(Service.EDGE), tls, routes, counters));
-        keep(loop); // again, so that it stops before the server, whose threads it hands work to
         if (hooks.putsAudioFirst()) {
             server.execute(Priority.MIXED::take);
         }
