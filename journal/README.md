@@ -195,6 +195,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What recording and the timers of empty rooms cost](measurements/recording-and-empty-rooms.md)
 - [The released players, and first audio on each kind of network](measurements/released-players.md)
 - [Side by side, after cheaper joins and hand-offs](measurements/side-by-side-after-cheaper-joins.md)
+- [0.4.0 beside earlier builds](measurements/0.4.0-beside-earlier-builds.md)
 - [What the first fixes of 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 
 ## Bugs

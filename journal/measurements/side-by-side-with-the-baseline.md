@@ -1,7 +1,7 @@
 # Side by side with the baseline, and the figures that were still of old releases
 
 The manual gave no comparison with the baseline, and six of its figures were of 0.1.0 or 0.2.0. So 4e82f001 took turns with the baseline (9abe46d), and then with 0.3.0 (e3abb865), three times each.
-The machine had 32 virtual AMD EPYC cores and ran nothing else. [Performance](../../docs/performance.md#against-the-baseline) has the commands and the main figures of every run.
+The machine had 32 virtual AMD EPYC cores and ran nothing else. [Another entry](0.4.0-beside-earlier-builds.md#against-the-baseline) has the commands and the main figures of every run.
 
 ## With the baseline
 

@@ -8,4 +8,6 @@
 
 **Fix.** A recorder is ready only while it hears a bridge. The check waits while a recorder of any cell is down, or one of the newest 100 recordings is running and in trouble.
 
+**Cost.** An upgrade now waits for every recorder, also those of other cells.
+
 **Test.** `CellCheckTest.noUpgradeBeginsWhileARecorderOfAnyCellIsDownOrDeaf`.

@@ -8,4 +8,6 @@
 
 **Fix.** It makes one wherever there is a fourth host for it. With three hosts in all, or just three outside the cells, it has none that keeps the lanes and the cells apart. `init` and `cluster status` then say that the lane has no spare.
 
+**Cost.** One more broker process in such layouts.
+
 **Test.** `HostPlanTest.givesEachLaneASpareOnSevenHosts`.

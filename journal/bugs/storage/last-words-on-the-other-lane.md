@@ -8,4 +8,6 @@
 
 **Fix.** A broker also sends its last frames to the room's other broker, which passes them on to its bridges.
 
+**Cost.** A few more datagrams between the two brokers, and to their bridges, when a speaker stops. It was not measured by itself.
+
 **Test.** `WholeNeedsProofTest.lastWordsThatOnlyTheLaneWhichTheRecordersLackHasCarriedAreCounted`.

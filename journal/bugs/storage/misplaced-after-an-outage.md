@@ -6,4 +6,6 @@
 
 **Fix.** It dates them by the age of the room's last frame that came in time.
 
+**Cost.** None in speed or format. Those frames are off by as much as the delay changed in the outage.
+
 **Test.** `RecordedTimeTest.speechAfterAnOutageOfBothLanesIsInItsPlace`.

@@ -8,4 +8,6 @@
 
 **Fix.** The assembler asks the registry when the floor was first given again. Unless the tapes prove that nothing was aired from then until their first frame, the file starts at that grant, and lists the time as unwatched. The answer comes from the events, so it needs the grant to be among the last 100,000.
 
+**Cost.** One more question to the registry for each recording that a restore reopens, and its file waits for the answer.
+
 **Test.** `RestoredRecordingTest.aTurnInItsReopenedRoomThatNoRecorderSawIsReported` and `soIsOneBeforeTheFirstWordThatTheySaw`.
