@@ -102,7 +102,7 @@ final class Applier extends BaseStateMachine {
             historyStart = archive.origin().historyStart();
             latest = snapshot;
             snapshotNs = System.nanoTime();
-            snapshotBytes = archive.state().length;
+            snapshotBytes = archive.state().size();
             snapshotIsUsed = archive.entries().isEmpty();
         }
     }

@@ -61,6 +61,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.util.LifeCycle;
@@ -112,7 +113,7 @@ final class Engine implements AutoCloseable {
             Replica replica,
             Proposals proposals,
             Consultations consultations,
-            Function<Boolean, CompletableFuture<byte[]>> backup)
+            Function<Boolean, CompletableFuture<ByteString>> backup)
             throws IOException {
         this.setup = setup;
         this.directory = directory;
@@ -133,34 +134,36 @@ final class Engine implements AutoCloseable {
                         .permitKeepAliveTime(1, TimeUnit.SECONDS)
                         .intercept(hangUps)
                         .intercept(GroupTls.recheck(identity.trust(), setup.group()))
-                        .addService(Call.serve(Map.of(
-                                Call.STANDING,
-                                this::answerCensus,
-                                Call.VACANCY,
-                                this::answerIfLeaderless,
-                                Call.CANDIDACY,
-                                this::answerIfElectable,
-                                Call.REPORT,
-                                asker -> answerCensus(asker).thenCompose(_ -> consultations.report()),
-                                Call.FINGERPRINTS,
-                                asker -> answerCensus(asker).thenApply(_ -> replica.fingerprints.toBytes()),
-                                Call.COMPARE,
-                                asker -> answerCensus(asker).thenApply(_ -> {
-                                    comparisonWanted = true;
-                                    return new byte[0];
-                                }),
-                                Call.STOP_WAITING,
-                                this::stopWaiting,
-                                Call.SET_MEMBERS,
-                                this::setMembers,
-                                Call.RECORDS,
-                                asker -> answerCensus(asker)
-                                        .thenComposeAsync(
-                                                _ -> attempt(() -> CompletableFuture.completedFuture(
-                                                        records().toBytes())),
-                                                Thread::startVirtualThread),
-                                Call.BACKUP,
-                                request -> backup.apply(new Reader(request).bool())))));
+                        .addService(Call.serve(
+                                Map.of(
+                                        Call.STANDING,
+                                        this::answerCensus,
+                                        Call.VACANCY,
+                                        this::answerIfLeaderless,
+                                        Call.CANDIDACY,
+                                        this::answerIfElectable,
+                                        Call.REPORT,
+                                        asker -> answerCensus(asker).thenCompose(_ -> consultations.report()),
+                                        Call.FINGERPRINTS,
+                                        asker -> answerCensus(asker).thenApply(_ -> replica.fingerprints.toBytes()),
+                                        Call.COMPARE,
+                                        asker -> answerCensus(asker).thenApply(_ -> {
+                                            comparisonWanted = true;
+                                            return new byte[0];
+                                        }),
+                                        Call.STOP_WAITING,
+                                        this::stopWaiting,
+                                        Call.SET_MEMBERS,
+                                        this::setMembers),
+                                Map.of(
+                                        Call.RECORDS,
+                                        asker -> answerCensus(asker)
+                                                .thenComposeAsync(
+                                                        _ -> attempt(() -> CompletableFuture.completedFuture(
+                                                                records().encode())),
+                                                        Thread::startVirtualThread),
+                                        Call.BACKUP,
+                                        request -> backup.apply(new Reader(request).bool())))));
         checkpoint = new Checkpoint(
                 gate,
                 setup.clock(),
@@ -344,11 +347,11 @@ final class Engine implements AutoCloseable {
     private Archive records() throws IOException {
         SingleFileSnapshotInfo snapshot = applier.getLatestSnapshot();
         Archive base = snapshot == null ? Archive.empty(setup.group().name()) : Snapshots.read(snapshot);
-        List<byte[]> entries = new ArrayList<>(base.entries());
+        List<ByteString> entries = new ArrayList<>(base.entries());
         for (long index = snapshot == null ? 0 : snapshot.getIndex() + 1; index < log().getNextIndex(); index++) {
             LogEntryProto entry = log().get(index);
             if (entry.hasStateMachineLogEntry()) {
-                entries.add(entry.getStateMachineLogEntry().getLogData().toByteArray());
+                entries.add(entry.getStateMachineLogEntry().getLogData());
             }
         }
         return new Archive(base.group(), base.origin(), base.configuration(), base.state(), entries);

@@ -40,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -248,7 +249,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         }
     }
 
-    private CompletableFuture<byte[]> backup(Replica state, boolean unconfirmed) {
+    private CompletableFuture<ByteString> backup(Replica state, boolean unconfirmed) {
         CompletableFuture<Void> barrier = new CompletableFuture<>();
         String group = setup.group().name();
         env.post(() -> {
@@ -275,10 +276,10 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         return barrier.thenCompose(_ -> state.capture()).thenApplyAsync(this::archive, Thread::startVirtualThread);
     }
 
-    private byte[] archive(Replica.Capture capture) {
+    private ByteString archive(Replica.Capture capture) {
         try {
             return new Archive(setup.group().name(), Archive.Origin.UNKNOWN, new byte[0], capture.state(), List.of())
-                    .toBytes();
+                    .encode();
         } catch (IOException e) {
             throw new CompletionException(e);
         }

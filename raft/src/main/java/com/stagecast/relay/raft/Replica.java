@@ -5,7 +5,6 @@ import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.Entry;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,17 +37,18 @@ final class Replica {
     private final ReplicatedState state;
     private final CompletableFuture<Throwable> failure;
     private final Semaphore room = new Semaphore(MAX_QUEUED);
-    private byte @Nullable [] initialState;
+    private @Nullable ByteString initialState;
     private volatile boolean closed;
     private volatile TermIndex applied = TermIndex.valueOf(0, -1);
 
     /** The state as it was after an entry. */
     record Capture(TermIndex last, ReplicatedState.Snapshot snapshot) {
-        byte[] state() throws IOException {
-            // It fills pieces and joins them once. A buffer that doubles would need up to three times the state's size.
+        ByteString state() throws IOException {
+            // It fills pieces and never joins them. A buffer that doubles would need up to three times the state's
+            // size.
             ByteString.Output out = ByteString.newOutput();
             snapshot.writeTo(out);
-            return out.toByteString().toByteArray();
+            return out.toByteString();
         }
     }
 
@@ -85,9 +85,9 @@ final class Replica {
     }
 
     private void load(Archive archive, ReplicatedState into) throws IOException {
-        byte[] initial = initialState();
-        into.restore(new ByteArrayInputStream(archive.state().length == 0 ? initial : archive.state()));
-        archive.entries().forEach(entry -> Entry.apply(entry, into));
+        ByteString initial = initialState();
+        into.restore((archive.state().isEmpty() ? initial : archive.state()).newInput());
+        archive.entries().forEach(entry -> Entry.apply(entry.toByteArray(), into));
     }
 
     /** See {@link ReplicatedState#salvage}. The records may be what is wrong, so what cannot be replayed is passed over. */
@@ -111,7 +111,7 @@ final class Replica {
     }
 
     /** Taken before the first change, for an archive that starts from nothing. */
-    private byte[] initialState() throws IOException {
+    private ByteString initialState() throws IOException {
         if (initialState == null) {
             initialState = new Capture(applied, state.snapshot()).state();
         }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -248,9 +249,10 @@ final class Turnover {
         }
         long used = Math.max(census.term(), census.longest().last().getIndex() / INDEXES_PER_MS);
         long term = Math.max(nowMs, used + MIN_LEAP_MS);
-        List<byte[]> entries = new ArrayList<>(base.entries());
-        entries.add(Entry.RECOVERED.with(new Writer().u64(term).toBytes()));
-        salvaged.forEach(command -> entries.add(Entry.COMMAND.with(command)));
+        List<ByteString> entries = new ArrayList<>(base.entries());
+        entries.add(
+                ByteString.copyFrom(Entry.RECOVERED.with(new Writer().u64(term).toBytes())));
+        salvaged.forEach(command -> entries.add(ByteString.copyFrom(Entry.COMMAND.with(command))));
         // It lists no members, so the cluster file decides who they are.
         TermIndex start = TermIndex.valueOf(term, startIn(term));
         Archive records = new Archive(
@@ -275,7 +277,7 @@ final class Turnover {
         }
         for (Member member : others.targets(census.self())) {
             if (member.name().equals(holder.name())) {
-                Optional<byte[]> records = others.call(member, Call.RECORDS, setup.name(), FETCH_LIMIT)
+                Optional<ByteString> records = others.fetch(member, Call.RECORDS, setup.name(), FETCH_LIMIT)
                         .join();
                 if (records.isPresent()) {
                     return Archive.read(records.get());

@@ -25,7 +25,7 @@ class BackupTest {
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
                     .execute(() -> group.names().forEach(name -> group.get(name).cutFrom = _ -> false));
 
-            assertThat(admin.backup().state()).asString().contains("first");
+            assertThat(admin.backup().state().toStringUtf8()).contains("first");
         }
     }
 
@@ -37,7 +37,7 @@ class BackupTest {
             assertThatThrownBy(admin::backup).hasMessageContaining("no records");
 
             group.write("first");
-            assertThat(admin.backup().state()).asString().isEqualTo("first");
+            assertThat(admin.backup().state().toStringUtf8()).isEqualTo("first");
         }
     }
 }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,7 +92,7 @@ class ComparisonsTest {
                                         was.group(),
                                         was.origin(),
                                         was.configuration(),
-                                        "only-here".getBytes(UTF_8),
+                                        ByteString.copyFromUtf8("only-here"),
                                         was.entries()));
                 directory.note(Agreement.OUTVOTED);
             }

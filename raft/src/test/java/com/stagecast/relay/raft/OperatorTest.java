@@ -1,6 +1,5 @@
 package com.stagecast.relay.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,7 +209,7 @@ class OperatorTest {
                 long nowMs = System.currentTimeMillis();
                 TermIndex start = TermIndex.valueOf(nowMs, Turnover.startIn(nowMs));
                 Archive.Origin origin = Archive.Origin.ofHistory(start.getIndex());
-                List<byte[]> entries = List.of(Entry.BARRIER.with(new byte[0]));
+                List<ByteString> entries = List.of(ByteString.copyFrom(Entry.BARRIER.with(new byte[0])));
                 Reseed files = new Reseed(disk);
                 files.makeDraft(
                         nowMs, start, new Archive(backup.group(), origin, new byte[0], backup.state(), entries));
@@ -628,7 +628,7 @@ class OperatorTest {
             group.seeds.set(0, TestGroup.newMember("m0"));
             group.startAll().leader();
             try (GroupAdmin admin = group.admin()) {
-                assertThat(admin.backup().state()).asString(UTF_8).contains("first");
+                assertThat(admin.backup().state().toStringUtf8()).contains("first");
             }
 
             group.stopAll();

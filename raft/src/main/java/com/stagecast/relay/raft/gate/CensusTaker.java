@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /** Asks members for their {@link Standing}. */
 public final class CensusTaker {
@@ -70,13 +71,17 @@ public final class CensusTaker {
 
     /** One member's answer, if it comes in time. */
     public CompletableFuture<Optional<byte[]>> call(Member member, Call call, String asker, Duration limit) {
+        return fetch(member, call, asker, limit).thenApply(answer -> answer.map(ByteString::toByteArray));
+    }
 
+    /** The same, for one that may be large. */
+    public CompletableFuture<Optional<ByteString>> fetch(Member member, Call call, String asker, Duration limit) {
         try {
             impairment.beforeExchange(member.name());
         } catch (IOException cut) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return caller.call(member.routedBy(impairment), call, asker.getBytes(UTF_8), limit)
+        return caller.fetch(member.routedBy(impairment), call, asker.getBytes(UTF_8), limit)
                 .thenApply(Optional::of)
                 .exceptionally(silent -> Optional.empty());
     }

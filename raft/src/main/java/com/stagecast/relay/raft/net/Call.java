@@ -1,13 +1,14 @@
 package com.stagecast.relay.raft.net;
 
 import com.stagecast.relay.protocol.wire.Datagram;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -42,7 +43,13 @@ public enum Call {
     /** It ends in the version that nodes speak, so that members of two versions never pass each other's census. */
     private static final String SERVICE = "stagecast.Member" + Datagram.NODE_VERSION;
 
-    public static ServerServiceDefinition serve(Map<Call, Function<byte[], CompletableFuture<byte[]>>> handlers) {
+    /** @param large the calls that are answered with an archive, which is sent without being copied */
+    public static ServerServiceDefinition serve(
+            Map<Call, Function<byte[], CompletableFuture<byte[]>>> small,
+            Map<Call, Function<byte[], CompletableFuture<ByteString>>> large) {
+        Map<Call, Function<byte[], CompletableFuture<ByteString>>> handlers = new EnumMap<>(large);
+        small.forEach((call, handler) ->
+                handlers.put(call, request -> handler.apply(request).thenApply(ByteString::copyFrom)));
         ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(SERVICE);
         handlers.forEach((call, handler) -> service.addMethod(
                 call.method(), ServerCalls.asyncUnaryCall((request, reply) -> answer(handler, request, reply))));
@@ -51,35 +58,41 @@ public enum Call {
 
     @SuppressWarnings("FutureReturnValueIgnored") // Either outcome goes to the caller.
     private static void answer(
-            Function<byte[], CompletableFuture<byte[]>> handler, byte[] request, StreamObserver<byte[]> reply) {
-        CompletableFuture.completedFuture(request).thenCompose(handler).whenComplete((bytes, failure) -> {
-            if (failure == null) {
-                reply.onNext(bytes);
-                reply.onCompleted();
-            } else {
-                String why = JavaUtils.unwrapCompletionException(failure).getMessage();
-                reply.onError(Status.FAILED_PRECONDITION.withDescription(why).asException());
-            }
-        });
+            Function<byte[], CompletableFuture<ByteString>> handler,
+            ByteString request,
+            StreamObserver<ByteString> reply) {
+        CompletableFuture.completedFuture(request.toByteArray())
+                .thenCompose(handler)
+                .whenComplete((bytes, failure) -> {
+                    if (failure == null) {
+                        reply.onNext(bytes);
+                        reply.onCompleted();
+                    } else {
+                        String why =
+                                JavaUtils.unwrapCompletionException(failure).getMessage();
+                        reply.onError(
+                                Status.FAILED_PRECONDITION.withDescription(why).asException());
+                    }
+                });
     }
 
-    MethodDescriptor<byte[], byte[]> method() {
+    MethodDescriptor<ByteString, ByteString> method() {
         return MethodDescriptor.newBuilder(new Bytes(), new Bytes())
                 .setType(MethodDescriptor.MethodType.UNARY)
                 .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name()))
                 .build();
     }
 
-    private static final class Bytes implements MethodDescriptor.Marshaller<byte[]> {
+    private static final class Bytes implements MethodDescriptor.Marshaller<ByteString> {
         @Override
-        public InputStream stream(byte[] value) {
-            return new ByteArrayInputStream(value);
+        public InputStream stream(ByteString value) {
+            return value.newInput();
         }
 
         @Override
-        public byte[] parse(InputStream in) {
+        public ByteString parse(InputStream in) {
             try {
-                return in.readAllBytes();
+                return ByteString.readFrom(in);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
@@ -29,7 +30,12 @@ public final class Caller implements AutoCloseable {
         this.tls = GrpcUtil.buildSslContextForClient(tls);
     }
 
-    public synchronized CompletableFuture<byte[]> call(Member member, Call call, byte[] request, Duration limit) {
+    public CompletableFuture<byte[]> call(Member member, Call call, byte[] request, Duration limit) {
+        return fetch(member, call, request, limit).thenApply(ByteString::toByteArray);
+    }
+
+    /** For an answer that may be large. */
+    public synchronized CompletableFuture<ByteString> fetch(Member member, Call call, byte[] request, Duration limit) {
         if (closed) {
             return CompletableFuture.failedFuture(new IOException("the connections are closed"));
         }
@@ -37,21 +43,22 @@ public final class Caller implements AutoCloseable {
         // Left alone, gRPC waits up to two minutes before it tries again a member that was down.
         channel.resetConnectBackoff();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), TimeUnit.NANOSECONDS);
-        CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        ClientCalls.asyncUnaryCall(channel.newCall(call.method(), options), request, new StreamObserver<>() {
-            @Override
-            public void onNext(byte[] bytes) {
-                reply.complete(bytes);
-            }
+        CompletableFuture<ByteString> reply = new CompletableFuture<>();
+        ClientCalls.asyncUnaryCall(
+                channel.newCall(call.method(), options), ByteString.copyFrom(request), new StreamObserver<>() {
+                    @Override
+                    public void onNext(ByteString bytes) {
+                        reply.complete(bytes);
+                    }
 
-            @Override
-            public void onError(Throwable failure) {
-                reply.completeExceptionally(failure);
-            }
+                    @Override
+                    public void onError(Throwable failure) {
+                        reply.completeExceptionally(failure);
+                    }
 
-            @Override
-            public void onCompleted() {}
-        });
+                    @Override
+                    public void onCompleted() {}
+                });
         return reply;
     }
 

@@ -4,18 +4,21 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /**
- * A group's state in one checksummed file: a snapshot, or a backup.
+ * A group's state in one checksummed file: a snapshot, or a backup. It may be a large part of the heap's size, so
+ * reading and encoding it copy neither its state nor its entries.
  *
  * @param configuration Ratis's entry that lists the members; empty if the cluster file is to say who they are
  * @param state what the replicated state wrote; empty for the state that a new group has
  * @param entries to be applied after it, as {@link Entry} encodes them; only a restore or a recovery leaves any
  */
-public record Archive(String group, Origin origin, byte[] configuration, byte[] state, List<byte[]> entries) {
+public record Archive(String group, Origin origin, byte[] configuration, ByteString state, List<ByteString> entries) {
     private static final long MAGIC = 0x5354_4147_4543_5354L; // "STAGECST"
 
     /**
@@ -35,39 +38,55 @@ public record Archive(String group, Origin origin, byte[] configuration, byte[] 
 
     /** That of a group which has taken no command. */
     public static Archive empty(String group) {
-        return new Archive(group, Origin.UNKNOWN, new byte[0], new byte[0], List.of());
+        return new Archive(group, Origin.UNKNOWN, new byte[0], ByteString.EMPTY, List.of());
     }
 
-    /** The state may be a large part of the heap, so it is copied only once. */
-    public byte[] toBytes() {
+    public ByteString encode() {
         Writer head = new Writer().u64(MAGIC).u16(DataDirectory.FORMAT);
         head.text(group).u64(origin.historyStart).bytes(origin.clusterKey).u64(origin.takenMs);
-        head.bytes(configuration).varint(state.length);
-        Writer tail = new Writer().list(entries, Writer::bytes);
-        ByteBuffer out = ByteBuffer.allocate(head.length() + state.length + tail.length() + Long.BYTES);
-        out.put(head.array(), 0, head.length()).put(state).put(tail.array(), 0, tail.length());
-        return out.putLong(checksum(out.array(), out.position())).array();
+        List<ByteString> parts = new ArrayList<>();
+        parts.add(Slices.of(head.bytes(configuration)));
+        parts.add(Slices.counted(state));
+        parts.add(Slices.of(new Writer().varint(entries.size())));
+        entries.forEach(entry -> parts.add(Slices.counted(entry)));
+        ByteString body = ByteString.copyFrom(parts);
+        return body.concat(Slices.of(new Writer().u64(checksum(body))));
+    }
+
+    public byte[] toBytes() {
+        return encode().toByteArray();
     }
 
     public static Archive read(byte[] bytes) throws IOException {
+        return read(UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
+    public static Archive read(ByteString bytes) throws IOException {
         try {
-            Reader trailer = new Reader(bytes);
-            trailer.skip(Math.max(0, bytes.length - Long.BYTES));
-            Reader in = new Reader(bytes);
-            if (in.u64() != MAGIC) {
+            Slices in = new Slices(bytes);
+            if (in.number(Reader::u64) != MAGIC) {
                 throw new IOException("it is not a Stagecast snapshot or backup");
             }
-            if (trailer.u64() != checksum(bytes, bytes.length - Long.BYTES)) {
+            int end = bytes.size() - Long.BYTES;
+            if (new Slices(bytes.substring(end)).number(Reader::u64) != checksum(bytes.substring(0, end))) {
                 throw new IOException("its checksum is wrong, so it is damaged or cut short");
             }
-            int format = in.u16();
+            int format = in.number(Reader::u16);
             DataDirectory.requireKnownFormat(format);
-            String group = in.text();
-            Origin origin = format == 1 ? Origin.UNKNOWN : new Origin(in.u64(), in.bytes(), in.u64());
-            return new Archive(group, origin, in.bytes(), in.bytes(), in.list(Reader::bytes));
+            String group = in.bytes().toStringUtf8();
+            Origin origin = format == 1
+                    ? Origin.UNKNOWN
+                    : new Origin(in.number(Reader::u64), in.bytes().toByteArray(), in.number(Reader::u64));
+            return new Archive(group, origin, in.bytes().toByteArray(), in.bytes(), in.list());
         } catch (MalformedException e) {
             throw new IOException("it is cut short", e);
         }
+    }
+
+    private static long checksum(ByteString bytes) {
+        CRC32C crc = new CRC32C();
+        bytes.asReadOnlyByteBufferList().forEach(crc::update);
+        return crc.getValue();
     }
 
     static long checksum(byte[] bytes, int length) {

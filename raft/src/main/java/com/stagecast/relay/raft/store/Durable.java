@@ -5,12 +5,14 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /** File operations that survive a power cut once they return. */
 public final class Durable {
@@ -18,8 +20,14 @@ public final class Durable {
 
     /** Replaces a file whole, or not at all. */
     public static void write(Path file, byte[] bytes) throws IOException {
+        write(file, ByteString.copyFrom(bytes));
+    }
+
+    static void write(Path file, ByteString bytes) throws IOException {
         Path partial = file.resolveSibling(file.getFileName() + ".partial");
-        Files.write(partial, bytes);
+        try (OutputStream out = Files.newOutputStream(partial)) {
+            bytes.newInput().transferTo(out);
+        }
         sync(partial);
         move(partial, file);
     }

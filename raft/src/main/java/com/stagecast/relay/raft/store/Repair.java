@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 
 /**
@@ -77,7 +78,7 @@ public final class Repair {
         List<SingleFileSnapshotInfo> all = directory.snapshots().newestFirst();
         for (SingleFileSnapshotInfo candidate : all) {
             Path file = candidate.getFile().getPath();
-            byte[] bytes = Files.readAllBytes(file);
+            ByteString bytes = Slices.map(file);
             try {
                 snapshot = Archive.read(bytes);
                 snapshotEnd = candidate.getTermIndex();

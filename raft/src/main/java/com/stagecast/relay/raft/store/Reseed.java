@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -24,26 +25,30 @@ public final class Reseed {
     private final Path draft;
 
     /**
-     * A restore or a recovery. A backup may be a large part of the heap, so it stays on disk until it is {@linkplain #backup needed}.
+     * A restore or a recovery.
      *
      * @param fenced the nodes that the operator has declared stopped for good
      */
     public record Order(long givenMs, boolean restores, List<String> fenced) {}
 
     /** An order as its file has it. A recovery's backup is empty. */
-    private record Stored(long givenMs, byte[] backup, List<String> fenced) {
-        byte[] toBytes() {
-            return new Writer()
-                    .u64(givenMs)
-                    .bytes(backup)
-                    .list(fenced, Writer::text)
-                    .toBytes();
+    private record Stored(long givenMs, ByteString backup, List<String> fenced) {
+        ByteString encode() {
+            return Slices.of(new Writer().u64(givenMs))
+                    .concat(Slices.counted(backup))
+                    .concat(Slices.of(new Writer().list(fenced, Writer::text)));
         }
 
         static Stored read(Path file) throws IOException {
             try {
-                Reader in = new Reader(Files.readAllBytes(file));
-                return new Stored(in.u64(), in.bytes(), in.remaining() > 0 ? in.list(Reader::text) : List.of());
+                Slices in = new Slices(Slices.map(file));
+                long givenMs = in.number(Reader::u64);
+                ByteString backup = in.bytes();
+                List<ByteString> fenced = in.remaining() > 0 ? in.list() : List.of();
+                return new Stored(
+                        givenMs,
+                        backup,
+                        fenced.stream().map(ByteString::toStringUtf8).toList());
             } catch (MalformedException e) {
                 throw new IOException("it is cut short", e);
             }
@@ -95,8 +100,8 @@ public final class Reseed {
     }
 
     private void give(@Nullable Archive backup, String... fenced) throws IOException {
-        byte[] bytes = backup == null ? new byte[0] : backup.toBytes();
-        Durable.write(order, new Stored(System.currentTimeMillis(), bytes, List.of(fenced)).toBytes());
+        ByteString bytes = backup == null ? ByteString.EMPTY : backup.encode();
+        Durable.write(order, new Stored(System.currentTimeMillis(), bytes, List.of(fenced)).encode());
     }
 
     public boolean isPending() {
@@ -109,7 +114,7 @@ public final class Reseed {
                 return Optional.empty();
             }
             Stored stored = Stored.read(order);
-            boolean restores = stored.backup().length > 0;
+            boolean restores = !stored.backup().isEmpty();
             if (restores) {
                 var _ = Archive.read(stored.backup());
             }
@@ -138,7 +143,7 @@ public final class Reseed {
         Path partial = directory.resolve("draft.partial");
         FileUtils.deleteFully(partial);
         snapshotsIn(partial).write(start, records);
-        Durable.write(partial.resolve("order"), new Stored(givenMs, new byte[0], List.of()).toBytes());
+        Durable.write(partial.resolve("order"), new Stored(givenMs, ByteString.EMPTY, List.of()).encode());
         Durable.move(partial, draft);
         Durable.delete(order);
         return new Draft(givenMs, start.getIndex());

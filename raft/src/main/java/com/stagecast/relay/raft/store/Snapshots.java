@@ -31,13 +31,13 @@ public final class Snapshots {
     }
 
     public static Archive read(SingleFileSnapshotInfo snapshot) throws IOException {
-        return Archive.read(Files.readAllBytes(snapshot.getFile().getPath()));
+        return Archive.read(Slices.map(snapshot.getFile().getPath()));
     }
 
     public SingleFileSnapshotInfo write(TermIndex last, Archive archive) throws IOException {
         Durable.createDirectories(folder);
         Path file = folder.resolve(SimpleStateMachineStorage.getSnapshotFileName(last.getTerm(), last.getIndex()));
-        Durable.write(file, archive.toBytes());
+        Durable.write(file, archive.encode());
         return describe(file, last);
     }
 

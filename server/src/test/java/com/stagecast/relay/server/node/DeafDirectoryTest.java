@@ -127,7 +127,7 @@ class DeafDirectoryTest {
             }
             CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS).execute(() -> isDeaf = false);
 
-            assertThat(admin.backup().state()).asString().contains("latecomer");
+            assertThat(admin.backup().state().toStringUtf8()).contains("latecomer");
         }
     }
 

@@ -34,7 +34,6 @@ import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.testing.RealTime;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -307,7 +306,7 @@ class ReleasedRecordsTest {
             S state = empty.apply(context, mesh);
             if (source == Source.BACKUP) {
                 Archive backup = Archive.read(Files.readAllBytes(fixture.resolve(group + ".backup")));
-                state.restore(new ByteArrayInputStream(backup.state()));
+                state.restore(backup.state().newInput());
                 return state;
             }
             loop.start(_ -> mesh);
