@@ -1,4 +1,4 @@
-# The leader remembered ended rooms for as long as their timeouts (open)
+# The leader remembered ended rooms for as long as their timeouts
 
 **Found by** reading, in a model-run test of the registry.
 
@@ -6,10 +6,8 @@
 
 **Cause.** A room left the agenda of timeouts only when its time came.
 
-**Fix, tried but not yet applied.** It is dropped as it ends. The agenda is swept once most of it is of ended rooms.
+**Fix.** It is dropped as it ends. The agenda is swept once most of it is of ended rooms.
 
 **Cost.** None.
 
 **Test.** `EmptyRoomsTest`.
-
-[A patch](three-small-fixes.patch) makes that test pass. It has not been through the whole suite.

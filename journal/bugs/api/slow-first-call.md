@@ -1,13 +1,11 @@
-# A member's first call could take 6.5 s (open)
+# A member's first call could take 6.5 s
 
 **Found by** reading, in a model-run test of the registry. It was not seen to happen.
 
 **Cause.** A member reads through the log before it serves its first call. That read has 2 s, and the call then had all of its own time, where a write is promised an answer in 5 s and a read in 3 s.
 
-**Fix, tried but not yet applied.** The two share one deadline, at which the caller is told `unavailable`.
+**Fix.** The two share one deadline, at which the caller is told `unavailable`.
 
 **Cost.** None.
 
 **Test.** `FirstCallTest`.
-
-[A patch](three-small-fixes.patch) makes that test pass. It has not been through the whole suite.

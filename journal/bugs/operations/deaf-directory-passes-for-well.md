@@ -1,4 +1,4 @@
-# A directory's member that got no datagrams passed for well (open)
+# A directory's member that got no datagrams passed for well
 
 **Found by** a model-run test of the operator's tools, as a lead.
 
@@ -6,10 +6,8 @@
 
 **Cause.** Readiness went by the log and by a catalog that had caught up once. A node's health was that of its first role.
 
-**Fix.** A node whose directory the registry does not hear is `unknown`.
+**Fix.** A node whose directory the registry does not hear is `unknown`, and the member fails `/readyz` while it has no link up.
 
-**Left.** `/readyz` should fail while the member has no link up.
+**Cost.** A directory's member is also not ready while every node that it has links with is down.
 
 **Tests.** `DeafDirectoryTest.itIsNotReadyMeanwhile` and `CellSurveyTest.aNodeWhoseDirectoryIsNotHeard…`.
-
-[A patch](../api/three-small-fixes.patch) makes that test pass. It has not been through the whole suite.

@@ -22,12 +22,18 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns HTTP requests into the registry's operations, for callers with an admin's token. */
 public final class ApiRoutes {
+    /** A member's first calls begin with a read, and must still be answered within 5 s and 3 s. */
+    private static final long FIRST_WRITE_MS = 4900;
+
+    private static final long FIRST_READ_MS = 2950;
+
     private final Function<String, Operations> operations;
     private final Tokens tokens;
     private final LongSupplier wallMs;
@@ -61,7 +67,13 @@ public final class ApiRoutes {
                         Problem.FORBIDDEN, "only a join token can add a server under the name " + node.name());
             }
             if (!caughtUp && !(request instanceof Write.FoundCluster)) {
-                return serveOnceCaughtUp(endpoint, http);
+                Answer<?> late = new Answer.Failed<>(
+                        Problem.UNAVAILABLE, "this member has only just caught up, and ran out of time");
+                return serveOnceCaughtUp(endpoint, http)
+                        .completeOnTimeout(
+                                respond(endpoint, late),
+                                request instanceof Write<?> ? FIRST_WRITE_MS : FIRST_READ_MS,
+                                TimeUnit.MILLISECONDS);
             }
             String requestId = Objects.requireNonNullElse(http.header(Endpoints.REQUEST_ID_HEADER), "");
             CompletableFuture<Answer<?>> answer = new CompletableFuture<>();
@@ -73,7 +85,7 @@ public final class ApiRoutes {
     }
 
     /** A member that has just started may lack the deny-list, so it checks the token again after a read through the log. */
-    private CompletionStage<Response> serveOnceCaughtUp(Endpoint endpoint, Request http) {
+    private CompletableFuture<Response> serveOnceCaughtUp(Endpoint endpoint, Request http) {
         CompletableFuture<Answer<?>> read = new CompletableFuture<>();
         operations.apply("").call("", new Read.ListRooms("", 1), read::complete);
         return read.thenComposeAsync(

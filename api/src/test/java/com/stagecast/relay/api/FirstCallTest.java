@@ -10,7 +10,6 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.env.Counters;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,7 +28,6 @@ import org.junit.jupiter.api.Timeout;
 @RealTime
 class FirstCallTest {
     @Test
-    @KnownIssue("the answer to a first call")
     void theReadAndTheCallShareOneDeadline() throws Exception {
         Operations answersOnlyReads = new Operations() {
             @Override

@@ -21,7 +21,6 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.World;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -29,7 +28,6 @@ import org.junit.jupiter.api.Test;
 
 class EmptyRoomsTest {
     @Test
-    @KnownIssue("an ended room is still due")
     void keepsNothingOfARoomThatWasEndedLongBeforeItsTimeout() {
         World world = new World(1);
         Node self = node("registry", Role.REGISTRY, Lane.A);

@@ -276,6 +276,8 @@ public final class RunningNode implements AutoCloseable {
                 case DIRECTORY -> {
                     loop.stampArrivals();
                     run(role, loop, context -> new RoomServer(context, log(role, context)));
+                    Counter links = loop.counters().get("links_up");
+                    health.readyWhen("directory hears no other node", () -> links.value() > 0);
                 }
                 case VOICE -> {
                     warmUp(role, loop.counters().get("commits_total"));

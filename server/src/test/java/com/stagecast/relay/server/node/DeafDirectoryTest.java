@@ -25,7 +25,6 @@ import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.keys.FreshClaims;
 import com.stagecast.relay.server.local.Founding;
 import com.stagecast.relay.server.local.FreePorts;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -132,7 +131,6 @@ class DeafDirectoryTest {
     }
 
     @Test
-    @KnownIssue("why a deaf directory is not ready")
     void itIsNotReadyMeanwhile() throws Exception {
         isDeaf = true;
         for (int look = 0; look < 500 && running.get("directory").whyNotReady().isEmpty(); look++) {

@@ -49,6 +49,7 @@ public final class EmptyRooms {
     private @Nullable String scannedTo;
 
     private long lastEvent;
+    private int endedInAgenda;
     private long seenSinceNs;
     private long tendAtNs;
 
@@ -124,8 +125,18 @@ public final class EmptyRooms {
                 reset(leading);
                 return;
             }
-            page.events().forEach(event -> restart(catalog.room(event.roomId())));
+            page.events().forEach(event -> onEventIn(event.roomId()));
             lastEvent = page.next();
+        }
+    }
+
+    private void onEventIn(long id) {
+        Room room = catalog.room(id);
+        restart(room);
+        if (room == null && dueNs.remove(id) != 0 && ++endedInAgenda > dueNs.size()) {
+            endedInAgenda = 0;
+            agenda.values().forEach(rooms -> rooms.removeIf((long each) -> !dueNs.containsKey(each)));
+            agenda.values().removeIf(LongArrayList::isEmpty);
         }
     }
 
