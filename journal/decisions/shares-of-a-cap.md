@@ -19,7 +19,8 @@ Only the last was built.
 - If too few seats are left, the registry recalls the other cells' empty ones. The room is full once all have answered, or have been silent for 2 s. For 10 s after that, no cell gets spare seats.
 - A mover is somebody who sits in a cell that is drained, unfed or no longer the room's. That cell confirms it by name, through the registry; if its directory is silent, a receipt is enough. A mover goes before newcomers, and gets a second seat. That cell's share is then recalled. The first version left this out, and a cell that got its feed back filled those seats again: 8 in a room for 6.
 - A new leader takes each cell to hold all seats of every older room, until that cell has stated its shares. Both sides go through their logs to begin a session, so a replaced leader neither gives nor gives back seats.
-- A silent cell keeps its shares. It loses them after 10 s if the brokers' census has none of its servers. A cell that has neither the registry nor a feed gives them up itself.
+- A cell [keeps its shares in its directory's log](../bugs/joins/share-lost-in-an-election.md), and gives seats back only once that has let go of them. A new leader starts from there, unless it has seen the cell without audio since it last saw a leader.
+- A silent cell keeps its shares. It loses them after 10 s if the brokers' census has none of its servers. A cell that has neither the registry nor a feed gives them up itself. When it is back, [it puts out those whose seats were taken](../bugs/joins/cap-exceeded-after-faults.md).
 
 A model-run test of the first version found two faults. A new leader answered a cell before it knew the others, and so cut its share to 0; a share now shrinks only for seats that others are known to hold. And a failover under a new directory leader had to ask for a share, and could be refused. `RoomLimitsTest.cellsKeepTheirShares…` covers both. It also found that a drained cell with no directory lost its listeners, since nobody could confirm them.
 
@@ -30,11 +31,13 @@ A ticket seats its holder at once, so it is listed *on trial* until there is a r
 ## Cost
 
 - A join beyond its cell's share waits a round trip to the registry. One that needs a recall waits two, and up to 100 ms more. In return a party of 8 fills a room for 8 within a second with no refusal, which it did not before.
-- With the registry away, a room of several cells takes newcomers only within its shares. A cell whose directory changes its leader meanwhile takes none. A fixed least share for each cell would mend that, but a player that cannot change cells would then be refused, with no fault, by a room that has seats.
+- With the registry away, a room of several cells takes newcomers only within its shares. A cell whose whole directory restarts meanwhile takes none. A fixed least share for each cell would mend that, but a player that cannot change cells would then be refused, with no fault, by a room that has seats.
 - If the registry changes its leader while a fed cell's directory is silent, no share of that cell's rooms grows until it answers.
 - A full room refuses a listener who changes cells for any other reason, such as `moveTo`, until it has left its old seat.
 - Each directory asks the registry's members every 600 ms. Each new leader on either side costs one empty entry in each log. A claim is a byte longer.
 
 ## What is left
 
-A listener who stays seated in a cell that is taken for dead, as a stock WHEP player might, hears again when the cell is back, and the room can then be over its cap until somebody leaves. A ticket that comes back while its cell cannot ask hears until it can. A dropout that ends a seat but not its standby, just as the leader changes, passes for a failover.
+- While a cell has no directory, a ticket cannot be told from a failover, so its holder hears until there is one. So it does while the cell's share is unknown.
+- A cell that is drained with no directory cannot say who its listeners are. Somebody who waits with an old receipt then passes for a mover, and can take a true mover's seat.
+- The registry's leader alone knows that it took a cell for dead. If it is replaced within 10 s of that cell's return, the room stays over its cap until somebody leaves.

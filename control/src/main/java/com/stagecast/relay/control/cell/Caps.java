@@ -5,21 +5,25 @@ import com.stagecast.relay.control.seating.CellSeats;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Keeps the cell within its seats, and rooms within their {@code max_listeners}. Whoever has a seat here keeps it, through a failover
  * too. Everybody else needs a free one, with a ticket or without.
  */
-final class Caps {
+final class Caps implements Shares.Seating {
     /** Joins that need a larger share wait out the registry's election, but no longer. */
     private static final long REGISTRY_AWAY_NS = 2 * Timing.SECOND;
     /** A room of one cell needs a share only for the sake of listeners who are still moving there, so it waits for one round trip. */
@@ -44,13 +48,20 @@ final class Caps {
     /** Those of servers that are down count too, so that a failover never finds the cell sold out to others. */
     private long cellSeats;
 
-    Caps(NodeContext context, Mesh mesh, Lookout lookout, Directory directory, CellSeats table, Committer committer) {
+    Caps(
+            NodeContext context,
+            Mesh mesh,
+            Lookout lookout,
+            Directory directory,
+            CellSeats table,
+            Committer committer,
+            boolean mayInherit) {
         this.mesh = mesh;
         this.directory = directory;
         this.lookout = lookout;
         this.table = table;
         cell = context.self().cell();
-        shares = new Shares(context.env(), mesh, directory.era(), committer, this::taken);
+        shares = new Shares(context.env(), mesh, directory, committer, this, mayInherit);
         movers = new Movers(context.env(), mesh);
     }
 
@@ -99,9 +110,8 @@ final class Caps {
         Seat seat = report.seat();
         long room = seat.room();
         // Somebody who hears is put out only for the sake of listeners who are surely there.
-        int others = report.hears()
-                ? table.listedCount(room) - onTrial.getOrDefault(room, Set.of()).size()
-                : taken(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
+        int others =
+                report.hears() ? seated(room) : taken(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
         if (others >= report.cap().listeners() || (!report.hears() && !knowsAllSeats)) {
             return Ruling.REFUSED;
         } else if (report.hears() && (awaitsOlderClaims || inDoubt.unlisted(room) > 0)) {
@@ -119,12 +129,36 @@ final class Caps {
             shares.stopWaiting(seat);
             return Ruling.ADMITTED;
         }
-        boolean waitsInVain = !report.hears() && shares.unansweredNs() >= REGISTRY_AWAY_NS;
+        boolean waitsInVain = (!report.hears() || shares.isKnown(room)) && shares.unansweredNs() >= REGISTRY_AWAY_NS;
         return ruling == Ruling.PENDING && waitsInVain ? Ruling.REFUSED : ruling;
     }
 
-    private int taken(long room) {
+    @Override
+    public int taken(long room) {
         return table.listedCount(room) + inDoubt.unlisted(room);
+    }
+
+    @Override
+    public int seated(long room) {
+        return Math.max(
+                0,
+                table.listedCount(room) - onTrial.getOrDefault(room, Set.of()).size());
+    }
+
+    /** Those who came first stay. */
+    @Override
+    public void keepOnly(long room, int listeners) {
+        Notices givenAway = new Notices(mesh, new DirectoryMessage.GivenAway(List.of()));
+        table.page(room, "", Integer.MAX_VALUE).stream()
+                .map(participant -> new Seat(room, participant))
+                .filter(seat -> !isOnTrial(seat))
+                .map(seat -> Map.entry(seat, Objects.requireNonNull(table.listed(seat))))
+                .sorted(Comparator.comparingLong(listed -> listed.getValue().generation()))
+                .skip(listeners)
+                .forEach(listed -> givenAway.add(
+                        listed.getValue().lease().server(),
+                        listed.getKey().at(listed.getValue().generation())));
+        givenAway.flush();
     }
 
     private boolean isOnTrial(Seat seat) {
@@ -172,7 +206,7 @@ final class Caps {
         allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
         shares.onRound();
         movers.onRound();
-        if (shares.unansweredNs() >= REGISTRY_AWAY_NS && !lookout.hearsAFedServer()) {
+        if (shares.sinceAnswerNs() >= REGISTRY_AWAY_NS && !lookout.hearsAFedServer()) {
             shares.forfeit();
         }
         if (isCurrent && !hasBeenCurrent && !lookout.accountsForAll()) {
@@ -188,8 +222,8 @@ final class Caps {
         }
     }
 
-    /** Returns when to call again. The registry is told nothing until this leader has learnt its seats. */
+    /** Returns when to call again. */
     long onTick() {
-        return hasBeenCurrent ? Math.min(shares.onTick(), movers.onTick()) : Long.MAX_VALUE;
+        return Math.min(shares.onTick(hasBeenCurrent), hasBeenCurrent ? movers.onTick() : Long.MAX_VALUE);
     }
 }

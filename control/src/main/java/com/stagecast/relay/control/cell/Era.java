@@ -48,7 +48,8 @@ final class Era implements CellSeats.Watcher {
             Directory directory,
             Committer committer,
             Lookout lookout,
-            Stewardship stewardship) {
+            Stewardship stewardship,
+            boolean mayInheritShares) {
         replaced = new Notices(mesh, new DirectoryMessage.Replaced(List.of()));
         contested = new Notices(mesh, new DirectoryMessage.Contested(List.of()));
         moved = new Notices(mesh, new DirectoryMessage.Moved(List.of()));
@@ -56,7 +57,7 @@ final class Era implements CellSeats.Watcher {
         id = directory.era();
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
-        caps = new Caps(context, mesh, lookout, directory, table, committer);
+        caps = new Caps(context, mesh, lookout, directory, table, committer, mayInheritShares);
         desk = new Desk(
                 context.env(),
                 directory,

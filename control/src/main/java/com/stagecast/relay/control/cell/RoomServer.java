@@ -63,6 +63,12 @@ public final class RoomServer implements Machine, CellRecords {
     private @Nullable Era era;
     private boolean isBeginningEra;
 
+    /**
+     * Whether the cell has had audio ever since this member last saw a leader at work. If not, the registry may have taken the cell
+     * for dead, and given away the shares that are in the log.
+     */
+    private boolean mayInheritShares;
+
     public RoomServer(NodeContext context, ReplicatedLog.Opener opener) {
         this.context = context;
         env = context.env();
@@ -108,6 +114,8 @@ public final class RoomServer implements Machine, CellRecords {
             }
 
             lookout.onRound();
+            boolean isLed = log.isLeader() ? ownEra() != null : isAnother(log.leader());
+            mayInheritShares = (mayInheritShares || isLed) && lookout.hearsAFedServer();
             if (era != null) {
                 era.onRound(log.isLeader(), isCurrent(), now);
             }
@@ -213,6 +221,10 @@ public final class RoomServer implements Machine, CellRecords {
         return new Entry(seat.participant(), claim.generation(), claim.lease().server(), claim.hears(), isRecent);
     }
 
+    private boolean isAnother(@Nullable String member) {
+        return member != null && !member.equals(context.self().name());
+    }
+
     private Testimony testimony() {
         return ownEra() != null && lookout.hasEveryReport() ? Testimony.WHOLE : Testimony.NONE;
     }
@@ -235,7 +247,7 @@ public final class RoomServer implements Machine, CellRecords {
         committer.submitAtOnce(new Command.BeginEra(id), _ -> {
             isBeginningEra = false;
             if (directory.era() == id) {
-                era = new Era(context, mesh, directory, committer, lookout, stewardship);
+                era = new Era(context, mesh, directory, committer, lookout, stewardship, mayInheritShares);
             }
         });
     }

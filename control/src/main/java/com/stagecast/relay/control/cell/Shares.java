@@ -2,6 +2,7 @@ package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.counts.ShareMessage;
 import com.stagecast.relay.control.directory.Command;
+import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -17,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongToIntFunction;
 
 /**
  * This cell's shares of the rooms that have a {@code max_listeners}. It fills and refills a share without asking, asks the registry
@@ -26,7 +26,7 @@ import java.util.function.LongToIntFunction;
 final class Shares {
     private static final long ROUND_NS = 600 * Timing.MS;
     private static final long LEAST_ROUND_NS = 20 * Timing.MS;
-    private static final int MOST_PARTS = 24;
+    private static final int MOST_PARTS = 28;
     /** A server offers a pending claim again with each heartbeat, so one that has not come up for this long is gone. */
     private static final long WAITS_NS = 500 * Timing.MS;
     /** For this long, the word that a room is full also answers those who come after it. */
@@ -36,7 +36,8 @@ final class Shares {
     private final Mesh mesh;
     private final long era;
     private final Committer committer;
-    private final LongToIntFunction taken;
+    private final Seating seating;
+    private final RecordedShares recorded;
     private final Long2IntMap seats = new Long2IntOpenHashMap();
     private final Map<Long, Waiting> movers = new HashMap<>();
     private final Map<Long, Waiting> newcomers = new HashMap<>();
@@ -49,6 +50,7 @@ final class Shares {
     private long round;
     private boolean hasStatedAll;
     private long askedNs;
+    private long answeredNs;
     private long askAtNs;
     private long unansweredSinceNs = Long.MAX_VALUE;
 
@@ -56,15 +58,35 @@ final class Shares {
     private static final class Waiting {
         final Map<Seat, Long> askedNs = new HashMap<>();
         long refusedUntilNs;
+        /** Whether that refusal rests on seats that may be empty. */
+        boolean isInDoubt;
     }
 
-    /** @param taken how many of a room's seats are filled here */
-    Shares(Env env, Mesh mesh, long era, Committer committer, LongToIntFunction taken) {
+    /** Who sits in this cell. */
+    interface Seating {
+        /** How many of a room's seats may be filled. */
+        int taken(long room);
+
+        /** How many surely are. */
+        int seated(long room);
+
+        /** Puts out all but so many of those. */
+        void keepOnly(long room, int listeners);
+    }
+
+    /** @param mayInherit whether the shares in the log are still this cell's */
+    Shares(Env env, Mesh mesh, Directory directory, Committer committer, Seating seating, boolean mayInherit) {
         this.env = env;
         this.mesh = mesh;
-        this.era = era;
         this.committer = committer;
-        this.taken = taken;
+        this.seating = seating;
+        era = directory.era();
+        answeredNs = env.nowNs();
+        recorded = new RecordedShares(directory, committer, seats, this::state);
+        seats.putAll(directory.shares());
+        if (!mayInherit) {
+            forfeit();
+        }
     }
 
     /** Whether the share has a seat beside those of so many others. A mover, who may have one in another cell, goes before newcomers. */
@@ -76,7 +98,7 @@ final class Shares {
             return Ruling.ADMITTED;
         }
         Waiting waiting = (isMover ? movers : newcomers).computeIfAbsent(room, _ -> new Waiting());
-        if (env.nowNs() < waiting.refusedUntilNs) {
+        if (env.nowNs() < waiting.refusedUntilNs && !(report.hears() && waiting.isInDoubt)) {
             return Ruling.REFUSED;
         }
         if (!report.hears()) { // or it is listed, and so counted already
@@ -109,9 +131,19 @@ final class Shares {
         return env.nowNs() - Math.min(env.nowNs(), unansweredSinceNs);
     }
 
+    long sinceAnswerNs() {
+        return env.nowNs() - answeredNs;
+    }
+
+    /** Whether the room's share has had a seat for everybody who sits here, ever since the registry last spoke of it. */
+    boolean isKnown(long room) {
+        return recorded.has(room);
+    }
+
     /** The registry may have taken this cell for dead, and given its shares to others. */
     void forfeit() {
         seats.replaceAll((_, _) -> 0);
+        recorded.forget();
     }
 
     void onRound() {
@@ -138,7 +170,7 @@ final class Shares {
                         begin(opened.session());
                     }
                 });
-            case ShareMessage.Recall(List<Long> rooms) -> rooms.forEach(this::giveBack);
+            case ShareMessage.Recall(List<Long> rooms) when session != 0 -> rooms.forEach(this::giveBack);
             case ShareMessage.Answer answer
             when answer.session() == session && answer.round() == round && unansweredParts.remove(answer.part()) -> {
                 return onAnswer(answer);
@@ -148,8 +180,16 @@ final class Shares {
         return false;
     }
 
-    /** Returns when to call again. */
-    long onTick() {
+    /**
+     * Returns when to call again.
+     *
+     * @param knowsItsSeats until then the registry is told nothing
+     */
+    long onTick(boolean knowsItsSeats) {
+        recorded.onTick();
+        if (!knowsItsSeats) {
+            return Long.MAX_VALUE;
+        }
         if (env.nowNs() >= askAtNs) {
             ask();
         }
@@ -165,7 +205,11 @@ final class Shares {
 
     private void giveBack(long room) {
         seats.put(room, Math.min(seats.get(room), need(room).wants()));
-        state(room);
+        if (seats.get(room) < recorded.most(room)) {
+            recorded.onChanged(room); // It is stated once that is committed.
+        } else {
+            state(room);
+        }
     }
 
     private void ask() {
@@ -190,6 +234,7 @@ final class Shares {
 
     private boolean onAnswer(ShareMessage.Answer answer) {
         unansweredSinceNs = Long.MAX_VALUE;
+        answeredNs = env.nowNs();
         boolean hasNews = false;
         for (ShareMessage.Share share : answer.shares()) {
             ShareMessage.Need stated = asked.get(share.room());
@@ -206,31 +251,41 @@ final class Shares {
         long room = share.room();
         boolean isAwaited = count(movers, room) + count(newcomers, room) > 0;
         toState.remove(room);
-        if (taken.applyAsInt(room) > stated.holds()) {
+        if (need(room).holds() != stated.holds()) {
             toState.add(room);
         }
         if (share.isFull()) {
-            refuse(newcomers, room);
+            refuse(newcomers, share);
             if (share.seats() < stated.withMovers()) {
-                refuse(movers, room);
+                refuse(movers, share);
             }
         }
-        return (seats.put(room, share.seats()) < share.seats() || share.isFull()) && isAwaited;
+        if (share.surplus() > 0) {
+            seating.keepOnly(room, stated.seated() - share.surplus());
+        }
+        boolean hasGrown = seats.put(room, share.seats()) < share.seats();
+        if (!share.isInDoubt() || recorded.has(room)) {
+            recorded.onChanged(room);
+        }
+        return (hasGrown || share.isFull()) && isAwaited;
     }
 
-    private void refuse(Map<Long, Waiting> kind, long room) {
-        kind.computeIfAbsent(room, _ -> new Waiting()).refusedUntilNs = env.nowNs() + FULL_FOR_NS;
+    private void refuse(Map<Long, Waiting> kind, ShareMessage.Share share) {
+        Waiting waiting = kind.computeIfAbsent(share.room(), _ -> new Waiting());
+        waiting.refusedUntilNs = env.nowNs() + FULL_FOR_NS;
+        waiting.isInDoubt = share.isInDoubt() && !isKnown(share.room());
     }
 
     private ShareMessage.Need need(long room) {
-        int filled = taken.applyAsInt(room);
+        int filled = seating.taken(room);
         int withMovers = filled + count(movers, room);
         return new ShareMessage.Need(
                 room,
                 seats.get(room),
-                Math.max(filled, seats.get(room)),
+                Math.max(filled, Math.max(seats.get(room), recorded.most(room))),
                 withMovers + count(newcomers, room),
-                withMovers);
+                withMovers,
+                seating.seated(room));
     }
 
     private static int count(Map<Long, Waiting> kind, long room) {

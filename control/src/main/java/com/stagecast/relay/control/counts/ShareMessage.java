@@ -13,7 +13,7 @@ import java.util.List;
  */
 public sealed interface ShareMessage {
     /** So many rooms with the longest numbers fit a datagram. */
-    int MAX_ROOMS = 40;
+    int MAX_ROOMS = 34;
 
     /**
      * One part of a round.
@@ -27,11 +27,12 @@ public sealed interface ShareMessage {
      * What a cell has and needs in one room.
      *
      * @param share the seats that the cell has been given
-     * @param holds the same, or those that it has filled if they are more
+     * @param holds the same, or those that it has filled or that its log may hold, if they are more
      * @param wants those that it has filled, and one for everybody who waits
      * @param withMovers the same without the newcomers
+     * @param seated those whose listeners are surely there
      */
-    record Need(long room, int share, int holds, int wants, int withMovers) {}
+    record Need(long room, int share, int holds, int wants, int withMovers, int seated) {}
 
     /** The question's session was not the leader's, which has proved through its log that it leads, and offers this one. */
     record Opened(long round, long session) implements ShareMessage {}
@@ -42,8 +43,10 @@ public sealed interface ShareMessage {
      * The seats that a cell may fill in one room.
      *
      * @param isFull whether the cell wanted more, and asking again at once would not help
+     * @param isInDoubt whether some other cell has yet to say what it holds, so that the share may be too small
+     * @param surplus how many of the cell's listeners sit in seats that were given away while it was taken for dead
      */
-    record Share(long room, int seats, boolean isFull) {}
+    record Share(long room, int seats, boolean isFull, boolean isInDoubt, int surplus) {}
 
     /** Has the cell give back its empty seats in these rooms, and say what it needs. */
     record Recall(List<Long> rooms) implements ShareMessage {}
@@ -70,15 +73,19 @@ public sealed interface ShareMessage {
                                         .varint(need.share)
                                         .varint(need.holds)
                                         .varint(need.wants)
-                                        .varint(need.withMovers));
+                                        .varint(need.withMovers)
+                                        .varint(need.seated));
             }
             case Opened opened -> out.u8(2).varint(opened.round).varint(opened.session);
             case Answer answer -> {
                 out.u8(3).varint(answer.session).varint(answer.round).varint(answer.part);
                 yield out.list(
                         answer.shares,
-                        (row, share) ->
-                                row.varint(share.room).varint(share.seats).bool(share.isFull));
+                        (row, share) -> row.varint(share.room)
+                                .varint(share.seats)
+                                .bool(share.isFull)
+                                .bool(share.isInDoubt)
+                                .varint(share.surplus));
             }
             case Recall recall -> out.u8(4).list(recall.rooms, Writer::varint);
             case WhoSits who -> out.u8(5).varint(who.asker).list(who.seats, ShareMessage::write);
@@ -103,14 +110,15 @@ public sealed interface ShareMessage {
                         in.varint(),
                         in.count(),
                         in.bool(),
-                        in.list(row -> new Need(row.varint(), row.count(), row.count(), row.count(), row.count())));
+                        in.list(row -> new Need(
+                                row.varint(), row.count(), row.count(), row.count(), row.count(), row.count())));
             case 2 -> new Opened(in.varint(), in.varint());
             case 3 ->
                 new Answer(
                         in.varint(),
                         in.varint(),
                         in.count(),
-                        in.list(row -> new Share(row.varint(), row.count(), row.bool())));
+                        in.list(row -> new Share(row.varint(), row.count(), row.bool(), row.bool(), row.count())));
             case 4 -> new Recall(in.list(Reader::varint));
             case 5 -> new WhoSits(in.varint(), in.list(ShareMessage::readSeat));
             case 6 -> new Sitting(in.varint(), in.list(ShareMessage::readSeat));

@@ -11,8 +11,11 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,6 +34,7 @@ public final class Directory implements ReplicatedState {
     private static final int ASSIGNED_TABLE = 1;
     private static final int INHERITED_TABLE = 2;
     private static final int ROOMS_WITH_REJOINS_TABLE = 3;
+    private static final int SHARES_TABLE = 240;
 
     private final Assignments assigned = new Assignments();
 
@@ -38,6 +42,7 @@ public final class Directory implements ReplicatedState {
     private final Assignments inherited = new Assignments();
 
     private final Set<Long> roomsWithRejoins = new TreeSet<>();
+    private final Map<Long, Integer> shares = new TreeMap<>();
     private final Supplier<Testimony> ofServers;
     private long era;
 
@@ -75,9 +80,14 @@ public final class Directory implements ReplicatedState {
     }
 
     public Stream<Long> rooms() {
-        return Stream.concat(
-                assigned.rooms().stream(),
-                inherited.rooms().stream().filter(room -> !assigned.rooms().contains(room)));
+        return Stream.of(assigned.rooms(), inherited.rooms(), shares.keySet())
+                .flatMap(Set::stream)
+                .distinct();
+    }
+
+    /** By room, how many of its {@code max_listeners} the cell may seat. */
+    public Map<Long, Integer> shares() {
+        return Collections.unmodifiableMap(shares);
     }
 
     public int size() {
@@ -117,6 +127,7 @@ public final class Directory implements ReplicatedState {
     @Override
     public void onRecovered(long wallMs) {
         era = 0;
+        shares.clear();
     }
 
     @Override
@@ -149,7 +160,8 @@ public final class Directory implements ReplicatedState {
         return new TaggedSnapshot()
                 .with(ASSIGNED_TABLE, assigned.table())
                 .with(INHERITED_TABLE, inherited.table())
-                .with(ROOMS_WITH_REJOINS_TABLE, Table.of(roomsWithRejoins, Writer::varint, Reader::varint));
+                .with(ROOMS_WITH_REJOINS_TABLE, Table.of(roomsWithRejoins, Writer::varint, Reader::varint))
+                .with(SHARES_TABLE, Table.ofMap(shares, Command::writeShare, Command::readShare));
     }
 
     private static boolean isOldFormat(int format) {
@@ -169,6 +181,8 @@ public final class Directory implements ReplicatedState {
             case Command.ForgetInherited() -> inherited.replaceAll(List.of());
             case Command.EndRooms(List<Long> rooms) -> rooms.forEach(this::endRoom);
             case Command.BeginEra(long begun) -> era = begun;
+            case Command.KeepShares(Map<Long, Integer> changed) -> shares.putAll(changed);
+            case Command.ForgetShares() -> shares.clear();
             case Command.Read() -> {}
         }
     }
@@ -192,6 +206,7 @@ public final class Directory implements ReplicatedState {
         assigned.removeRoom(room);
         inherited.removeRoom(room);
         roomsWithRejoins.remove(room);
+        shares.remove(room);
     }
 
     private long coveredUpTo(Seat seat) {

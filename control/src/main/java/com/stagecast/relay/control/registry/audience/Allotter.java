@@ -22,12 +22,14 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ public final class Allotter {
     private static final long SILENT_AFTER_NS = 2 * Timing.SECOND;
     /** A cell that is silent and gets no audio keeps its shares for this long, so that its listeners can move before newcomers get their seats. */
     private static final long DEAD_AFTER_NS = 10 * Timing.SECOND;
+
+    /** By then a cell that is back has freed the seats of those who left it meanwhile. */
+    private static final long SETTLE_AFTER_NS = 10 * Timing.SECOND;
 
     private static final long RECALL_EVERY_NS = 500 * Timing.MS;
     /** For this long after a room has been short of seats, no cell gets more than it wants. */
@@ -61,7 +66,13 @@ public final class Allotter {
     private final class Account {
         final String cell;
         final Long2IntMap holds = new Long2IntOpenHashMap();
+        /** As of its last word about each room. */
+        final Long2IntMap seated = new Long2IntOpenHashMap();
+
         final LongSet recalled = new LongLinkedOpenHashSet();
+        /** The rooms in which its listeners may have to give way. */
+        final LongSet toSettle = new LongOpenHashSet();
+
         final Allowance openings = new Allowance(250 * Timing.MS, 0);
         /** The cell may hold any number of seats in rooms up to this id, by an earlier leader's leave. */
         long unknownUpTo;
@@ -74,6 +85,7 @@ public final class Allotter {
         long formerSession;
         long round;
         long heardNs = env.nowNs();
+        long settleAtNs = Long.MAX_VALUE;
         boolean hasNewRecalls;
         boolean isFed = true;
         boolean isDead;
@@ -133,6 +145,8 @@ public final class Allotter {
             if (change.entry() instanceof Entry.Removal && change.before() != null) {
                 for (Account account : accounts.values()) {
                     account.holds.remove(change.before().id());
+                    account.seated.remove(change.before().id());
+                    account.toSettle.remove(change.before().id());
                     account.recalled.remove(change.before().id());
                 }
             } else if (change.entry() instanceof Room room
@@ -211,10 +225,14 @@ public final class Allotter {
             account.heardNs = env.nowNs();
             if (account.isDead) {
                 account.isDead = false;
+                account.settleAtNs = env.nowNs() + SETTLE_AFTER_NS;
                 account.recalled.addAll(account.holds.keySet());
             }
             account.unknownUpTo = ask.hasStatedAll() ? 0 : account.unknownUpTo;
             lookAtCells();
+            if (env.nowNs() >= account.settleAtNs) {
+                beginToSettle(account);
+            }
             List<ShareMessage.Share> shares =
                     ask.needs().stream().map(need -> allot(account, need)).toList();
             from.send(new ShareMessage.Answer(ask.session(), ask.round(), ask.part(), shares).write());
@@ -266,11 +284,53 @@ public final class Allotter {
         }
     }
 
+    /** Has all cells count their listeners in the rooms that may be over their caps, now that this cell is back. */
+    private void beginToSettle(Account back) {
+        back.toSettle.clear();
+        for (long id : back.holds.keySet()) {
+            Room room = catalog.room(id);
+            List<Account> cells = room == null ? List.of() : answeringAndStaying(room);
+            if (room != null
+                    && cells.contains(back)
+                    && sum(cells, each -> each.holds.get(id)) > room.options().maxListeners()) {
+                back.toSettle.add(id);
+                cells.forEach(each -> each.recall(room));
+            }
+        }
+        // An answer may be lost, and so may the cell's word to its servers.
+        back.settleAtNs = back.toSettle.isEmpty() ? Long.MAX_VALUE : env.nowNs() + SETTLE_AFTER_NS;
+    }
+
+    /** Nobody is put out for the sake of a silent cell's listeners, or of those who may have moved and so count twice. */
+    private int surplusOf(Account asker, Room room) {
+        if (!asker.toSettle.contains(room.id())) {
+            return 0;
+        }
+        List<Account> cells = answeringAndStaying(room);
+        if (cells.stream().anyMatch(each -> each.isAwaited(room))) {
+            asker.recall(room);
+            return 0;
+        }
+        asker.toSettle.remove(room.id());
+        long over =
+                sum(cells, each -> each.seated.get(room.id())) - room.options().maxListeners();
+        int surplus = cells.contains(asker) ? Math.clamp(over, 0, asker.seated.get(room.id())) : 0;
+        asker.seated.mergeInt(room.id(), -surplus, Integer::sum);
+        return surplus;
+    }
+
+    private List<Account> answeringAndStaying(Room room) {
+        return accounts.values().stream()
+                .filter(each -> !each.isSilent() && !each.isBeingLeft(room))
+                .toList();
+    }
+
     private ShareMessage.Share allot(Account asker, ShareMessage.Need need) {
         Room room = catalog.room(need.room());
         if (room == null || room.options().maxListeners() == 0) {
             asker.recalled.remove(need.room());
-            return new ShareMessage.Share(need.room(), 0, catalog.hasEnded(need.room()));
+            return new ShareMessage.Share(
+                    need.room(), 0, catalog.hasEnded(need.room()), !catalog.hasEnded(need.room()), 0);
         }
         if (need.holds() <= need.wants() && asker.recalled.remove(room.id()) && recalledNs.containsKey(room.id())) {
             recalledNs.putLast(room.id(), env.nowNs());
@@ -285,23 +345,27 @@ public final class Allotter {
                 Math.min(withSpare(room, need.wants(), staying.size() + 1), leftBy(others, room)),
                 Math.min(need.withMovers(), leftBy(staying, room)));
         // A share shrinks only for the sake of seats that others are known to hold.
-        long known =
-                others.stream().mapToLong(each -> each.holds.get(room.id())).sum();
+        long known = sum(others, each -> each.holds.get(room.id()));
         seats = Math.max(seats, Math.clamp(room.options().maxListeners() - known, 0, need.share()));
         asker.holds.put(room.id(), Math.max(seats, need.holds()));
+        asker.seated.put(room.id(), need.seated());
         if (seats > Math.max(need.holds(), leftBy(others, room))) {
             // The cells that the movers leave must not fill those seats again.
             others.stream().filter(each -> !staying.contains(each)).forEach(each -> each.recall(room));
         }
-        if (seats >= need.wants()) {
-            return new ShareMessage.Share(room.id(), seats, false);
-        }
+        int surplus = surplusOf(asker, room);
+        boolean isShort = seats < need.wants();
         Long lastNs = recalledNs.get(room.id());
-        if (lastNs == null || env.nowNs() - lastNs >= RECALL_EVERY_NS) {
+        if (isShort && (lastNs == null || env.nowNs() - lastNs >= RECALL_EVERY_NS)) {
             recalledNs.putLast(room.id(), env.nowNs());
             others.stream().filter(each -> each.holds.get(room.id()) > 0).forEach(each -> each.recall(room));
         }
-        return new ShareMessage.Share(room.id(), seats, others.stream().noneMatch(each -> each.isAwaited(room)));
+        return new ShareMessage.Share(
+                room.id(),
+                seats,
+                isShort && others.stream().noneMatch(each -> each.isAwaited(room)),
+                others.stream().anyMatch(each -> each.isUnknown(room)),
+                surplus);
     }
 
     /** Spare seats let most joins go ahead without a question to the registry. */
@@ -312,7 +376,10 @@ public final class Allotter {
 
     private static int leftBy(List<Account> cells, Room room) {
         int cap = room.options().maxListeners();
-        return Math.clamp(
-                cap - cells.stream().mapToLong(each -> each.mayHold(room)).sum(), 0, cap);
+        return Math.clamp(cap - sum(cells, each -> each.mayHold(room)), 0, cap);
+    }
+
+    private static long sum(List<Account> cells, ToLongFunction<Account> seats) {
+        return cells.stream().mapToLong(seats).sum();
     }
 }

@@ -55,7 +55,7 @@ public final class Replacements {
         });
     }
 
-    /** The watcher hears of each seat that another server reports as replaced. */
+    /** The watcher hears of each seat that another server reports as replaced, or with generation 0 as freed. */
     public void watch(Consumer<At> newWatcher) {
         watcher = newWatcher;
     }
@@ -67,6 +67,11 @@ public final class Replacements {
         }
         remember(pass.assignment());
         tell(pass.assignment());
+    }
+
+    /** Tells a standby that its listener's seat here has been freed. That ends no ticket. */
+    public void addFreed(Seat seat, String standby) {
+        forStandbys.computeIfAbsent(standby, _ -> new ArrayList<>()).add(seat.at(0));
     }
 
     private void tell(At replaced) {
@@ -118,11 +123,14 @@ public final class Replacements {
         while (!lapsesNs.isEmpty() && lapsesNs.firstEntry().getValue() <= nowNs) {
             lapsesNs.pollFirstEntry();
         }
-        if (nowNs >= tellAtNs && !untold.isEmpty()) {
+        if (nowNs >= tellAtNs && !(untold.isEmpty() && forStandbys.isEmpty())) {
             tellAtNs = nowNs + TELL_EVERY_NS;
-            Writer out = message(nextToTell());
+            List<At> forAll = nextToTell();
+            Writer out = message(forAll);
             for (Link peer : mesh.links(Role.VOICE)) {
-                peer.send(out);
+                if (!forAll.isEmpty()) {
+                    peer.send(out);
+                }
                 DirectoryMessage.inParts(forStandbys.getOrDefault(peer.node(), List.of()), At::seat)
                         .forEach(part -> peer.send(message(part)));
             }
@@ -152,7 +160,9 @@ public final class Replacements {
     }
 
     private void onTold(At replaced) {
-        remember(replaced);
+        if (replaced.generation() != 0) {
+            remember(replaced);
+        }
         watcher.accept(replaced);
     }
 

@@ -45,6 +45,11 @@ public final class Rules {
         return cellDrainByMs() != 0 || (room != null && !room.allows(seed.cell()));
     }
 
+    boolean isCapped(long roomId) {
+        Room room = catalog.room(roomId);
+        return room != null && room.options().maxListeners() != 0;
+    }
+
     boolean mayLeaveCell(long roomId) {
         Room room = catalog.room(roomId);
         return room != null && hasOtherCell(room);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class Seat implements Claim.Holder {
     private static final int ROUNDS_TO_HAVE_STOOD_BY = 3;
 
+    /** By then a standby has lapsed too, unless its listener is back. */
+    private static final int ROUNDS_TO_LAPSE = 14;
+
     private static final State[] STATES = State.values();
 
     public final Audience audience;
@@ -149,6 +152,11 @@ public abstract class Seat implements Claim.Holder {
 
     void onRoundAsStandby() {
         roundsStoodBy = (byte) Math.min(ROUNDS_TO_HAVE_STOOD_BY, roundsStoodBy + 1);
+    }
+
+    /** Its listener's seat may go to somebody else, so taking this one would be no failover. */
+    void onSeatFreed() {
+        roundsStoodBy = -ROUNDS_TO_LAPSE;
     }
 
     void claimByTicket(Claim made) {

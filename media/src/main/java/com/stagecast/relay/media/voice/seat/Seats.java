@@ -162,8 +162,11 @@ public final class Seats implements Seat.Owner {
         if (reason != null) {
             count(seat.state() == Seat.State.JOINING ? "refused_total:" : "ended_total:", reason);
         }
+        String standby = seat.claim == null ? null : seat.claim.standbyName();
         if (reason == Reason.REPLACED && seat.state() == Seat.State.SEATED) {
-            credentials.replacements.add(seat.pass(), seat.claim == null ? null : seat.claim.standbyName());
+            credentials.replacements.add(seat.pass(), standby);
+        } else if (reason == null && standby != null && rules.isCapped(seat.audience.room)) {
+            credentials.replacements.addFreed(seat.pass().assignment().seat(), standby);
         } else if (reason == Reason.OVERLOADED && seat.state() != Seat.State.JOINING) {
             credentials.replacements.addGivenAway(seat.pass().assignment());
         }
@@ -207,8 +210,13 @@ public final class Seats implements Seat.Owner {
 
     private void onReplacedElsewhere(At replaced) {
         Seat seat = table.find(replaced.seat().room(), replaced.seat().participant());
-        if (seat != null && seat.state() == Seat.State.STANDING_BY && seat.generation == replaced.generation()) {
+        if (seat == null || seat.state() != Seat.State.STANDING_BY) {
+            return;
+        }
+        if (seat.generation == replaced.generation()) {
             close(seat, Reason.REPLACED);
+        } else if (replaced.generation() == 0 && seat.claim == null) {
+            seat.onSeatFreed();
         }
     }
 

@@ -1,0 +1,134 @@
+package com.stagecast.relay.edge.socket;
+
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.control.cell.RoomServer;
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.fault.Conditions;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.protocol.wire.Role;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A capped room, and players that stay connected where the SDK would look for another seat. */
+class SeatGivenAwayTest {
+    private static final String ROOM = "lounge";
+    private static final String ONE = "cell-1";
+
+    private final SimCluster cluster = SimCluster.start(Scale.of(2, 3, 20), 1);
+    private final SimSockets sockets = new SimSockets(cluster);
+    private int playersSoFar;
+
+    private final class Player implements SimSockets.Events {
+        final String name = "fan-" + playersSoFar++;
+        final SimSockets.Line line;
+        String ticket = "";
+
+        Player(String cell) {
+            line = sockets.listen(server(cell, 0), cluster.token(name, ROOM, Claims.Access.LISTENER), this);
+        }
+
+        @Override
+        public void onText(SimSockets.Line from, JsonNode message) {
+            ticket = message.path("ticket").asText(ticket);
+        }
+
+        @Override
+        public void onAudio(long sequence) {}
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 4", "2, 4", "3, 3", "6, 0"})
+    void aCellThatWasTakenForDeadKeepsOnlyTheSeatsThatNobodyElseTook(int newcomers, int kept) {
+        create(6);
+        join(4, ONE);
+        cutOff(Set.of(Role.BROKER, Role.REGISTRY));
+        run(15);
+        List<Player> second = join(newcomers, "cell-2");
+        cutOff(Set.of());
+        run(15);
+
+        assertThat(listed()).hasSize(newcomers + kept).containsAll(names(second));
+        assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
+    }
+
+    @Test
+    void aStandbyThatOutlastsItsSeatDoesNotPassForAFailoverUnderANewLeader() {
+        create(1);
+        Player first = join(1, ONE).getFirst();
+        SimSockets.Line standby = sockets.standBy(server(ONE, 1), first.ticket, first);
+        run(3);
+        first.line.close();
+        run(1);
+        List<Player> second = join(1, ONE);
+
+        cluster.nodes(Role.DIRECTORY).stream()
+                .filter(member -> member.node().cell().equals(ONE)
+                        && member.machine(RoomServer.class).isLeader())
+                .forEach(leader -> cluster.fleet().kill(leader.node()));
+        standby.say("!take");
+        run(5);
+
+        assertThat(listed()).isEqualTo(names(second));
+        assertThat(listenersOn(server(ONE, 1))).isZero();
+    }
+
+    private void create(int maxListeners) {
+        cluster.ok(new Write.CreateRoom(ROOM).withLimits(0, maxListeners));
+        run(1);
+    }
+
+    private List<Player> join(int count, String cell) {
+        List<Player> players =
+                IntStream.range(0, count).mapToObj(_ -> new Player(cell)).toList();
+        run(2);
+        assertThat(listed()).containsAll(names(players));
+        return players;
+    }
+
+    /** Cuts the first cell from the nodes of these roles, in place of any earlier cut. */
+    private void cutOff(Set<Role> roles) {
+        Set<String> names = roles.stream()
+                .flatMap(role -> cluster.nodes(role).stream())
+                .map(each -> each.node().name())
+                .collect(Collectors.toSet());
+        for (Node node : cluster.fleet().nodes()) {
+            if (node.cell().equals(ONE)) {
+                cluster.fleet().impose(node, new Conditions(0, 0, 0, false, false, false, names, 0, 0));
+            }
+        }
+    }
+
+    private List<String> listed() {
+        return cluster.ok(new Read.ListListeners(ROOM, "", 20)).listeners().stream()
+                .map(Read.Listener::participant)
+                .toList();
+    }
+
+    private long listenersOn(String server) {
+        return cluster.node(server).counter("listeners");
+    }
+
+    private static List<String> names(List<Player> players) {
+        return players.stream().map(player -> player.name).toList();
+    }
+
+    private String server(String cell, int index) {
+        return cluster.layout().nodes(Role.VOICE, cell).get(index).name();
+    }
+
+    private void run(int seconds) {
+        cluster.world().runFor(seconds * SECOND);
+    }
+}

@@ -1,0 +1,142 @@
+package com.stagecast.relay.system.cells;
+
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.system.cells.Show.Fan;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A listener who comes back in time has its seat, one whose seat was given away waits, and a failover is never refused. */
+class CapThroughFaultsTest {
+    private static final String LOUNGE = "lounge";
+    private static final String ONE = "cell-1";
+    private static final String TWO = "cell-2";
+
+    private final Show show = new Show(Scale.of(2, 3, 100), 1);
+    private final SimCluster cluster = show.cluster;
+    private final List<Node> registry = show.nodes(Role.REGISTRY, "");
+
+    @Test
+    void aCellKeepsItsShareThroughAnElectionWhileTheRegistryIsAway() {
+        create(10);
+        List<Fan> fans = new ArrayList<>(join(2, ONE, 3));
+        kill(registry);
+        kill(show.leaders(ONE));
+        show.runFor(2 * SECOND);
+        fans.addAll(show.join(8, LOUNGE, ONE));
+        fans.addAll(join(8, TWO, 12));
+
+        assertThat(Show.tally(seated(fans), seat -> seat.cell()))
+                .containsEntry(ONE, 5L)
+                .containsEntry(TWO, 5L);
+    }
+
+    @Test
+    void aNewLeaderDoesNotFillSeatsThatTheLastGaveBack() {
+        create(10);
+        List<Fan> fans = new ArrayList<>(join(9, TWO, 3));
+        kill(registry);
+        kill(show.leaders(ONE));
+        fans.addAll(join(8, ONE, 12));
+
+        assertThat(seated(fans)).hasSizeBetween(9, 10);
+    }
+
+    @Test
+    void norSeatsThatTheLastCouldNotRecordAsGivenBack() {
+        create(10);
+        Node leader = show.leaders(ONE).getFirst();
+        List<Node> followers = show.nodes(Role.DIRECTORY, ONE).stream()
+                .filter(member -> !member.equals(leader))
+                .toList();
+        followers.forEach(member -> show.cut(member, registry));
+        show.cut(leader, followers);
+        List<Fan> fans = new ArrayList<>(join(10, TWO, 3));
+        fans.addAll(join(8, ONE, 12));
+
+        assertThat(seated(fans)).hasSize(10);
+    }
+
+    @Test
+    void aCellThatRestartsDoesNotFillAShareThatWasGivenAwayMeanwhile() {
+        create(6);
+        kill(show.nodes(ONE));
+        List<Fan> fans = new ArrayList<>(join(6, TWO, 20));
+        assertThat(seated(fans)).hasSize(6);
+
+        for (Node node : show.nodes(ONE)) {
+            cluster.fleet().start(node);
+        }
+        show.nodes(Role.DIRECTORY, ONE).forEach(member -> show.cut(member, registry));
+        fans.addAll(join(3, ONE, 15));
+
+        assertThat(seated(fans)).hasSize(6);
+    }
+
+    @Test
+    void aTicketWhoseSeatWentToAnotherCellWaitsThoughTheRegistryIsAway() {
+        create(4);
+        List<Fan> first = join(4, ONE, 3);
+        first.forEach(fan -> fan.phone.pause());
+        show.runFor(12 * SECOND);
+        List<Fan> second = join(4, TWO, 5);
+        kill(registry);
+        first.forEach(fan -> fan.phone.resume());
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(first)).isEmpty();
+        assertThat(seated(second)).isEqualTo(second);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTicketWhoseSeatNobodyTookKeepsItThoughNobodyCanSaySo(boolean registryReturns) {
+        create(40);
+        List<Fan> fans = join(4, ONE, 3);
+        fans.forEach(fan -> fan.phone.pause());
+        kill(show.nodes(Role.DIRECTORY, TWO));
+        kill(registry);
+        kill(show.nodes(Role.DIRECTORY, ONE));
+        show.runFor(9 * SECOND);
+        fans.forEach(fan -> fan.phone.resume());
+        show.runFor(3 * SECOND);
+        show.nodes(Role.DIRECTORY, ONE).forEach(cluster.fleet()::start);
+        if (registryReturns) {
+            registry.forEach(cluster.fleet()::start);
+        }
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(fans)).isEqualTo(fans).allMatch(fan -> fan.refusals == 0);
+    }
+
+    private void create(int maxListeners) {
+        cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, maxListeners));
+        show.runFor(SECOND);
+    }
+
+    private List<Fan> join(int count, String cell, int thenSeconds) {
+        List<Fan> fans = show.join(count, LOUNGE, cell);
+        show.runFor(thenSeconds * SECOND);
+        return fans;
+    }
+
+    private void kill(List<Node> nodes) {
+        nodes.forEach(cluster.fleet()::kill);
+    }
+
+    private static List<Fan> seated(List<Fan> fans) {
+        return fans.stream()
+                .filter(fan -> fan.machine.state() == ListenerState.LISTENING)
+                .toList();
+    }
+}
