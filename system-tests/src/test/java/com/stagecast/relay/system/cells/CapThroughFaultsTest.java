@@ -119,6 +119,26 @@ class CapThroughFaultsTest {
         assertThat(seated(fans)).isEqualTo(fans).allMatch(fan -> fan.refusals == 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCellThatWasEmptiedWithNoDirectoryKeepsNoShare(boolean isDrained) {
+        create(6);
+        List<Fan> first = join(2, ONE, 3);
+        kill(show.nodes(Role.DIRECTORY, ONE));
+        show.runFor(12 * SECOND);
+        if (isDrained) {
+            cluster.ok(new Write.Drain(Write.Target.CELL, ONE, 3000, true));
+        } else {
+            cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        }
+        List<Fan> second = join(6, TWO, 20);
+
+        assertThat(seated(first))
+                .isEqualTo(first)
+                .allMatch(fan -> fan.seat().cell().equals(TWO));
+        assertThat(seated(second)).hasSize(4);
+    }
+
     private void create(int maxListeners) {
         cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, maxListeners));
         show.runFor(SECOND);

@@ -12,6 +12,7 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Allotter {
     /** Nobody is kept waiting for a cell that has been silent for this long. It outlasts a directory's election. */
     private static final long SILENT_AFTER_NS = 2 * Timing.SECOND;
-    /** A cell that is silent and gets no audio keeps its shares for this long, so that its listeners can move before newcomers get their seats. */
+    /** A silent cell that its listeners must leave keeps its shares for this long, so that they can move before newcomers get their seats. */
     private static final long DEAD_AFTER_NS = 10 * Timing.SECOND;
 
     /** By then a cell that is back has freed the seats of those who left it meanwhile. */
@@ -53,11 +54,15 @@ public final class Allotter {
 
     private final Env env;
     private final Catalog catalog;
+    private final ClusterClock clock;
     private final ReplicatedLog log;
     private final Rolls rolls;
     private final Map<String, Account> accounts = new TreeMap<>();
     /** When the cells were last asked for a room's empty seats, or last answered. */
     private final SequencedMap<Long, Long> recalledNs = new LinkedHashMap<>();
+
+    /** The rooms that were given other cells in the last {@link #DEAD_AFTER_NS}. */
+    private final SequencedMap<Long, Long> assignedNs = new LinkedHashMap<>();
 
     private boolean leads;
     private long lookAtNs;
@@ -115,6 +120,19 @@ public final class Allotter {
             return listed == null || listed.drainByMs() != 0 || !room.allows(cell) || !isFed;
         }
 
+        boolean isLongSilent() {
+            return env.nowNs() - heardNs >= DEAD_AFTER_NS;
+        }
+
+        /** Whether it has lost its share without a word. Its servers follow a drain or an assignment with no directory. */
+        boolean hasLost(Room room) {
+            Cell listed = catalog.cell(cell);
+            long drainByMs = listed == null ? 0 : listed.drainByMs();
+            boolean isDrained = drainByMs != 0 && clock.nowMs() >= drainByMs + DEAD_AFTER_NS / Timing.MS;
+            boolean isUnassigned = !room.allows(cell) && !assignedNs.containsKey(room.id());
+            return isDead || (isLongSilent() && (isDrained || isUnassigned));
+        }
+
         void recall(Room room) {
             hasNewRecalls |= recalled.add(room.id());
         }
@@ -141,6 +159,7 @@ public final class Allotter {
         this.log = log;
         this.rolls = rolls;
         catalog = mesh.catalog();
+        clock = mesh.clock();
         mesh.feed().watch(change -> {
             if (change.entry() instanceof Entry.Removal && change.before() != null) {
                 for (Account account : accounts.values()) {
@@ -152,6 +171,9 @@ public final class Allotter {
             } else if (change.entry() instanceof Room room
                     && room.options().maxListeners() != 0
                     && (change.before() == null || !change.before().cells().equals(room.cells()))) {
+                if (leads && change.before() != null) {
+                    assignedNs.putLast(room.id(), env.nowNs());
+                }
                 // Its cells get their shares now, in case the registry is away when listeners come.
                 accounts.values().stream()
                         .filter(each -> room.allows(each.cell))
@@ -165,6 +187,7 @@ public final class Allotter {
         leads = leading;
         accounts.clear();
         recalledNs.clear();
+        assignedNs.clear();
         if (leading) {
             catalog.cells().forEach(cell -> accountOf(cell.name()).unknownUpTo = catalog.version());
         }
@@ -199,8 +222,8 @@ public final class Allotter {
                     .filter(seat -> {
                         Room room = catalog.room(seat.room());
                         return other != asker
-                                && !other.isDead
                                 && room != null
+                                && !other.hasLost(room)
                                 && other.isBeingLeft(room)
                                 && other.mayHold(room) > 0;
                     })
@@ -222,12 +245,12 @@ public final class Allotter {
         } else if (ask.round() >= account.round) {
             account.round = ask.round();
             account.link = from;
-            account.heardNs = env.nowNs();
-            if (account.isDead) {
+            if (account.isLongSilent()) {
                 account.isDead = false;
                 account.settleAtNs = env.nowNs() + SETTLE_AFTER_NS;
                 account.recalled.addAll(account.holds.keySet());
             }
+            account.heardNs = env.nowNs();
             account.unknownUpTo = ask.hasStatedAll() ? 0 : account.unknownUpTo;
             lookAtCells();
             if (env.nowNs() >= account.settleAtNs) {
@@ -276,11 +299,13 @@ public final class Allotter {
                     .map(Node::name)
                     .toList();
             account.isFed = servers.stream().anyMatch(rolls::hears);
-            account.isDead |=
-                    nowNs - account.heardNs >= DEAD_AFTER_NS && servers.stream().noneMatch(rolls::mayBeFed);
+            account.isDead |= account.isLongSilent() && servers.stream().noneMatch(rolls::mayBeFed);
         }
         while (!recalledNs.isEmpty() && nowNs - recalledNs.firstEntry().getValue() >= SCARCE_FOR_NS) {
             recalledNs.pollFirstEntry();
+        }
+        while (!assignedNs.isEmpty() && nowNs - assignedNs.firstEntry().getValue() >= DEAD_AFTER_NS) {
+            assignedNs.pollFirstEntry();
         }
     }
 
@@ -336,7 +361,7 @@ public final class Allotter {
             recalledNs.putLast(room.id(), env.nowNs());
         }
         List<Account> others = accounts.values().stream()
-                .filter(each -> each != asker && !each.isDead)
+                .filter(each -> each != asker && !each.hasLost(room))
                 .toList();
         List<Account> staying = others.stream()
                 .filter(each -> !asker.isFed || !each.isBeingLeft(room))
