@@ -11,5 +11,3 @@
 **Cost.** The assembly holds 5 s of frames.
 
 **Test.** `MixersInAFileTest.whatADeafMixerMakes…` and `framesThatAreNumberedAboveAMixFillItsHole`, and seeds 21 and 33 of `RandomSchedulesTest.aRecordingIsWhatWasHeardThroughOneFault`.
-
-**Still open.** In one run on real processes and crowded cores, a cut of one host left 250 ms of silence in a whole file that was 678 ms too long. That has not been traced.

@@ -42,6 +42,8 @@ final class FileJudge {
     private long deliveries;
     /** On a slow link a successor begins before the holder has stopped. Listeners hear them in turn, and so does the file. */
     private long overlapMs;
+    /** The most frames that one listener has heard twice in that way. */
+    private long repeats;
 
     FileJudge(SimCluster cluster, String room, Sources.Holder holder) {
         this.holder = holder;
@@ -51,6 +53,7 @@ final class FileJudge {
             String token = cluster.token("fan-" + i, room, Claims.Access.LISTENER);
             phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, new ListenerEvents() {
                 private long lastNs;
+                private long ownRepeats;
 
                 @Override
                 public void onFrame(Frame frame) {
@@ -60,7 +63,10 @@ final class FileJudge {
                         heard.add(saidAtMs(frame.payload(), capturedNs / Timing.MS));
                     }
                     if (holder == Sources.Holder.APP && frame.startsTake()) {
-                        overlapMs = Math.max(overlapMs, (lastNs - capturedNs) / Timing.MS + FRAME_MS);
+                        long twiceMs = Math.max(0, (lastNs - capturedNs) / Timing.MS + FRAME_MS);
+                        overlapMs = Math.max(overlapMs, twiceMs);
+                        ownRepeats += Math.ceilDiv(twiceMs, FRAME_MS);
+                        repeats = Math.max(repeats, ownRepeats);
                     }
                     lastNs = capturedNs;
                     deliveries++;
@@ -101,6 +107,9 @@ final class FileJudge {
                         index.unwatched().stream())
                 .toList();
         String said = "it lists %s and %s".formatted(index.missing(), index.unwatched());
+        if (index.file().whole() != gaps.isEmpty()) {
+            violations.add("whole is %s, though %s".formatted(index.file().whole(), said));
+        }
         long slackMs = holder.isStage() ? 3 * FRAME_MS : 0;
         List<Long> lacking = heard.stream()
                 .filter(atMs -> kept.subSet(atMs - slackMs, atMs + slackMs + 1).isEmpty())
@@ -162,7 +171,7 @@ final class FileJudge {
                 places.put(saidMs, placeMs);
             }
         }
-        if (misplaced > 0 && overlapMs == 0) {
+        if (misplaced > repeats) {
             violations.add(misplaced + " packets are there twice or out of order");
         }
         return places;

@@ -37,6 +37,8 @@ public final class Assembly {
     private final Contents contents = new Contents();
     private final Gaps gaps;
     private final Speech speech;
+    private final Strays strays;
+    private final Mixes mixes = new Mixes();
     /** A room that goes on is not recorded past the stop, of which a recorder hears a little later. */
     private long cutAtNs;
 
@@ -44,7 +46,8 @@ public final class Assembly {
     private long bytes;
     private long durationMs;
 
-    private Assembly(Recording recording, Pieces pieces, Speech speech, long stopMs) {
+    private Assembly(Recording recording, Pieces pieces, Speech speech, Strays strays, long stopMs) {
+        this.strays = strays;
         this.stopMs = stopMs;
         this.speech = speech;
         this.recording = recording;
@@ -134,11 +137,16 @@ public final class Assembly {
             Store store, Recording recording, Pieces pieces, List<String> keys, String name) throws IOException {
         String audio = name + ".opus";
         String index = RecordingFile.indexBeside(audio);
-        Assembly assembly = new Assembly(recording, pieces, new Speech(), recording.stoppedAtMs());
+        Assembly assembly = new Assembly(recording, pieces, new Speech(), new Strays(), recording.stoppedAtMs());
         store.put(audio, assembly.contentOf(keys));
         long stopMs = assembly.timeline.stopMs();
         if (assembly.speech.hasLateName() || Math.abs(stopMs - recording.stoppedAtMs()) > SAME_STOP_WITHIN_MS) {
-            assembly = new Assembly(recording, pieces, assembly.speech.rewound(), stopMs);
+            assembly = new Assembly(recording, pieces, assembly.speech.rewound(), new Strays(), stopMs);
+            store.put(audio, assembly.contentOf(keys));
+        }
+        if (!assembly.strays.isEmpty()) {
+            assembly = new Assembly(
+                    recording, pieces, assembly.speech.rewound(), assembly.strays.collected(), assembly.stopMs);
             store.put(audio, assembly.contentOf(keys));
         }
         pieces.addContents(name.substring(name.indexOf('/') + 1), assembly.contents);
@@ -163,13 +171,18 @@ public final class Assembly {
     }
 
     private void merge(List<String> keys, OutputStream out) throws IOException {
-        OpusWriter ogg =
-                new OpusWriter(counted(out), Long.hashCode(recording.startedAtMs() + recording.id())).inStereo();
+        OpusWriter ogg = new OpusWriter(counted(out), Long.hashCode(recording.startedAtMs() + recording.id()));
         Soundtrack track = new Soundtrack(ogg);
         Pauses pauses = new Pauses((frame, ageNs) -> write(frame, ageNs, track, ogg));
-        Takeovers takeovers = new Takeovers((frame, followsLoss) -> {
+        Takeovers takeovers = new Takeovers(strays, (frame, followsLoss) -> {
             gaps.onFrame(frame, followsLoss);
-            if (frame.captureNs() < cutAtNs) {
+            if (frame.captureNs() >= cutAtNs) {
+                return;
+            }
+            if (kindOf(frame) == Takeovers.Kind.MIX) { // a mixer's timeline leaves out no pause
+                pauses.flush();
+                writeMix(frame, track, ogg);
+            } else {
                 pauses.add(frame, timeline.takeAgeNs(frame));
             }
         });
@@ -205,8 +218,32 @@ public final class Assembly {
     private void passBefore(Mark mark, Takeovers takeovers) throws IOException {
         for (Frame frame : timeline.takeBefore(mark)) {
             contents.addFrame(frame);
-            Takeovers.Kind kind = speech.isOfStage(frame) ? Takeovers.Kind.MIX : Takeovers.Kind.VOICE;
-            takeovers.add(frame, wasSetBack ? Takeovers.Kind.UNDATED : kind);
+            Takeovers.Kind kind = kindOf(frame);
+            takeovers.add(kind == Takeovers.Kind.MIX ? onItsSideOfTheCut(mixes.asMixed(frame), frame) : frame, kind);
+        }
+    }
+
+    private Takeovers.Kind kindOf(Frame frame) {
+        return wasSetBack
+                ? Takeovers.Kind.UNDATED
+                : speech.isOfStage(frame) ? Takeovers.Kind.MIX : Takeovers.Kind.VOICE;
+    }
+
+    /** What was said before the stop belongs in the file, though it was mixed after it. */
+    private Frame onItsSideOfTheCut(Frame mixed, Frame said) {
+        long atNs = said.captureNs() < cutAtNs
+                ? Math.min(mixed.captureNs(), cutAtNs - 1)
+                : Math.max(mixed.captureNs(), cutAtNs);
+        return Timeline.shifted(said, atNs - said.captureNs());
+    }
+
+    private void writeMix(Frame frame, Soundtrack track, OpusWriter ogg) throws IOException {
+        long ageNs = timeline.takeAgeNs(frame);
+        Frame fitted = mixes.fitted(frame, recording.startedAtMs() * Timing.MS + 1000 * ogg.endUs());
+        if (fitted == null) {
+            speech.onFrame(frame, ogg.endUs() / 1000, ogg.endUs() / 1000);
+        } else {
+            write(fitted, ageNs, track, ogg);
         }
     }
 

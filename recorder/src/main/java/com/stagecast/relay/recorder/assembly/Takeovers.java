@@ -28,6 +28,7 @@ final class Takeovers {
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
     private final Sink sink;
+    private final Strays strays;
     /** The newest frames, in the order of time. */
     private final Deque<Item> held = new ArrayDeque<>();
     /** The newest source's frames, until it has got past those that are held. */
@@ -53,7 +54,7 @@ final class Takeovers {
         UNDATED
     }
 
-    private static final class Item {
+    static final class Item {
         final Frame frame;
         final boolean followsLoss;
         boolean precedesLoss;
@@ -68,12 +69,17 @@ final class Takeovers {
         }
 
         boolean isSilent() {
-            return new FrameBuffer().set(frame).isSilent();
+            return Takeovers.isSilent(frame);
         }
     }
 
-    Takeovers(Sink sink) {
+    Takeovers(Strays strays, Sink sink) {
+        this.strays = strays;
         this.sink = sink;
+    }
+
+    static boolean isSilent(Frame frame) {
+        return new FrameBuffer().set(frame).isSilent();
     }
 
     static boolean isSameSource(Frame one, Frame other) {
@@ -108,7 +114,7 @@ final class Takeovers {
             while (held.size() > MOST_HELD || item.middleNs() - held.getFirst().middleNs() > HELD_FOR_NS) {
                 pass(held.remove());
             }
-        } else if (!passedOfThisGrant.contains(item.middleNs())) {
+        } else if (!passedOfThisGrant.contains(item.middleNs()) && !setsAside(item)) {
             overlapping.add(item);
             if (overlapping.size() == MOST_HELD || item.middleNs() >= endNs(held.getLast().frame)) {
                 merge(overlapping, held);
@@ -123,6 +129,18 @@ final class Takeovers {
         while (!held.isEmpty()) {
             pass(held.remove());
         }
+    }
+
+    /** Whether the frame's place has been passed, and it is silence or can be put there by another run. */
+    private boolean setsAside(Item item) {
+        boolean isAside = passed != null
+                && passed.frame.grant() == item.frame.grant()
+                && item.middleNs() < passed.middleNs()
+                && ((kind == Kind.MIX && item.isSilent()) || strays.offer(item));
+        if (isAside && !item.isSilent()) {
+            addTime(item, passedOfThisGrant);
+        }
+        return isAside;
     }
 
     /** Silence never takes the place of sound, since a mixer that is cut off hears nobody. */
@@ -153,6 +171,13 @@ final class Takeovers {
     }
 
     private void pass(Item item) throws IOException {
+        for (Item stray = strays.takeBefore(item); stray != null; stray = strays.takeBefore(item)) {
+            passAlone(stray);
+        }
+        passAlone(item);
+    }
+
+    private void passAlone(Item item) throws IOException {
         Item last = passed;
         passed = item;
         addTime(item, passedOfThisGrant);
@@ -179,7 +204,7 @@ final class Takeovers {
         times.add(item.frame.captureNs(), endNs(item.frame) + Timing.MS); // dates jitter a little
     }
 
-    private static long endNs(Frame frame) {
+    static long endNs(Frame frame) {
         return frame.captureNs() + frame.durationUs() * 1000L;
     }
 }

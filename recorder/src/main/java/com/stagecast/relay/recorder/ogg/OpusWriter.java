@@ -16,6 +16,9 @@ public final class OpusWriter implements AutoCloseable {
     private static final int LONGEST_SILENCE_US = 20_000;
     private static final int CELT_FULL_BAND_CONFIG = 28;
     private static final int STEREO = 4;
+    /** The header is written before it is known who will speak, and one channel would mix any stereo down. */
+    private static final byte CHANNELS = 2;
+
     private static final int FRAME_COUNT_BITS = 3;
     /** The delay of libopus, which nearly every encoder is. */
     private static final short PRE_SKIP = 312;
@@ -29,18 +32,12 @@ public final class OpusWriter implements AutoCloseable {
     private int pageNumber;
     private long pageStartUs;
     private long endUs;
-    private int lastToc = CELT_FULL_BAND_CONFIG << 3;
+    private int lastToc = CELT_FULL_BAND_CONFIG << 3 | STEREO;
 
     /** @param serial random, so that recordings can be joined with {@code cat} */
     public OpusWriter(OutputStream out, int serial) {
         this.out = out;
         this.serial = serial;
-    }
-
-    /** For a file that must keep any speaker's stereo, whoever comes first. Call it before the first packet. */
-    public OpusWriter inStereo() {
-        lastToc |= STEREO;
-        return this;
     }
 
     /** How much audio has been written. */
@@ -52,7 +49,7 @@ public final class OpusWriter implements AutoCloseable {
     public void write(byte[] packet) throws IOException {
         int durationUs = Opus.durationUs(packet);
         if (pageNumber == 0) {
-            writeHeaders(((packet[0] | lastToc) & STEREO) != 0 ? 2 : 1);
+            writeHeaders();
         }
         if (endUs - pageStartUs >= PAGE_US || segments + Page.segmentsOf(packet) > Page.MAX_SEGMENTS) {
             flush();
@@ -104,9 +101,9 @@ public final class OpusWriter implements AutoCloseable {
         }
     }
 
-    private void writeHeaders(int channels) throws IOException {
+    private void writeHeaders() throws IOException {
         ByteBuffer head = ByteBuffer.allocate(19).order(LITTLE_ENDIAN).put("OpusHead".getBytes(US_ASCII));
-        head.put((byte) 1).put((byte) channels).putShort(PRE_SKIP).putInt(48_000);
+        head.put((byte) 1).put(CHANNELS).putShort(PRE_SKIP).putInt(48_000);
         writePage(Page.FIRST, List.of(head.array()));
         byte[] vendor = "Stagecast".getBytes(US_ASCII);
         ByteBuffer tags = ByteBuffer.allocate(16 + vendor.length).order(LITTLE_ENDIAN);

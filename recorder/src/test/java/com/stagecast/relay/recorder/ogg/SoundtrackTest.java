@@ -1,5 +1,6 @@
 package com.stagecast.relay.recorder.ogg;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.wire.Frame;
@@ -87,6 +88,15 @@ class SoundtrackTest {
         recording.add(frame(1, 11, 12_000, 82_000));
 
         assertThat(startsMs(SPEECH.length)).containsExactly(0L, 11_400L);
+    }
+
+    @Test
+    void hasTwoChannelsThoughItsFirstSpeakerHasOne() throws IOException {
+        recording.add(frame(1, 10, 0, 70_000));
+        recording.add(frame(2, 1, 0, 70_020).withPayload(new byte[] {0x4c, 1, 2, 3, 4}));
+        writer.close();
+
+        assertThat(file.toByteArray()).containsSequence("OpusHead\1\2".getBytes(US_ASCII));
     }
 
     @Test
