@@ -13,7 +13,7 @@
 | No credit for a holder's last frames | Their age would jump, and far listeners would all take their server for late. Not built |
 | The broker gives each frame a leeway, and counts it | Chosen |
 
-The leeway is half of the round trip to the room's farthest bridge. It shrinks to nothing at a deadline and at the end of the lease, so the registry's waits stay as they were.
+The leeway is half of the round trip to the room's farthest bridge, and on to [that bridge's farthest server](../bugs/listening/server-far-from-its-bridges.md). It shrinks to nothing at a deadline and at the end of the lease, so the registry's waits stay as they were.
 A frame that is cut short keeps its whole credit, and loses as much life.
 
 ## The cost
@@ -23,7 +23,7 @@ These follow from the rule. With L for the leeway, which is 110 ms for regions 2
 - A hand-off, a revocation and a planned move take L longer. A holder that stops at the call leaves L more silence.
 - A listener behind a long hop misses up to L more of the holder's last words. Other listeners miss no more.
 - A restore, and a fence within 250 ms of a broker's start, take up to 250 ms longer.
-- The hop inside a cell gets no credit, and each frame between servers has a byte or two more.
+- Each frame between servers has a byte or two more.
 
 ## Playing late
 

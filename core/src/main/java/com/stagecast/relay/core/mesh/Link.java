@@ -64,6 +64,7 @@ public final class Link {
     private DenyListReport denials = new DenyListReport();
     private FeedState feed;
     private long creditNs;
+    private long onwardCreditNs;
     private long heardNs;
     private long catalogVersion = UNCLAIMED;
     private long rememberedVersion = UNCLAIMED;
@@ -130,9 +131,13 @@ public final class Link {
         return creditNs;
     }
 
-    /** The most credit that the other end could have use for. */
+    /** The most credit that the other end, and the farthest of those whom it feeds, could have use for together. */
     public long mostCreditNs() {
-        return wall.mostCreditNs();
+        return wall.mostCreditNs() + onwardCreditNs;
+    }
+
+    void onOnwardCredit(long ns) {
+        onwardCreditNs = ns;
     }
 
     public ClockHistory history() {

@@ -30,6 +30,9 @@ public final class WallClocks {
     private long votedAgainAtNs = Long.MIN_VALUE;
     private boolean trusted = true;
 
+    /** The most credit that a voice server or a recorder behind this role has use for. */
+    private long onwardCreditNs;
+
     WallClocks(Env env, Node self, Collection<Link> links) {
         this.env = env;
         this.self = self;
@@ -51,10 +54,12 @@ public final class WallClocks {
 
     /** Appends our clocks to the answer to a ping. The wall clock is read first, so a stall between the two costs credit. */
     Writer tell(Writer out) {
+        out.varint(onwardCreditNs / Timing.MS);
         return out.u64(startedNs).u64(env.wallMs()).varint(env.nowNs() / 1000).bool(isOwnTrusted());
     }
 
     void onAnswer(Link from, long askedNs, Reader in) {
+        from.onOnwardCredit(in.count() * Timing.MS);
         long run = in.u64();
         long peerWallMs = in.u64();
         long peerUs = in.varint();
@@ -66,6 +71,7 @@ public final class WallClocks {
         Set<String> inStep = new HashSet<>(Set.of(self.name()));
         Set<String> skewed = new HashSet<>();
         long worstNs = 0;
+        onwardCreditNs = 0;
         for (Link link : links) {
             if (!link.isUp()) {
                 continue;
@@ -78,6 +84,9 @@ public final class WallClocks {
                 inStep.add(voter);
             }
             worstNs = Math.max(worstNs, Math.abs(wall.skewNs()));
+            if (Topology.isFedByBridges(link.role())) {
+                onwardCreditNs = Math.max(onwardCreditNs, wall.mostCreditNs());
+            }
         }
         boolean outvoted = skewed.size() > inStep.size();
         trusted = !outvoted && env.nowNs() >= votedAgainAtNs;

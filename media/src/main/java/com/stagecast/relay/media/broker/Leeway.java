@@ -5,13 +5,13 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
- * How much time a broker lets its bridges add to a frame on the word of wall clocks. The broker counts the frame as playable for
+ * How much time a broker lets its bridges and their voice servers add to a frame on the word of wall clocks. The broker counts the frame as playable for
  * that much longer, so no fence depends on those clocks.
  */
 final class Leeway {
     private Leeway() {}
 
-    /** What the farthest of a room's bridges has use for. */
+    /** What the farthest server behind a room's bridges has use for. */
     static long wantedNs(Link[] bridges) {
         long wantedNs = 0;
         for (Link bridge : bridges) {

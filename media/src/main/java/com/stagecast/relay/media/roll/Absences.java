@@ -4,6 +4,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -177,8 +178,7 @@ public final class Absences {
         Call call = calls.computeIfAbsent(bridge, _ -> new Call());
         call.heardNs = env.nowNs();
         call.firstNs = call.firstNs == 0 ? call.heardNs : call.firstNs;
-        call.delayNs =
-                bridge.clock().isKnown() ? call.heardNs - bridge.clock().earliestLocalNs(calledUs, call.heardNs) : 0;
+        call.delayNs = waitedNs(bridge.clock(), calledUs, call.heardNs);
         call.owedSinceNs.clear();
         call.missed.clear();
         while (in.remaining() > 0) {
@@ -195,6 +195,12 @@ public final class Absences {
                 absence.restarted = true;
             }
         }
+    }
+
+    /** A call looks a round trip old as it arrives. The whole milliseconds of the shortest one are distance, and no backlog. */
+    private static long waitedNs(PeerClock bridge, long calledUs, long nowNs) {
+        long distanceNs = bridge.bestRttNs() / Timing.MS * Timing.MS;
+        return bridge.isKnown() ? Math.max(0, nowNs - bridge.earliestLocalNs(calledUs, nowNs) - distanceNs) : 0;
     }
 
     private void answer(Link bridge, long calledUs) {

@@ -29,6 +29,16 @@ class LeewayTest {
     }
 
     @Test
+    void aVoiceServerCreditsOnlyWhatTheBridgeHasLeft() {
+        Leeway.give(frame, 100 * MS, CAPTURE_NS);
+        frame.credit(30 * MS, ARRIVAL_NS);
+
+        frame.credit(90 * MS, ARRIVAL_NS);
+
+        assertThat(frame.expiresNs()).isEqualTo(CAPTURE_NS + 500 * MS);
+    }
+
+    @Test
     void noFrameIsDatedAfterTheEndOfItsLease() {
         Leeway.give(frame, 100 * MS, CAPTURE_NS - 970 * MS);
 

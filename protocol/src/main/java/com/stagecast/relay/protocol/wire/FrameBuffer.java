@@ -73,7 +73,7 @@ public final class FrameBuffer implements FrameHead {
         captureNs = Math.min(nowNs, captureNs + byNs);
     }
 
-    /** How much later than {@link #expiresNs} the next hop may let it expire, on the word of wall clocks. The barrier waits for that. */
+    /** How much later than {@link #expiresNs} the next hops may let it expire, on the word of wall clocks. The barrier waits for that. */
     public long leewayNs() {
         return leewayNs;
     }
@@ -87,11 +87,11 @@ public final class FrameBuffer implements FrameHead {
         return expiresNs() + leewayNs;
     }
 
-    /** Spends the leeway on a credit from wall clocks. A frame that is cut short takes all the credit, and pays the rest with its life. */
+    /** Spends leeway on a credit from wall clocks, and keeps what is left for the next hop. A frame that is cut short takes all the credit, and pays the rest with its life. */
     public void credit(long creditNs, long nowNs) {
         long silentAtNs = silentAtNs();
         shiftCapture(lifeUs < Frame.FULL_LIFE_US ? creditNs : Math.min(creditNs, leewayNs), nowNs);
-        leewayNs = 0;
+        leewayNs = Math.max(0, silentAtNs - expiresNs());
         expireBy(silentAtNs);
     }
 

@@ -17,7 +17,7 @@ public final class Timing {
     /** How far apart any two servers' wall clocks are assumed to be, for as long as no round trip shows otherwise. */
     public static final long WALL_SKEW_NS = 20 * MS;
 
-    /** The most that wall clocks may add to a frame's time between a broker and a cell: the longest delay of a lane. */
+    /** The most that wall clocks may add to a frame's time between a broker and a voice server: the longest delay of a lane. */
     public static final long MAX_LEEWAY_NS = 250 * MS;
 
     /** Two monotonic clocks drift apart by at most one part in this many: twice what NTP may slew each. */

@@ -65,6 +65,22 @@ class ClockFaultsTest {
         assertHearsAll(phone);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 135})
+    void aFarPhoneHearsThroughAServerThatIsFarFromItsBridges(int oneWayMs) {
+        layFarServers(oneWayMs, oneWayMs);
+
+        assertHearsAll(listen(200));
+    }
+
+    @Test
+    void aHandOffIsFencedThoughALopsidedRouteInsideACellHidesASkew() {
+        layFarServers(300, 0);
+        step(ClockFaultsTest::isFarServer, -150);
+
+        assertFencedThroughAHandOff(150 * MS, () -> {});
+    }
+
     /** So it is for a caster in a tunnel, and for one of 0.3.0. */
     @Test
     void aFarPhoneHearsACasterWhoCannotAskTheTime() {
@@ -317,6 +333,27 @@ class ClockFaultsTest {
             }
         }
         show.run(5000);
+    }
+
+    /** All is in one place but the second cell's voice servers. */
+    private void layFarServers(long outMs, long backMs) {
+        show = new Show(Scale.of(2, 2, 100), 1);
+        Map<Address, Node> nodes = Harness.ports(show.cluster.layout().nodes());
+        show.delayNs = (from, to) -> {
+            boolean crosses = nodes.containsKey(from)
+                    && nodes.containsKey(to)
+                    && isFarServer(nodes.get(from)) != isFarServer(nodes.get(to));
+            return MS / 10 + (!crosses ? 0 : isFarServer(nodes.get(to)) ? outMs : backMs) * MS;
+        };
+        for (SimNode server : show.nodes(Role.VOICE, 1)) { // so that the round trips of before are forgotten
+            show.kill(server);
+            show.cluster.fleet().start(server.node());
+        }
+        show.run(10_000);
+    }
+
+    private static boolean isFarServer(Node node) {
+        return node.cell().equals("cell-2") && node.has(Role.VOICE);
     }
 
     /** Connects the caster afresh, and seats a phone in the second cell. */
