@@ -23,7 +23,7 @@ Both lanes were also given the same seconds, since each avoided only those that 
 **Second fix.** That left a bridge of each lane that restart together, or all of one lane's voters: they may be the only ones that had a fence. A model-run check of a whole show met it in most seeds, with 7 s of silence.
 A voter's reports reach the registry only through its cell's room servers. Each now remembers the highest that it passed on, and a voter that starts may vote once it has the highest of all their answers, with no wait.
 A room server that has restarted answers only after the voter has reported while caught up. A voter reports no new version until a room server that it already uses knows of a newly added one, so that its next run knows whom to ask.
-A voter that has just started needs most of them for that, so it reports nothing while half are down. At first every voter did, and a model's reading found that replacing a dead room server then stopped hand-offs.
+A voter that has just started needs most of them for that, or [the word of one](restarted-voter-confirms-nothing.md). At first every voter needed most of them, and a model's reading found that replacing a dead room server then stopped hand-offs.
 That assumes that a cell's room servers are not outnumbered by new ones while all of them run on behind a cut.
 
 | Another witness | Why not |
@@ -33,6 +33,7 @@ That assumes that a cell's room servers are not outnumbered by new ones while al
 | For a second, the other lane's bridge | Losing both voting bridges would freeze the floor, with the registry up |
 
 **Still open.** If one of the cell's room servers is down too, or restarts with the voter, it may have been the only one to pass a report on. The registry could count only reports that two have passed on, but then a cell that has lost two could not hand off.
+If a report needs w of n room servers and a restarted voter hears r of them, safety takes w + r > n. Hand-offs with two of three down take w = 1, and this case takes r = 2, so no rule gives both.
 
 **Cost.** A report that takes over 2 s to be read passes no barrier. With one or two cells, a lane that lacks a voter cannot replace its broker while the other lane's voters are away too, which takes three lasting faults.
 Of 240 simulated clusters that lost two to four nodes for good, the same 157 could hand off before and after. Four, which had each lost four nodes and could not hand off, are now silent as well.

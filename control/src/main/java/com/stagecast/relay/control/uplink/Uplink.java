@@ -3,6 +3,7 @@ package com.stagecast.relay.control.uplink;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.fence.RoomServerList;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -36,6 +37,7 @@ public final class Uplink {
     private final Mesh mesh;
     private final CellRecords records;
     private final QualityPolls polls;
+    private final RoomServerList roomServers;
     private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
     private final Map<String, Reported> reported = new HashMap<>();
     private final Writer out = new Writer();
@@ -53,6 +55,7 @@ public final class Uplink {
         this.mesh = mesh;
         this.records = records;
         polls = new QualityPolls(env, mesh);
+        roomServers = new RoomServerList(mesh, context.self().cell());
     }
 
     /** Takes over the mesh's topics {@code FENCE}, {@code CELL} and {@code QUALITY}. */
@@ -109,6 +112,10 @@ public final class Uplink {
             tellRegistry(as.apply(new FenceMessage.Progress(
                     progress.voter(), progress.version(), sentNs / 1000, progress.isCaughtUp())));
             reported.merge(progress.voter(), new Reported(progress.version(), progress.isCaughtUp()), Reported::and);
+        }
+        if (progress.version() < roomServers.namedIn()
+                && reported.values().stream().anyMatch(each -> each.version() >= roomServers.namedIn())) {
+            from.send(new FenceMessage.ListInUse(mesh.catalog().version()).write(out));
         }
     }
 

@@ -29,6 +29,9 @@ public sealed interface FenceMessage {
     /** A room server's own answer to a voter that has just started: it has passed on no report of that voter's above this version. */
     record Recollection(long nonce, long version) implements FenceMessage {}
 
+    /** A room server tells a voter whose reports lag that its cell's voters have reported under this version's list of room servers. */
+    record ListInUse(long version) implements FenceMessage {}
+
     /** The {@link LeaseGrant} of a voice server, as its bridge passes it on. */
     record Vote(String second, long nonce, long version) implements FenceMessage {}
 
@@ -143,6 +146,7 @@ public sealed interface FenceMessage {
             case LeaseRequest(long nonce) -> out.u8(1).u64(nonce);
             case LeaseGrant(long nonce, long version) -> out.u8(2).u64(nonce).varint(version);
             case Recollection(long nonce, long version) -> out.u8(11).u64(nonce).varint(version);
+            case ListInUse(long version) -> out.u8(13).varint(version);
             case Distance(String region, long roundTripNs) ->
                 out.u8(12).text(region).varint(roundTripNs);
             case Progress progress -> progress.writeFields(out.u8(3));
@@ -201,6 +205,7 @@ public sealed interface FenceMessage {
             case 10 -> new Countdown(in.varint(), in.varint(), in.varint());
             case 11 -> new Recollection(in.u64(), in.varint());
             case 12 -> new Distance(in.text(), in.varint());
+            case 13 -> new ListInUse(in.varint());
             case 22 -> new Settle(in.varint(), in.varint(), in.varint(), in.choice(Lane.values()));
             case 23 -> new Settled(in.varint(), in.varint(), in.varint(), in.u64());
             default -> throw new MalformedException("unknown fence message");

@@ -1,6 +1,6 @@
 package com.stagecast.relay.media.vote;
 
-import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.fence.RoomServerList;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
@@ -15,28 +15,29 @@ import java.util.Map;
 final class RoomServers {
     private final Mesh mesh;
     private final Map<String, Long> recalled = new HashMap<>();
+    private final RoomServerList list;
 
-    private List<String> names = List.of();
-    private long namedIn = Long.MAX_VALUE;
-    /** The last list under which the voter has reported. */
+    /** The last list under which a voter of the cell is known to have reported. */
     private List<String> inUse = List.of();
 
     RoomServers(Mesh mesh, String cell) {
         this.mesh = mesh;
-        mesh.feed().watch(change -> {
-            if (change.touchesNodes()) {
-                list(cell);
-            }
-        });
+        list = new RoomServerList(mesh, cell);
     }
 
     void onRecollection(Link from, long version) {
         recalled.putIfAbsent(from.node(), version);
     }
 
+    void onListInUse(long version) {
+        if (version >= list.namedIn() && version <= mesh.catalog().version()) {
+            inUse = list.names();
+        }
+    }
+
     /** The version that covers all that the voter's earlier runs reported, or {@code Long.MAX_VALUE} until each has answered. */
     long recalledVersion() {
-        return names.stream()
+        return list.names().stream()
                 .mapToLong(name -> recalled.getOrDefault(name, Long.MAX_VALUE))
                 .max()
                 .orElse(Long.MAX_VALUE);
@@ -47,9 +48,10 @@ final class RoomServers {
      * whom the voter's next run would not know to ask.
      */
     boolean knowEachOther() {
+        List<String> names = list.names();
         if (!inUse.equals(names)) {
             List<String> aware = mesh.links(Role.DIRECTORY).stream()
-                    .filter(link -> link.catalogVersion() >= namedIn)
+                    .filter(link -> link.catalogVersion() >= list.namedIn())
                     .map(Link::node)
                     .toList();
             if (aware.stream().anyMatch(inUse::contains) || 2 * aware.size() > names.size()) {
@@ -57,17 +59,5 @@ final class RoomServers {
             }
         }
         return inUse.equals(names);
-    }
-
-    private void list(String cell) {
-        List<String> listed = mesh.catalog().nodes(Role.DIRECTORY, cell).stream()
-                .map(Node::name)
-                .toList();
-        if (mesh.catalog().version() > 0 && !listed.equals(names)) {
-            if (!names.containsAll(listed)) {
-                namedIn = mesh.catalog().version();
-            }
-            names = listed;
-        }
     }
 }

@@ -87,6 +87,7 @@ final class Voter {
                     memory.onRecollection(from, version);
                 }
             }
+            case FenceMessage.ListInUse(long version) when from.role() == Role.DIRECTORY -> memory.onListInUse(version);
             default -> throw new MalformedException("not a message for a voter");
         }
     }

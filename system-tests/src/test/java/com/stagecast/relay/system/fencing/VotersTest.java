@@ -274,19 +274,51 @@ class VotersTest {
     void handsOffWhileADeadDirectoryNodesReplacementHasYetToStart() {
         Stage stage = oneCell(3);
         stage.kill("cell-1-directory-3");
-        stage.cluster.ok(new Write.PutNode(new Node(
-                "replacement",
-                List.of(Role.DIRECTORY),
-                "cell-1",
-                Lane.A,
-                false,
-                "home",
-                "new-machine",
-                Address.ipv4(999_999, 7000),
-                0,
-                0)));
+        stage.cluster.ok(new Write.PutNode(newRoomServer()));
 
         assertThat(stage.grant("bob")).isLessThan(500 * MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cell-1-bridge-a1", "cell-1-(bridge|voice).*", "cell-1-(bridge|directory-1).*"})
+    void handsOffWhenVotersRestartWhileMostOfTheirDirectoryIsDown(String restarted) {
+        assertHandsOffWithOneRoomServerAfterRestarting(restarted);
+    }
+
+    /** Nobody is left who can tell that room server from a new one, of which the other two have yet to hear. */
+    @Test
+    @KnownIssue("BARRIER_PENDING")
+    void handsOffWhenAllVotersRestartWithTheLastNodeOfTheirDirectory() {
+        assertHandsOffWithOneRoomServerAfterRestarting("cell-1-(bridge|voice|directory-1).*");
+    }
+
+    private static void assertHandsOffWithOneRoomServerAfterRestarting(String restarted) {
+        Stage stage = oneCell(3);
+        List.of("cell-1-directory-2", "cell-1-directory-3").forEach(stage::kill);
+        stage.cluster.ok(new Write.GrantFloor(ROOM, "cat"));
+
+        stage.cluster.layout().nodes().stream()
+                .map(Node::name)
+                .filter(name -> name.matches(restarted))
+                .forEach(stage::restart);
+        stage.world.runFor(5 * SECOND);
+
+        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
+    }
+
+    /** Its next run might catch up from the others alone. */
+    @Test
+    void letsNoVoterReportThroughANewRoomServerThatTheOthersHaveNotHeardOf() {
+        Stage stage = oneCell(3);
+        stage.isolate("cell-1-directory-1", "cell-1-directory-2", "cell-1-directory-3");
+        Node newcomer = stage.cluster.layout().adopt(newRoomServer());
+        stage.cluster.ok(new Write.PutNode(newcomer));
+        stage.start(newcomer.name());
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.cluster.call(new Write.RevokeFloor(ROOM))).isInstanceOf(Answer.Failed.class);
+        stage.heal();
+        assertThat(stage.cluster.call(new Write.GrantFloor(ROOM, "bob"))).isInstanceOf(Answer.Ok.class);
     }
 
     /** The lost room server may be the only one that passed on a report of theirs. */
@@ -392,6 +424,20 @@ class VotersTest {
                 .toList();
 
         assertThat(Redundancy.shortfall(nodes)).get().asString().contains("voice servers on 2 of the 3 machines");
+    }
+
+    private static Node newRoomServer() {
+        return new Node(
+                "replacement",
+                List.of(Role.DIRECTORY),
+                "cell-1",
+                Lane.A,
+                false,
+                "home",
+                "new-machine",
+                Address.ipv4(999_999, 7000),
+                0,
+                0);
     }
 
     /** The first voice server shares a machine with lane A's bridge, and the second with lane B's. */
