@@ -31,7 +31,7 @@ A complaint proves nothing, and one that is believed starts a new take for the w
 
 ## What is left
 
-- An application and an encoder that each reach only one broker, with the registry down, are not healed: fencing wins.
+- An application is raised over its lost backup only on [the other lane's sealed checkpoint](../bugs/speakers/application-under-a-lost-backup.md). If no server of the room has that, it is not healed while the registry is down: fencing wins.
 - A browser client of 0.4.0 that alone has a stuck mark is healed only when the other lane's broker is replaced. [Newer ones tell of it](../bugs/browsers/browser-keeps-a-stuck-mark.md).
 
 ## Random schedules

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.core.source.Checkpoint;
+import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
@@ -19,6 +20,10 @@ public record Bookmark(long grant, Checkpoint checkpoint, byte[] seal) {
 
     boolean isAfter(Bookmark other) {
         return grant == other.grant ? checkpoint.isAfter(other.checkpoint) : grant > other.grant;
+    }
+
+    boolean accountsFor(Mark mark) {
+        return grant == mark.grant() && checkpoint.reaches(mark.sequence());
     }
 
     /** Enough to tell that two ends of a hop differ. */

@@ -26,6 +26,8 @@ public final class CellFeed {
 
     private final Mesh mesh;
     private final DeposedLane deposed;
+    private final Bookmarks bookmarksA;
+    private final Bookmarks bookmarksB;
     private final Subscriber laneA;
     private final Subscriber laneB;
     private final Map<Lane, List<Link>> bridgesByLane = new EnumMap<>(Lane.class);
@@ -34,10 +36,10 @@ public final class CellFeed {
     public CellFeed(Env env, Mesh mesh, FrameSink sink) {
         this.mesh = mesh;
         deposed = new DeposedLane(env, mesh.catalog(), sink);
-        laneA = new Subscriber(
-                env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), deposed);
-        laneB = new Subscriber(
-                env, mesh, new Bookmarks(mesh), Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), deposed);
+        bookmarksA = new Bookmarks(mesh);
+        bookmarksB = new Bookmarks(mesh);
+        laneA = new Subscriber(env, mesh, bookmarksA, Role.BRIDGE, Lane.A, room -> bridge(room, Lane.A), deposed);
+        laneB = new Subscriber(env, mesh, bookmarksB, Role.BRIDGE, Lane.B, room -> bridge(room, Lane.B), deposed);
         mesh.feed().watch(change -> sortedBridges = change.touchesNodes() ? List.of() : sortedBridges);
         mesh.on(Topic.STREAM, (from, message) -> {
             if (from.role() != Role.BRIDGE) {
@@ -53,7 +55,15 @@ public final class CellFeed {
         laneB.want(room);
     }
 
+    /** The bookmark of the lane that set the mark goes to the other's broker too, and shows it whether its source was replaced. */
     public void complain(Complaint complaint) {
+        long room = complaint.room();
+        for (Bookmark bookmark : List.of(bookmarksA.of(room), bookmarksB.of(room))) {
+            if (bookmark.accountsFor(complaint.mark())) {
+                bookmarksA.offer(room, bookmark);
+                bookmarksB.offer(room, bookmark);
+            }
+        }
         laneA.complain(complaint);
         laneB.complain(complaint);
     }

@@ -16,7 +16,6 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -105,7 +104,6 @@ class RivalSourcesTest {
     }
 
     @Test
-    @KnownIssue("the gap after the backup")
     void anApplicationIsHeardWhenItsBackupDiesWithTheBrokerThatItCannotReach() throws IOException {
         Studio studio = new Studio(1);
         Studio.App app = studio.new App('a', SpeakerOptions.DEFAULT);
@@ -121,6 +119,32 @@ class RivalSourcesTest {
         studio.run(3000);
 
         assertThat(studio.gapMsSince(sinceNs)).as("the gap after the backup").isLessThan(500);
+    }
+
+    /** The mark is the later device's, or that of a backup which followed it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotOneThatAnotherDeviceHasReplacedThere(boolean aBackupFollows) throws IOException {
+        Studio studio = new Studio(1);
+        Address first = studio.new App('a', SpeakerOptions.DEFAULT).device.address();
+        studio.run(1000);
+        Address backup = studio.new App('b', YIELDING).device.address();
+        studio.run(2000);
+        studio.nodes(Role.REGISTRY).forEach(studio.cluster.fleet()::kill);
+        Address later = studio.new App('c', SpeakerOptions.DEFAULT).device.address();
+        studio.lost = new Pair(first, later).split(studio).or(new Pair(first, backup).split(studio));
+        studio.run(4000);
+        if (aBackupFollows) {
+            studio.lost = studio.lost.or((from, to) -> from.equals(later) || to.equals(later));
+            studio.run(2000);
+        }
+        assertThat(studio.sourcesSince(studio.now() - 200 * MS)).isEqualTo(aBackupFollows ? "b" : "c");
+        long sinceNs = studio.now();
+
+        studio.cluster.fleet().kill(studio.broker(Lane.B));
+        studio.run(3000);
+
+        assertThat(studio.sourcesSince(sinceNs)).doesNotContain("a");
     }
 
     @Test
