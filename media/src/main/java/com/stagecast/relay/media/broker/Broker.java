@@ -207,7 +207,7 @@ public final class Broker implements Machine {
             when from.role() == Role.BROKER -> lease.vouchToOtherLane(from, nonce);
             case FenceMessage.LeaseGrant grant -> lease.onGrant(from, grant);
             case FenceMessage.Countdown countdown when from.role() == Role.REGISTRY -> airtime.onCountdown(countdown);
-            case FenceMessage.Settled word -> holdover.onSettled(from, word);
+            case FenceMessage.Settled word when from.role() != Role.BRIDGE -> witness.onSettled(from, word);
             case FenceMessage.Settle settle
             when from.role() != Role.BRIDGE -> {
                 mesh.feed().onClaim(from, settle.scheduledBy());

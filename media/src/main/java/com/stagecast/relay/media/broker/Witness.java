@@ -61,6 +61,11 @@ final class Witness {
         await(settle.scheduledBy(), () -> answers.add(from, airtime.word(settle.room(), settle.version())::append));
     }
 
+    /** The other broker's word may overtake its notice, and may be that broker's last. */
+    void onSettled(Link from, FenceMessage.Settled word) {
+        await(word.version(), () -> holdover.onSettled(from, word));
+    }
+
     void onTick() {
         long now = env.nowNs();
         if (!waiting.isEmpty()) {

@@ -8,7 +8,10 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.fencing.Stage.Harm;
 import com.stagecast.relay.testing.KnownIssue;
@@ -119,6 +122,35 @@ class HoldoverTest {
         }
     }
 
+    /** The lost broker's word overtakes the notice that it is about, and the wait reaches only the other broker. */
+    @Test
+    void staysUnder200MsWhenTheLeadersWholeMachineIsLostAndTheOtherBrokerGotTheNoticeLate() {
+        Stage stage = new Stage(Scale.of(1, 3, 100), 1, RoomInfo.Handoff.BARRIER);
+        String lost = leadBesideABroker(stage);
+        String other = lost.equals("broker-a1") ? "broker-b1" : "broker-a1";
+        List<String> machine = stage.catalog().nodes().stream()
+                .filter(node -> node.machine().equals(stage.catalog().node(lost).machine()))
+                .map(Node::name)
+                .toList();
+        stage.starve(other);
+        stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
+        stage.world.runFor(15 * MS);
+        stage.starve("nobody");
+        stage.deafen(lost);
+        Catalog others = stage.cluster.node(other).machine(Broker.class).catalog();
+        assertThat(stage.world.runUntil(() -> others.room(Stage.ROOM).notice().isScheduled(), 200 * MS))
+                .isTrue();
+
+        machine.forEach(stage::kill);
+        stage.stopElections();
+        stage.harm(REGISTRY_UNHEARD); // real members learn that the wait is committed only from their next leader
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.turns("cell-1")).containsExactly("ann", "bob");
+        assertThat(stage.longestGapNs("cell-1")).isLessThan(200 * MS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
     @Test
     void bringsBackAHolderWhoWasQuietWhenTheBrokersPromised() {
         Stage stage = new Stage(3, 1);
@@ -139,6 +171,25 @@ class HoldoverTest {
         Stage stage = new Stage(3, 1);
         assertOutlastsTheLossOfEveryMemberWith(
                 leadBesideABroker(stage).equals("broker-a1") ? "broker-b1" : "broker-a1", stage);
+    }
+
+    /** They may be behind a cut, and carrying the holder on. */
+    @Test
+    @KnownIssue("with neither the other broker nor its voters")
+    void staysUnder500MsWhenABrokerIsLostWithMostOfItsVotersAfterItsPromise() {
+        Stage stage = new Stage(3, 1);
+        String lane = leadBesideABroker(stage).equals("broker-a1") ? "b1" : "a1";
+        List<String> lost = List.of("broker-" + lane, "cell-2-bridge-" + lane, "cell-3-bridge-" + lane);
+        lost.forEach(node -> stage.delay(node, 10 * MS));
+        stage.begin(new Write.GrantFloor(Stage.ROOM, "bob"));
+        stage.world.runUntil(() -> stage.catalog().room(Stage.ROOM).notice().isScheduled(), SECOND);
+
+        lost.forEach(stage::kill);
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.longestGapNs("cell-1"))
+                .as("with neither the other broker nor its voters")
+                .isLessThan(500 * MS);
     }
 
     @Test
