@@ -8,7 +8,18 @@
 
 **Cost.** Where regions are far apart, rooms with no region crowd on one pair of them first.
 
-**Still open.** That scenario still fails, with 90% and 261 ms. Its regions are 48 to 107 ms apart one way, and the best pair of brokers leaves a path of 142 ms for one speaker and listener in sixteen.
-A speaker's round trip of 45 ms, a phone's of 180 and its jitter of 40 make such a frame look 407 ms old. Only a lane that follows each speaker would help.
+**Still open.** That scenario still fails, with 90% and 261 ms, although its rooms get the best pairs that there are. Its regions are this many milliseconds apart, one way:
+
+| | 2 | 3 | 4 |
+|---|---|---|---|
+| 1 | 97 | 84 | 47 |
+| 2 | | 42 | 94 |
+| 3 | | | 54 |
+
+Lane A has brokers in regions 1 and 3, and lane B in 2 and 4. Half of the rooms get 1 and 2, whose worst path is 131 ms, and half get 3 and 4, with 126 ms. The other two pairs have 168 and 188 ms.
+A speaker's round trip of 45 ms, a phone's of 180 and its jitter of 40 make a path of 126 ms look 391 ms old, where 380 is the limit. Its true delay is up to 278 ms.
+
+Regions 1 and 3, or 2 and 4, would leave at most 101 ms, but each of those pairs is in one lane. With the same four regions listed in the order 1, 3, 2, 4, the rooms get those pairs, and the scenario passes with 99.7% and 236 ms.
+So the cause is which lanes a region runs, and a region that runs both can be paired with any other. Some distances leave no good pair at all, and only a lane that follows each speaker would help there.
 
 **Tests.** `LanesApartTest.givesARoomTheBrokersWhoseWorstPathIsShortest`. `aFarPhoneHearsASpeakerOfItsOwnRegionThoughNeitherBrokerIsThere` is expected to fail.

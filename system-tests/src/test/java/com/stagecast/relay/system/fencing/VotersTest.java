@@ -337,6 +337,23 @@ class VotersTest {
                 .isPositive();
     }
 
+    /** A broker takes a whole catalog only from the registry or from another broker. */
+    @Test
+    @KnownIssue("either lane")
+    void carriesOnWhenEveryBrokerRestartsWithTheRegistryDown() {
+        Stage stage = new Stage(3, 1);
+        stage.killRegistry();
+
+        stage.cluster
+                .nodes(Role.BROKER)
+                .forEach(broker -> stage.restart(broker.node().name()));
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.admittedInASecond("broker-a1") + stage.admittedInASecond("broker-b1"))
+                .as("either lane")
+                .isPositive();
+    }
+
     /** The room servers never get the fence. Only the first passes the reports on, and it may be lost or forget. */
     @ParameterizedTest
     @ValueSource(strings = {"runs", "dies", "restarts"})
