@@ -8,8 +8,10 @@
 
 **Fix.** The goal no longer rises. The first one already covers all that the member can have forgotten: it is what a member with a quick disk would have reached. It may still fall, as after a power cut.
 
+**The same mistake in the catalog.** On real processes, with slow syncs and 50 or more writes a second, `records status` then said `caught up` but `/readyz` still failed for good. A catalog that had caught up could be a second behind, but one that had not needed the very newest version. A member's now also counts once it reaches, within that second, a version that was vouched for. One that is always over a second behind is still not ready. Other roles fetch entries straight from whoever announces them, and keep the stricter rule.
+
 **Wrong guess.** That the leader's snapshots or its redialling held the member back. The bursts 10 s apart on starved cores were not seen again, and are not explained.
 
 **Cost.** A member that is ready has all that came before its start, but may be behind on later writes, as any follower may.
 
-**Test.** `LostDiskTest.aMemberWithASlowDiskCatchesUp…`.
+**Tests.** `LostDiskTest.aMemberWithASlowDiskCatchesUp…` and `SlowMemberTest`.

@@ -28,6 +28,7 @@ final class Currency {
     private boolean news;
     private long dueVersion;
     private long dueAtNs;
+    private boolean dueIsVouched;
     private long inTouchUntilNs;
 
     /** How near a role is to the registry's leader, which alone knows that there is no newer version. */
@@ -110,11 +111,15 @@ final class Currency {
         }
         catalog.setHeardOfVersion(claimed);
         long version = catalog.version();
+        boolean keepsPace = false;
         if (version >= Math.min(dueVersion, claimed)) {
+            // A member's entries come through its disk, so under steady writes a slow one never has the newest.
+            keepsPace = role == Role.REGISTRY && dueIsVouched && now < dueAtNs;
+            dueIsVouched = vouched;
             dueVersion = claimed;
             dueAtNs = now + LAG_NS;
         }
-        boolean caughtUp = catalog.hasCaughtUp() ? now < dueAtNs : vouched && version >= claimed;
+        boolean caughtUp = catalog.hasCaughtUp() ? now < dueAtNs : vouched && (version >= claimed || keepsPace);
         catalog.setCatchingUp(!caughtUp);
         gauge.set(catalog.hasCaughtUp() ? 1 : 0);
     }
