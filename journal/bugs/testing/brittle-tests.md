@@ -14,6 +14,6 @@ A wrong guess about the closed socket was that the server had ended the session,
 **Not proven.** `UpDownTest.twoAtOnce…` passed all 9 starved runs after the fix of the ports. It stops its nodes and then needs all 40 ports again, while the Raft tests drew hundreds from the same range, so that is its likeliest cause.
 No run of `OperatorTest` hung. [The two known ways to hang](test-waits-for-ever.md) were fixed earlier, and a hang now ends with [the watchdog](../../decisions/quick-test-loop.md).
 
-**Left.** Two tests of `OperatorTest` each failed once in 6 runs in which their whole JVM was stopped again and again.
-`goesOnWritingWhileItWaits…` requires that the leader never resigns, and Ratis resigns after a stop of over 600 ms. It stays as it is, since excusing an election would weaken it.
-`suchAGroupIsRecovered` failed when a stop of 1.5 s was aimed just after the leader had logged the change. The leader resigned, and then needed the vote of the newcomer from which the test had cut it. The test now cuts only a member that leads. Neither was a fault of the relay.
+Two tests of `OperatorTest` each failed once in 6 runs in which their whole JVM was stopped again and again.
+`goesOnWritingWhileItWaits…` requires that the leader never resigns, and was right: [a lone leader had no cause to](../storage/lone-leader-resigns-after-a-pause.md).
+`suchAGroupIsRecovered` failed when a stop of 1.5 s was aimed just after the leader had logged the change. The leader resigned, and then needed the vote of the newcomer from which the test had cut it. The test now cuts only a member that leads. That was no fault of the relay.

@@ -64,6 +64,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
+import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -196,7 +197,19 @@ final class Engine implements AutoCloseable {
     void start() throws IOException {
         server.start();
         Brakes.detachTrimmer(division);
+        if (setup.seeds().size() == 1) {
+            leadThroughPauses();
+        }
         termAtStart = info().getCurrentTerm();
+    }
+
+    /** Ratis has a leader resign after its process has stood still. Nobody can have replaced one that is alone. */
+    private void leadThroughPauses() throws IOException {
+        try {
+            ((JvmPauseMonitor) Internals.field(server, "pauseMonitor")).stop();
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("this version of Ratis watches for pauses in another way", e);
+        }
     }
 
     DivisionInfo info() {

@@ -30,7 +30,7 @@ final class TortureMember {
     private TortureMember() {}
 
     /** The directory, a word for this life, whether to use the gate, its name, then each member as name=address. */
-    public static void main(String[] args) throws IOException {
+    public static void main(String[] args) throws IOException, ReflectiveOperationException {
         List<Member> seeds = Stream.of(args)
                 .skip(4)
                 .map(it -> it.split("=", 2))
@@ -49,7 +49,7 @@ final class TortureMember {
         Runtime.getRuntime().halt(0);
     }
 
-    private static void obey(TestMember member, String[] order) throws IOException {
+    private static void obey(TestMember member, String[] order) throws IOException, ReflectiveOperationException {
         switch (order[0]) {
             case "cut" -> member.cutFrom = _ -> true;
             case "slow" -> member.syncTime = Duration.ofMillis(Long.parseLong(order[1]));
@@ -61,6 +61,8 @@ final class TortureMember {
             }
             case "rest" -> writing = false;
             case "ready?" -> System.out.println("answer " + member.member.isReady());
+            case "term?" ->
+                System.out.println("answer " + member.ratis().getInfo().getCurrentTerm());
             case "length?" -> System.out.println("answer " + member.lines().size());
             case "dump?" -> System.out.println("answer " + Files.write(Path.of(order[1]), member.lines()));
             default -> throw new IllegalArgumentException(order[0]);
