@@ -71,6 +71,14 @@ class MistakesTest {
     }
 
     @Test
+    void aFoundingThatGetsNoAnswerSaysToRunItAgain() {
+        Result found = run("cluster", "found", "--api", "https://127.0.0.1:" + FreePorts.forNodes(1));
+
+        assertThat(found.status()).isEqualTo(1);
+        assertThat(found.err()).contains("Run the command again");
+    }
+
+    @Test
     void aUrlWithoutASchemeGetsAnExample() {
         Result api = run("room", "list", "--api", "127.0.0.1:1");
         assertThat(api.status()).isEqualTo(2);
@@ -123,6 +131,18 @@ class MistakesTest {
         assertThat(own.toFile().list())
                 .filteredOn(name -> name.matches("registry-\\d{8}T\\d{6}\\.\\d{3}Z\\.backup"))
                 .hasSize(2);
+    }
+
+    @Test
+    void aBackupDoesNotPassOffAFileAsAFolder(@TempDir Path own) {
+        Path missing = own.resolve("backups");
+
+        Result refused = run("records", "backup", missing + "/");
+        assertThat(refused.status()).isEqualTo(2);
+        assertThat(refused.err()).contains("there is no folder");
+        assertThat(missing).doesNotExist();
+
+        assertThat(run("records", "backup", missing).out()).contains("a new file and no folder");
     }
 
     @Test
