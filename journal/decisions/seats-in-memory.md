@@ -79,7 +79,7 @@ Which voice server has each listener is kept only in the leader's memory. Each s
 
 A device that rejoins with its receipt, while the cell still has its assignment, needs no commit. Only the first such rejoin in each room is committed, and that covers the later ones.
 
-The rank is a number called the *generation*. It starts as the time of the device's first join, in microseconds, within 0.5 s of the cluster's clock. Its last two digits count the device's rejoins, in any cell. A failover does not change it.
+The rank is a number called the *generation*. It starts as the time of the device's first join, in microseconds, by the server's wall clock as far as [the cluster's clock allows](../bugs/joins/a-wrong-clock-outranks-a-newer-device.md). Its last two digits count the device's rejoins, in any cell. A failover does not change it.
 
 A join counts as a new device, and takes the cell's seat, in each of these cases:
 
@@ -91,5 +91,5 @@ A join counts as a new device, and takes the cell's seat, in each of these cases
 
 Cells never compare their listeners, which has two consequences:
 
-- Devices in two cells may be ranked wrongly if their first joins are within 1 s of each other, and the cells' clocks differ by more than the time between those joins.
-- Each cell is believed about its own listeners. One that invents a seat can hide the true one from lists and look-ups, though the listener still hears.
+- Devices in two cells may be ranked wrongly if their first joins are closer than the cells' clocks differ, once those have been checked.
+- Each cell is believed about its own listeners. One that invents a seat can hide the true one from lists and look-ups, though the listener still hears. [That is open](../bugs/joins/a-cell-invents-a-move.md).

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -32,7 +33,10 @@ public final class ClusterClock {
     private long offsetMs;
     private boolean known;
 
-    private record Reading(Link link, long offsetMs) {}
+    /** How far this clock may be behind the ones that it follows, since it came late by its way here. */
+    private long lagMs;
+
+    private record Reading(Link link, long offsetMs, long lagMs) {}
 
     ClusterClock(Env env, String self, Role role, Catalog catalog) {
         this.env = env;
@@ -46,6 +50,13 @@ public final class ClusterClock {
         return known ? monotonicMs() + offsetMs : env.wallMs();
     }
 
+    /** This host's wall clock if it may be right, and else the nearest time that may be. A right one does not come late. */
+    public long checkedWallMs() {
+        long nowMs = nowMs();
+        long skewMs = Timing.WALL_SKEW_NS / Timing.MS;
+        return Math.clamp(env.wallMs(), nowMs - skewMs, nowMs + lagMs + skewMs);
+    }
+
     /** What this host's wall clock will show at a time of this clock. */
     public long toWallMs(long atMs) {
         return atMs - nowMs() + env.wallMs();
@@ -53,12 +64,15 @@ public final class ClusterClock {
 
     /** Appends to the answer to a ping what its reader goes by. */
     Writer tell(Link to, Writer out) {
-        return out.u64(to.role() == Role.REGISTRY ? env.wallMs() : known ? nowMs() : UNKNOWN);
+        return to.role() == Role.REGISTRY
+                ? out.u64(env.wallMs()).varint(0)
+                : out.u64(known ? nowMs() : UNKNOWN).varint(lagMs);
     }
 
     /** An answer that has waited, as behind a pause, tells a time that is long gone. */
     void onAnswer(Link from, long askedNs, Reader in) {
         long toldMs = in.u64();
+        long wayMs = in.count() + Math.ceilDiv(env.nowNs() - askedNs, Timing.MS);
         boolean counts = role == Role.REGISTRY
                 ? !from.node().equals(self)
                 : from.role() != role && Topology.follows(role, from.role());
@@ -66,7 +80,7 @@ public final class ClusterClock {
             return;
         }
         if (counts) {
-            readings.put(from.node(), new Reading(from, toldMs - monotonicMs()));
+            readings.put(from.node(), new Reading(from, toldMs - monotonicMs(), wayMs));
             if (!known) {
                 settle();
             }
@@ -77,17 +91,22 @@ public final class ClusterClock {
     void settle() {
         readings.values().removeIf(reading -> !reading.link().isUp());
         long ownMs = env.wallMs() - monotonicMs();
-        long[] all = LongStream.concat(
-                        role == Role.REGISTRY ? LongStream.of(ownMs) : LongStream.empty(),
-                        readings.values().stream().mapToLong(Reading::offsetMs))
-                .sorted()
-                .toArray();
+        long[] all = sorted(ownMs, Reading::offsetMs);
         if (all.length > 0 && (role != Role.REGISTRY || all.length >= clocksNeeded())) {
             long lowerMs = all[(all.length - 1) / 2];
             long upperMs = all[all.length / 2];
             offsetMs = Math.clamp(ownMs, lowerMs, upperMs);
+            lagMs = sorted(ownMs, reading -> reading.offsetMs() + reading.lagMs())[all.length / 2] - offsetMs;
             known = true;
         }
+    }
+
+    private long[] sorted(long ownMs, ToLongFunction<Reading> offset) {
+        return LongStream.concat(
+                        role == Role.REGISTRY ? LongStream.of(ownMs) : LongStream.empty(),
+                        readings.values().stream().mapToLong(offset))
+                .sorted()
+                .toArray();
     }
 
     private long clocksNeeded() {

@@ -41,9 +41,6 @@ public final class Roster {
     /** A join's time is rounded to the millisecond, and so is the clock that it is counted back from. */
     private static final long DATING_ERROR_MS = 2;
 
-    /** The cluster's clock comes late by its way here, so within this much the host's own is the better. */
-    private static final long CLOCK_TOLERANCE_MS = 500;
-
     private final Env env;
     private final ClusterClock clusterClock;
     private final Keyring keys;
@@ -326,8 +323,7 @@ public final class Roster {
 
     /** Devices in different cells are ordered by this alone. */
     private long clockMs() {
-        long agreedMs = clusterClock.nowMs();
-        return Math.clamp(env.wallMs(), agreedMs - CLOCK_TOLERANCE_MS, agreedMs + CLOCK_TOLERANCE_MS);
+        return clusterClock.checkedWallMs();
     }
 
     private boolean isGenuine(Receipt receipt, Seat seat) {

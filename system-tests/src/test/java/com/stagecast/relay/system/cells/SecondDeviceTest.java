@@ -105,7 +105,6 @@ class SecondDeviceTest {
     }
 
     @Test
-    @KnownIssue("the newer device hears")
     void theNewerStaysThoughTheOldersCellHasWrongClocks() {
         assertThatTheNewerStaysIfTheOldersCellIsAheadBy(400);
     }
