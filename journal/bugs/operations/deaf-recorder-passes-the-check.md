@@ -6,8 +6,10 @@
 
 **Cause.** Only voice servers had to hear a bridge, and the check looked at no recorder outside the cell.
 
-**Fix.** A recorder is ready only while it hears a bridge. The check waits while a recorder of any cell is down, or one of the newest 100 recordings is running and in trouble.
+**Fix.** A recorder is ready only while it hears a bridge. The check waits while a recorder of any cell is down, or fails a running recording, which the API shows as that node's `trouble`.
+
+**What failed first.** The check read the newest 100 recordings. A second test finished 100 short ones during a final's, which then went unseen.
 
 **Cost.** An upgrade now waits for every recorder, also those of other cells.
 
-**Test.** `CellCheckTest.noUpgradeBeginsWhileARecorderOfAnyCellIsDownOrDeaf`.
+**Tests.** `CellCheckTest.noUpgradeBeginsWhileARecorderOfAnyCellIsDownOrDeaf` and `RecorderTroubleTest`.

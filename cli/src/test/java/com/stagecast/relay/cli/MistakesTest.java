@@ -71,7 +71,7 @@ class MistakesTest {
     }
 
     @Test
-    void aFoundingThatGetsNoAnswerSaysToRunItAgain() {
+    void aFoundingThatGetsNoAnswerSaysToRunItAgain() throws IOException {
         Result found = run("cluster", "found", "--api", "https://127.0.0.1:" + FreePorts.forNodes(1));
 
         assertThat(found.status()).isEqualTo(1);

@@ -4,7 +4,6 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
-import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.wire.Role;
@@ -84,16 +83,6 @@ final class CellCheck {
         return faults;
     }
 
-    /** A restart leaves a recording to its other recorder, which may be in any cell. */
-    static List<String> faultsOf(List<RecordingInfo> recordings) {
-        return recordings.stream()
-                .filter(each -> each.state() == RecordingInfo.State.RECORDING
-                        && !each.trouble().isEmpty())
-                .map(each -> "a recording is in trouble (" + each.trouble() + ")")
-                .distinct()
-                .toList();
-    }
-
     /** @param build the one that every node must run, or empty for any one */
     List<String> faultsAfter(Baseline before, String build) {
         List<String> faults = faults();
@@ -163,6 +152,11 @@ final class CellCheck {
                         && (node.roles().contains(Role.REGISTRY) || node.cell().equals(cell.name())))
                 .forEach(node -> faults.add(
                         node.name() + " runs, but takes no part in its group. `stagecast records status` says why"));
+        // A restart leaves a recording to its other recorder, which may be in any cell.
+        cluster.nodes().stream()
+                .filter(node -> !node.trouble().isEmpty()
+                        && (node.roles().contains(Role.RECORDER) || node.cell().equals(cell.name())))
+                .forEach(node -> faults.add(node.trouble()));
         cluster.slots().stream()
                 .filter(slot -> cluster.nodes().stream()
                         .noneMatch(node -> node.name().equals(slot.broker()) && node.health() == Health.UP))

@@ -24,7 +24,6 @@ import picocli.CommandLine.Option;
             "The exit status is 0 if so, and 1 if not."
         })
 final class CheckCommand implements Callable<Integer> {
-    private static final int NEWEST_RECORDINGS = 100;
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
     @Mixin
@@ -95,8 +94,6 @@ final class CheckCommand implements Callable<Integer> {
             }
             boolean isLongEnough = System.nanoTime() - wellSinceNs >= forS * Timing.SECOND;
             List<String> faults = baseline == null ? now.faultsBefore() : now.faultsAfter(baseline, build);
-            faults.addAll(CellCheck.faultsOf(
-                    api.call(new Read.ListRecordings("", 0, NEWEST_RECORDINGS)).recordings()));
             if (baseline != null && isLongEnough) {
                 now.faultInReportsSince(firstWell, baseline).ifPresent(faults::add);
             }

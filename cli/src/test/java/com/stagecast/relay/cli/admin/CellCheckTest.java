@@ -6,11 +6,9 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
-import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
-import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
@@ -52,39 +50,19 @@ class CellCheckTest {
 
     @Test
     void noUpgradeBeginsWhileARecorderOfAnyCellIsDownOrDeaf() {
-        NodeInfo dead = new NodeInfo(
-                "rec",
-                Health.DOWN,
-                "",
-                List.of(Role.RECORDER),
-                "east",
-                Lane.A,
-                false,
-                "",
-                "m",
-                "",
-                0,
-                0,
-                WELL,
-                0,
-                false);
-        RecordingInfo running = new RecordingInfo(
-                2,
-                "final",
-                1,
-                RecordingInfo.State.RECORDING,
-                1,
-                0,
-                RecordingFile.NONE,
-                List.of("rec"),
-                List.of(),
-                "rec hears no bridge");
+        NodeInfo dead = node("rec", Role.RECORDER, "east", Health.DOWN, "");
+        NodeInfo deaf = node("rec", Role.RECORDER, "east", Health.UP, "rec hears no bridge");
 
         assertThat(check(west(), east(), dead).faultsBefore()).containsExactly("the recorder rec is not up");
-        assertThat(CellCheck.faultsOf(List.of(running)))
-                .singleElement()
-                .asString()
-                .contains("rec hears no bridge");
+        assertThat(check(west(), east(), deaf).faultsBefore()).containsExactly("rec hears no bridge");
+    }
+
+    @Test
+    void aCellOnOneLaneIsNeitherSafeToUpgradeNorBackWell() {
+        CellCheck check = check(west(), east(), node("a", Role.BRIDGE, "west", Health.UP, "a gets no audio"));
+
+        assertThat(check.faultsBefore()).containsExactly("a gets no audio");
+        assertThat(check.faultsAfter(BEFORE, "")).containsExactly("a gets no audio");
     }
 
     @Test
@@ -188,7 +166,13 @@ class CellCheckTest {
                 0,
                 vitals,
                 drainByMs,
-                false);
+                false,
+                "");
+    }
+
+    private static NodeInfo node(String name, Role role, String cell, Health health, String trouble) {
+        return new NodeInfo(
+                name, health, "", List.of(role), cell, Lane.A, false, "", name, "", 0, 0, WELL, 0, false, trouble);
     }
 
     private static Vitals vitals(int onAir, long reports, long poorReports) {

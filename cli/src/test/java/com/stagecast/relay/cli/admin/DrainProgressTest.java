@@ -53,6 +53,7 @@ class DrainProgressTest {
                 0,
                 Vitals.UNKNOWN,
                 0,
-                false);
+                false,
+                "");
     }
 }

@@ -48,7 +48,10 @@ public record ClusterInfo(
     /** {@code broker} is empty while the slot is vacant, and {@code deposed} unless its last holder may be heard. */
     public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms, Tier tier) {}
 
-    /** {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty unless it is heard. */
+    /**
+     * {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty unless it is heard.
+     * {@code trouble} says why a bridge or a recorder could not carry on alone if its partner stopped, or is empty.
+     */
     public record NodeInfo(
             String name,
             Health health,
@@ -64,5 +67,6 @@ public record ClusterInfo(
             long listeners,
             Vitals vitals,
             long drainByMs,
-            boolean outOfGroup) {}
+            boolean outOfGroup,
+            String trouble) {}
 }

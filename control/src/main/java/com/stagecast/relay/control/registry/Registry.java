@@ -191,7 +191,7 @@ public final class Registry implements Machine, Operations {
                 state,
                 survey,
                 diagnoses,
-                new ClusterView(context.self().name(), mesh, state, brokers, voters, rolls),
+                new ClusterView(context.self().name(), mesh, state, brokers, voters, rolls, coverage, recorders),
                 rolls,
                 recorders,
                 context.keys());

@@ -4,6 +4,8 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.media.stream.Homecoming;
 import com.stagecast.relay.system.fencing.Stage.Harm;
@@ -32,6 +34,28 @@ class RestartInTurnTest {
 
             assertThat(stage.longestGapNs("cell-1")).isLessThan(100 * MS);
         }
+    }
+
+    @Test
+    void aBridgeThatMissesItsBrokerIsShownInTroubleWhileThatLasts() {
+        Stage stage = new Stage(3, 1);
+        assertThat(troubles(stage)).isEmpty();
+
+        stage.harm((from, to, _) -> from.startsWith("broker-a") && to.equals("cell-1-bridge-a1") ? Harm.LOST : 0);
+        stage.world.runFor(5 * SECOND);
+        assertThat(troubles(stage)).contains("cell-1-bridge-a1 gets no audio from broker-a1");
+        assertThat(troubles(stage)).allMatch(trouble -> trouble.startsWith("cell-1-bridge-a1"));
+
+        stage.harm(Harm.NONE);
+        stage.world.runFor(5 * SECOND);
+        assertThat(troubles(stage)).isEmpty();
+    }
+
+    private static List<String> troubles(Stage stage) {
+        return stage.cluster.ok(new Read.GetCluster()).nodes().stream()
+                .map(NodeInfo::trouble)
+                .filter(trouble -> !trouble.isEmpty())
+                .toList();
     }
 
     @Test

@@ -141,7 +141,7 @@ public final class Coverage {
     }
 
     /** A bridge that does not report is dead only if it is missed by a broker that we hear. */
-    boolean mayReach(Node broker, Collection<Node> bridges) {
+    public boolean mayReach(Node broker, Collection<Node> bridges) {
         return bridges.stream()
                 .filter(bridge -> bridge.lane() == broker.lane())
                 .anyMatch(bridge -> reports(bridge)

@@ -110,6 +110,18 @@ public final class Recorders {
         return isUp(recorder) && lastOf(recorder).trouble().isEmpty();
     }
 
+    /** Whether it is not well, and a running recording counts on it. */
+    public boolean letsDownARecording(String recorder) {
+        return !isWell(recorder)
+                && state.catalog().recordings().values().stream()
+                        .anyMatch(each -> !each.isStopped() && each.recorders().contains(recorder));
+    }
+
+    /** Of one that is not well. */
+    public String troubleOf(String recorder) {
+        return recorder + (isUp(recorder) ? ": " + lastOf(recorder).trouble() : " is down, or hears no bridge");
+    }
+
     private Heard lastOf(String recorder) {
         return heard.getOrDefault(recorder, new Heard(startedNs, startedNs, "", true));
     }
@@ -160,7 +172,7 @@ public final class Recorders {
     private RecordingInfo describe(Recording entry) {
         String trouble = entry.recorders().stream()
                 .filter(name -> state.catalog().node(name) != null && !isWell(name))
-                .map(name -> isUp(name) ? name + ": " + lastOf(name).trouble() : name + " is down, or hears no bridge")
+                .map(this::troubleOf)
                 .collect(Collectors.joining(". "));
         if (state.catalog().nodes(Role.RECORDER).isEmpty()) {
             trouble = "the cluster has no recorder left. Add one";

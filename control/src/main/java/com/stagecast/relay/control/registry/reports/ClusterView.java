@@ -2,6 +2,8 @@ package com.stagecast.relay.control.registry.reports;
 
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
+import com.stagecast.relay.control.registry.placement.Coverage;
+import com.stagecast.relay.control.registry.recording.Recorders;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
@@ -18,6 +20,7 @@ import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +38,20 @@ public final class ClusterView {
     private final BrokerWatch brokers;
     private final Voters voters;
     private final Rolls rolls;
+    private final Coverage coverage;
+    private final Recorders recorders;
 
-    public ClusterView(String self, Mesh mesh, RegistryState state, BrokerWatch brokers, Voters voters, Rolls rolls) {
+    public ClusterView(
+            String self,
+            Mesh mesh,
+            RegistryState state,
+            BrokerWatch brokers,
+            Voters voters,
+            Rolls rolls,
+            Coverage coverage,
+            Recorders recorders) {
+        this.coverage = coverage;
+        this.recorders = recorders;
         this.rolls = rolls;
         this.self = self;
         this.mesh = mesh;
@@ -141,7 +156,24 @@ public final class ClusterView {
                 server.map(Server::listeners).orElse(0L),
                 server.map(Server::vitals).orElse(Vitals.UNKNOWN),
                 node.drainByMs(),
-                Stream.of(Role.REGISTRY, Role.DIRECTORY).anyMatch(role -> mesh.isOutOfGroup(node.name(), role)));
+                Stream.of(Role.REGISTRY, Role.DIRECTORY).anyMatch(role -> mesh.isOutOfGroup(node.name(), role)),
+                troubleOf(node, health));
+    }
+
+    private String troubleOf(Node node, Health health) {
+        List<String> troubles = new ArrayList<>();
+        if (node.has(Role.BRIDGE) && health == Health.UP) {
+            catalog.slots().stream()
+                    .filter(slot -> slot.lane() == node.lane() && brokers.isAnswering(slot.broker()))
+                    .flatMap(slot -> Stream.ofNullable(catalog.node(slot.broker())))
+                    .distinct()
+                    .filter(broker -> !coverage.mayReach(broker, List.of(node)))
+                    .forEach(broker -> troubles.add(node.name() + " gets no audio from " + broker.name()));
+        }
+        if (node.has(Role.RECORDER) && recorders.letsDownARecording(node.name())) {
+            troubles.add(recorders.troubleOf(node.name()));
+        }
+        return String.join(". ", troubles);
     }
 
     /** For a cell whose directory does not answer. */
