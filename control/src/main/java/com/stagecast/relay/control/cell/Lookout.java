@@ -109,6 +109,26 @@ final class Lookout {
                 .toList();
     }
 
+    /** See {@link CellRecords#partners}. */
+    List<String> partners(String server) {
+        if (!hears(server)) {
+            return List.of();
+        }
+        List<Integer> own = partnersNamedBy(server);
+        Stream<String> listed = names(Role.VOICE)
+                .filter(other -> own.contains(Heartbeat.tagOf(other))
+                        || partnersNamedBy(other).contains(Heartbeat.tagOf(server)));
+        boolean hasRemoved = !names(Role.VOICE).map(Heartbeat::tagOf).toList().containsAll(own);
+        return Stream.concat(hasRemoved ? Stream.of("") : Stream.empty(), listed)
+                .toList();
+    }
+
+    private List<Integer> partnersNamedBy(String server) {
+        return hears(server)
+                ? Objects.requireNonNull(heartbeats.get(server)).word().partners()
+                : List.of();
+    }
+
     private int listeners(String server) {
         ServerLease lease = leases.apply(server);
         return lease == null || (hears(server) && !isOnRecord(server)) ? statedClaims(server) : lease.listeners();

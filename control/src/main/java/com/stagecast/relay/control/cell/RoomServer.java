@@ -183,6 +183,11 @@ public final class RoomServer implements Machine, CellRecords {
     }
 
     @Override
+    public List<String> partners(String server) {
+        return lookout.partners(server);
+    }
+
+    @Override
     public List<String> members() {
         return catalog().nodes(Role.DIRECTORY, cell).stream()
                 .map(Node::name)

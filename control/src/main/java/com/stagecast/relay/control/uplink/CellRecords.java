@@ -46,6 +46,9 @@ public interface CellRecords {
 
     List<Server> servers();
 
+    /** The servers that share a stock WHEP player with this one. The empty name stands for any that have been removed. */
+    List<String> partners(String server);
+
     /** The directory's nodes that both the catalog and its log list. */
     List<String> members();
 

@@ -87,15 +87,21 @@ public sealed interface Question<R> {
         }
     }
 
+    /** See {@link CellRecords#partners}. */
+    record Partners(String server) implements ForNames {}
+
     /** Which of the directory's nodes in the catalog are members of its group. A newcomer is not, though it runs. */
-    record Members() implements Question<List<String>> {
+    record Members() implements ForNames {}
+
+    /** Its reply names some nodes. */
+    sealed interface ForNames extends Question<List<String>> {
         @Override
-        public void writeReply(Writer out, List<String> reply) {
-            out.list(reply, Writer::text);
+        default void writeReply(Writer out, List<String> reply) {
+            out.list(reply.stream().limit(MAX_ITEMS).toList(), Writer::text);
         }
 
         @Override
-        public List<String> readReply(Reader in) {
+        default List<String> readReply(Reader in) {
             return bounded(in.list(Reader::text), MAX_ITEMS, name -> name);
         }
     }
@@ -219,6 +225,7 @@ public sealed interface Question<R> {
                 out.u8(31).varint(room).text(participant).text(server);
             case Builds() -> out.u8(20);
             case Members() -> out.u8(21);
+            case Partners(String server) -> out.u8(240).text(server);
             case Presence(long room, long from) -> out.u8(5).varint(room).varint(from);
             case Listed(long era, long room, List<String> participants) ->
                 out.u8(7).varint(era).varint(room).list(participants, Writer::text);
@@ -237,6 +244,7 @@ public sealed interface Question<R> {
             case 7 -> new Listed(in.varint(), in.varint(), in.list(Reader::text));
             case 20 -> new Builds();
             case 21 -> new Members();
+            case 240 -> new Partners(in.text());
             case 30 -> new Quality(in.varint());
             case 31 -> new OwnReport(in.varint(), in.text(), in.text());
             default -> throw new MalformedException("unknown question");

@@ -155,6 +155,7 @@ public final class Uplink {
             case Question.Count count -> answer(from, nonce, count, () -> records.count(count.room()));
             case Question.Crowds crowds -> answer(from, nonce, crowds, () -> crowds(crowds.after()));
             case Question.Servers servers -> answer(from, nonce, servers, records::servers);
+            case Question.Partners of -> reply(from, nonce, of, records.partners(of.server()));
             case Question.Members members -> reply(from, nonce, members, records.members());
             case Question.Quality quality -> polls.sum(nonce, quality, sum -> reply(from, nonce, quality, sum));
             case Question.OwnReport own -> polls.report(nonce, own, report -> reply(from, nonce, own, report));

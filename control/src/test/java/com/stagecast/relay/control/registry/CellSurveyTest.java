@@ -561,6 +561,11 @@ class CellSurveyTest {
         }
 
         @Override
+        public List<String> partners(String server) {
+            return List.of();
+        }
+
+        @Override
         public List<String> members() {
             return List.of();
         }

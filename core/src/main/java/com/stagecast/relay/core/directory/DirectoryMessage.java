@@ -40,9 +40,25 @@ public sealed interface DirectoryMessage {
      * @param isCaughtUp whether all its seats have been reported under that lease
      * @param hasUnlisted whether it plays to somebody who came by ticket, and for whom the directory had no room
      * @param recordedUs on its own clock: all whom it took in by ticket before then are on record
+     * @param partners the {@linkplain #tagOf tags} of the only other servers that its stock WHEP players can hear
      */
-    record Heartbeat(Vitals vitals, int claims, long lease, boolean isCaughtUp, boolean hasUnlisted, long recordedUs)
-            implements DirectoryMessage {}
+    record Heartbeat(
+            Vitals vitals,
+            int claims,
+            long lease,
+            boolean isCaughtUp,
+            boolean hasUnlisted,
+            long recordedUs,
+            List<Integer> partners)
+            implements DirectoryMessage {
+        /** So many tags leave room in a datagram for the rest. */
+        public static final int MAX_PARTNERS = 256;
+
+        /** Stands for a server's name in three bytes. */
+        public static int tagOf(String server) {
+            return server.hashCode() & 0x1f_ffff;
+        }
+    }
 
     /**
      * The sender believes that it leads, and has this lease for the server, or 0.
@@ -127,14 +143,16 @@ public sealed interface DirectoryMessage {
                     long lease,
                     boolean isCaughtUp,
                     boolean hasUnlisted,
-                    long recordedUs) ->
+                    long recordedUs,
+                    List<Integer> partners) ->
                 vitals.write(out.u8(1))
                         .choice(vitals.canary())
                         .varint(claims)
                         .varint(lease)
                         .bool(isCaughtUp)
                         .bool(hasUnlisted)
-                        .u64(recordedUs);
+                        .u64(recordedUs)
+                        .list(partners, (to, tag) -> to.varint(tag));
             case Leading(long lease, long recordedUs) -> out.u8(2).varint(lease).u64(recordedUs);
             case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
             case Opened(long nonce, long lease) -> out.u8(4).u64(nonce).varint(lease);
@@ -171,7 +189,8 @@ public sealed interface DirectoryMessage {
                         in.varint(),
                         in.bool(),
                         in.bool(),
-                        in.u64());
+                        in.u64(),
+                        in.list(Reader::count));
             case 2 -> new Leading(in.varint(), in.u64());
             case 3 -> new Open(in.u64(), in.varint());
             case 4 -> new Opened(in.u64(), in.varint());

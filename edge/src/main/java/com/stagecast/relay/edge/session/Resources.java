@@ -125,6 +125,12 @@ public final class Resources {
         return resource == null ? "" : resource.name;
     }
 
+    /** Whether its client follows its status, and so moves when it is asked to. */
+    public boolean isFollowed(Session session) {
+        Resource resource = bySession.get(session);
+        return resource != null && resource.follower != null;
+    }
+
     public String newName() {
         return newName(List.of());
     }

@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.whep;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.session.Timers;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.delivery.Wave;
@@ -92,6 +93,13 @@ final class OwnedCohort {
         if (players.stream().noneMatch(Player::hasSharedKeys)) {
             stream.numbering.endSharing();
         }
+    }
+
+    /** Whether it has a player that hears from its standby too, but can go to no third server. */
+    boolean hasStockPlayer(Resources resources) {
+        return players.stream()
+                .anyMatch(player ->
+                        player.hasSharedKeys() && !seatless.containsKey(player) && !resources.isFollowed(player));
     }
 
     boolean hasLiveStandby() {

@@ -28,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** WHEP on one voice server: the players that called it, and those that it stands by for. */
@@ -50,6 +52,7 @@ public final class Playback {
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<OwnedCohort> cohorts = new Long2ObjectOpenHashMap<>();
     private final Map<Placed, List<OwnedCohort>> byPlace = new HashMap<>();
+    private long namePartnersAtNs;
     private int cohortsMade;
     private int lastTransmitter;
 
@@ -84,7 +87,22 @@ public final class Playback {
 
     public long onTick(long nowNs) {
         long lookNs = standby.onTick(nowNs);
+        if (nowNs >= namePartnersAtNs) {
+            namePartners();
+        }
         return Math.min(marks.onTick(nowNs), lookNs);
+    }
+
+    private void namePartners() {
+        namePartnersAtNs = env.nowNs() + TEND_INTERVAL_NS;
+        Set<String> partners = new TreeSet<>();
+        for (OwnedCohort cohort : cohorts.values()) {
+            Node other = cohort.standby;
+            if (other != null && !partners.contains(other.name()) && cohort.hasStockPlayer(resources)) {
+                partners.add(other.name());
+            }
+        }
+        voice.setPartners(partners);
     }
 
     Transmitter nextTransmitter() {
@@ -135,6 +153,7 @@ public final class Playback {
             forget(cohort);
         } else {
             cohort.takenUnder(taken.claim, taken.link());
+            namePartnersAtNs = 0; // before the former owner stops naming this server
         }
     }
 

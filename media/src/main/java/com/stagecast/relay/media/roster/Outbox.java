@@ -62,6 +62,7 @@ final class Outbox {
     private final Set<Seat.At> covers = new LinkedHashSet<>(); // since the last heartbeat
     private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
     private final Writer out = new Writer();
+    private List<Integer> partners = List.of();
     private @Nullable Link leader;
     private long availableUntilNs;
     private long nonce;
@@ -132,6 +133,13 @@ final class Outbox {
         movedInNs.putIfAbsent(seat, env.nowNs());
     }
 
+    void setPartners(Set<String> servers) {
+        partners = servers.stream()
+                .limit(DirectoryMessage.Heartbeat.MAX_PARTNERS)
+                .map(DirectoryMessage.Heartbeat::tagOf)
+                .toList();
+    }
+
     void onCover(Seat.At seat) {
         covers.add(seat);
     }
@@ -193,7 +201,8 @@ final class Outbox {
                         lease,
                         saidCaughtUp,
                         !unlisted.isEmpty(),
-                        recordedNs(now) / 1000)
+                        recordedNs(now) / 1000,
+                        partners)
                 .write(out);
         mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
         DirectoryMessage.inParts(List.copyOf(covers), Seat.At::seat)

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -217,6 +218,11 @@ public final class Roster {
     /** A server without a feed is offered to nobody. */
     public void setFeedAlive(boolean alive) {
         fedUntilNs = alive ? Long.MAX_VALUE : Math.min(fedUntilNs, env.nowNs() + FEED_GRACE_NS);
+    }
+
+    /** Names the other servers of the players that can hear only two, so that no drain leaves them with neither. */
+    public void setPartners(Set<String> servers) {
+        outbox.setPartners(servers);
     }
 
     public Peers peers() {

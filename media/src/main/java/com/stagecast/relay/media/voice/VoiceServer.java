@@ -42,6 +42,7 @@ import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -142,6 +143,11 @@ public final class VoiceServer implements Machine {
 
     public Standbys standbys() {
         return roster.standbys();
+    }
+
+    /** See {@link Roster#setPartners}. */
+    public void setPartners(Set<String> servers) {
+        roster.setPartners(servers);
     }
 
     public Absences absences() {

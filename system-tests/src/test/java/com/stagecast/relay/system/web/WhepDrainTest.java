@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.testing.RealTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stock WHEP player hears on for as long as either of its two servers is within its drain's deadline. */
@@ -90,8 +91,39 @@ class WhepDrainTest {
         assertThat(onBoth(show, "whep_players")).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 5000", "false, 0", "false, 5000"})
+    void soTheDrainOfItsLastServerIsRefusedUntilTheOtherIsBack(boolean ownerFirst, long afterMs) throws Exception {
+        Show show = new Show(1);
+        Node first = ownerFirst ? show.owner : show.standby;
+        Write.Drain second =
+                new Write.Drain(Write.Target.NODE, (ownerFirst ? show.standby : show.owner).name(), FAR_MS);
+        show.run(1000);
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, first.name(), FAR_MS));
+        show.run(afterMs);
+
+        assertThat(show.cluster.call(second)).asString().contains("CONFLICT", "stock WHEP players", first.name());
+
+        undrain(show, first);
+        show.cluster.ok(second);
+        show.run(6000);
+        assertSeatedAndHearing(show);
+    }
+
+    @Test
+    void butNotForAPlayerThatHasLeft() throws Exception {
+        Show show = new Show(1);
+        drain(show, show.standby, FAR_MS);
+        show.run(1000);
+        show.session.close();
+        show.run(1000);
+
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), FAR_MS));
+        assertThat(onBoth(show, "whep_players")).isZero();
+    }
+
     private static void drain(Show show, Node node, int withinMs) {
-        show.cluster.ok(new Write.Drain(Write.Target.NODE, node.name(), withinMs));
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, node.name(), withinMs, true));
     }
 
     private static void undrain(Show show, Node node) {

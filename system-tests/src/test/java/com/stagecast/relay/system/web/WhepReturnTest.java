@@ -230,7 +230,7 @@ class WhepReturnTest {
     void isNotPassedToAndFroBetweenTwoServersThatDrain() throws Exception {
         Show show = new Show(3);
         show.cluster.ok(new Write.Drain(Write.Target.NODE, show.standby.name(), 60_000));
-        show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), 60_000));
+        show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), 60_000, true));
 
         show.run(10_000);
 

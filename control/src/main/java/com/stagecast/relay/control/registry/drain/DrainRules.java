@@ -63,6 +63,13 @@ public final class DrainRules {
         };
     }
 
+    /** The one voice server that a write would take out of a cell that stays. */
+    static @Nullable Node loneTarget(Catalog catalog, Write<?> write) {
+        boolean isOfCell = write instanceof Write.RemoveCell
+                || (write instanceof Write.Drain drain && drain.target() == Write.Target.CELL);
+        return isOfCell ? null : targets(catalog, write).stream().findFirst().orElse(null);
+    }
+
     /** A room's listeners move to its new cells at once, so if it has any, one of those must be open to them. */
     static boolean shutsOut(Catalog catalog, Write.AssignCells write) {
         return areDrained(catalog, write.cells(), List.of());
@@ -85,8 +92,12 @@ public final class DrainRules {
                                 state.isAssignedSince(room, version) && shutsOut(state.catalog(), write, room.cells()));
     }
 
-    /** Throws {@link RefusedException}. */
-    void check(Write<?> write, @Nullable Headcount count) {
+    /**
+     * Throws {@link RefusedException}.
+     *
+     * @param partners the servers that share a stock WHEP player with the {@link #loneTarget}
+     */
+    void check(Write<?> write, @Nullable Headcount count, List<String> partners) {
         List<Node> targets = targets(catalog, write);
         if (write instanceof Write.RemoveNode && targets.stream().allMatch(reports::isGone)) {
             return; // This is how a host that is gone is struck off, however the rest are doing.
@@ -112,6 +123,20 @@ public final class DrainRules {
         checkSeats(leaving, remaining);
         if (count != null) {
             checkSeatsOfAssignedRooms(leaving, remaining, count);
+        }
+        checkPartners(leaving.getFirst(), remaining, partners);
+    }
+
+    /** A stock player knows two servers, and cannot be told of a third. */
+    private static void checkPartners(Node leaving, List<Node> remaining, List<String> partners) {
+        for (String partner : partners) {
+            if (remaining.stream().noneMatch(node -> node.name().equals(partner))) {
+                throw conflict("some stock WHEP players can hear only " + leaving.name() + " and "
+                        + (partner.isEmpty()
+                                ? "a server that has been removed. Wait until they have left"
+                                : partner + ". Undrain or repair that one first")
+                        + FORCE);
+            }
         }
     }
 

@@ -118,6 +118,7 @@ public final class Judge {
     private final class Withdrawal implements Inquiry {
         private final Write<?> write;
         private Map<String, List<String>> groups = Map.of();
+        private List<String> partners = List.of();
         private @Nullable Verdict verdict;
 
         Withdrawal(Write<?> write) {
@@ -146,16 +147,32 @@ public final class Judge {
 
         private Consumer<CellSurvey.Replies<List<Server>>> onServers(
                 Predicate<Room> isLive, @Nullable Headcount count, Consumer<Verdict> done) {
-            return replies -> askForGroup(() -> {
-                verdict = () -> {
-                    ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
-                    franchise.check(write);
-                    removals.check(write, reports, groups);
-                    new DrainRules(catalog, reports, isLive).check(write, count);
-                    return catalog.version();
-                };
-                done.accept(verdict);
-            });
+            return replies -> askForPartners(
+                    replies,
+                    () -> askForGroup(() -> {
+                        verdict = () -> {
+                            ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
+                            franchise.check(write);
+                            removals.check(write, reports, groups);
+                            new DrainRules(catalog, reports, isLive).check(write, count, partners);
+                            return catalog.version();
+                        };
+                        done.accept(verdict);
+                    }));
+        }
+
+        private void askForPartners(CellSurvey.Replies<List<Server>> servers, Runnable then) {
+            Node node = DrainRules.loneTarget(catalog, write);
+            if (node == null || !servers.byCell().containsKey(node.cell())) {
+                then.run();
+                return;
+            }
+            survey.askFurther(
+                    Map.<String, Question<List<String>>>of(node.cell(), new Question.Partners(node.name())),
+                    replies -> {
+                        partners = replies.byCell().getOrDefault(node.cell(), List.of());
+                        then.run();
+                    });
         }
 
         private void askForGroup(Runnable then) {

@@ -1,0 +1,17 @@
+# A drain that was not forced cut off stock WHEP players
+
+**Found by** a model-run review of the known issues.
+
+**How it showed.** A stock player knows two servers. The registry accepted a drain of each, and the player was cut off at the later deadline, although it refuses other drains that would cut people off.
+
+**Cause.** The registry knew nothing of which servers share a player.
+
+**Fix.** Each server's heartbeat names the standbys of its stock players. Before it drains or removes a server, the registry asks that cell for the server's partners, and refuses if one is not usable. A browser client is not counted, since it follows its status and moves.
+
+**Not built.** A count of the players who have one server left would be simpler, but it lags the catalog. It would let two quick drains through, and refuse one that follows an undrain.
+
+**Cost.** One more question to a cell for each drain, and three bytes in a heartbeat for each partner. Taking several servers away from under stock players now needs `--force`.
+
+**What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. A player that never reached its standby is not counted, or one such player would block every drain.
+
+**Test.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…`.
