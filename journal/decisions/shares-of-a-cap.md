@@ -20,6 +20,7 @@ Only the last was built.
 - A mover is somebody who sits in a cell that is drained, unfed or no longer the room's. That cell confirms it by name, through the registry; if its directory is silent, a receipt is enough. A mover goes before newcomers, and gets a second seat. That cell's share is then recalled. The first version left this out, and a cell that got its feed back filled those seats again: 8 in a room for 6.
 - A new leader takes each cell to hold all seats of every older room, until that cell has stated its shares. Both sides go through their logs to begin a session, so a replaced leader neither gives nor gives back seats.
 - A cell [keeps its shares in its directory's log](../bugs/joins/share-lost-in-an-election.md), and gives seats back only once that has let go of them. A new leader starts from there, unless it has seen the cell without audio since it last saw a leader.
+- A leader that lacks some server's seats [counts every assignment as a listener](../bugs/joins/one-server-closes-capped-rooms.md).
 - A silent cell keeps its shares. It loses them after 10 s if the brokers' census has none of its servers, or [it has been emptied](../bugs/joins/emptied-cell-keeps-its-share.md). A cell that has neither the registry nor a feed gives them up itself. When it is back, [it puts out those whose seats were taken](../bugs/joins/cap-exceeded-after-faults.md).
 
 A model-run test of the first version found two faults. A new leader answered a cell before it knew the others, and so cut its share to 0; a share now shrinks only for seats that others are known to hold. And a failover under a new directory leader had to ask for a share, and could be refused. `RoomLimitsTest.cellsKeepTheirShares…` covers both. It also found that a drained cell with no directory lost its listeners, since nobody could confirm them.

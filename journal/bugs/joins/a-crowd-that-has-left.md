@@ -15,7 +15,8 @@ These are a newcomer's waits in the simulation, with 100 listeners on each of on
 | With a goodbye | 6.2 to 6.5 s | 0.3 s |
 | Without one | 20.2 to 20.4 s | 7.3 to 8.0 s |
 
-The second wait remains, because a server cannot tell listeners who have vanished from those whose pings a full network loses, until their seats expire.
+The second wait was the seats' lease: their last reports stood on the panel until then. Now a crowd counts as gone once three quarters of the seated have missed a ping, and those leave the panel. The wait is then under 5 s, most of it the 3 s between pings.
+A network that loses three quarters of all pings is taken for a departure too, some 3.5 s before it would have cost those seats anyway.
 
 **Considered, not built.** Admitting newcomers while the memory stays would have given them thinned audio for up to 12 s. Admitting only up to a quarter of the crowd would have stopped the next rush there.
 

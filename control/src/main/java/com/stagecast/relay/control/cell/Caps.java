@@ -36,6 +36,7 @@ final class Caps implements Shares.Seating {
     private final Directory directory;
     private final Lookout lookout;
     private final CellSeats table;
+    private final PossibleSeats possible;
     private final SeatsInDoubt inDoubt = new SeatsInDoubt();
     /** By room, those who came by ticket and so are listed, but for whom there may be no seat. */
     private final Map<Long, Set<Seat>> onTrial = new HashMap<>();
@@ -62,6 +63,7 @@ final class Caps implements Shares.Seating {
         this.table = table;
         cell = context.self().cell();
         shares = new Shares(context.env(), mesh, directory, committer, this, mayInherit);
+        possible = new PossibleSeats(directory, table);
         movers = new Movers(context.env(), mesh);
     }
 
@@ -81,6 +83,9 @@ final class Caps implements Shares.Seating {
         }
         if (ruling == Ruling.ADMITTED) {
             endTrial(seat);
+            if (isCapped) {
+                possible.onAdmitted(seat);
+            }
         } else if (ruling == Ruling.PENDING
                 && report.hears()
                 && onTrial.computeIfAbsent(seat.room(), _ -> new HashSet<>()).add(seat)) {
@@ -111,8 +116,12 @@ final class Caps implements Shares.Seating {
         long room = seat.room();
         // Somebody who hears is put out only for the sake of listeners who are surely there.
         int others =
-                report.hears() ? seated(room) : taken(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
-        if (others >= report.cap().listeners() || (!report.hears() && !knowsAllSeats)) {
+                report.hears() ? seated(room) : known(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
+        int possibly = report.hears() || knowsAllSeats ? 0 : possible.count(room) - (possible.isAssigned(seat) ? 1 : 0);
+        // Seats that may be empty are no reason to take more from other cells.
+        boolean mayFillShare = possibly > others && report.cap().cells() > 1 && possibly >= shares.of(room);
+        others = Math.max(others, possibly);
+        if (others >= report.cap().listeners() || mayFillShare) {
             return Ruling.REFUSED;
         } else if (report.hears() && (awaitsOlderClaims || inDoubt.unlisted(room) > 0)) {
             shares.state(room);
@@ -135,6 +144,10 @@ final class Caps implements Shares.Seating {
 
     @Override
     public int taken(long room) {
+        return Math.max(known(room), knowsAllSeats ? 0 : Math.min(possible.count(room), shares.of(room)));
+    }
+
+    private int known(long room) {
         return table.listedCount(room) + inDoubt.unlisted(room);
     }
 
@@ -204,6 +217,7 @@ final class Caps implements Shares.Seating {
         maySellOut = lookout.statedClaims() + allOnTrial >= cellSeats;
         onTrial.entrySet().removeIf(room -> room.getValue().isEmpty() || table.listedCount(room.getKey()) == 0);
         allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
+        possible.onRound();
         shares.onRound();
         movers.onRound();
         if (shares.sinceAnswerNs() >= REGISTRY_AWAY_NS && !lookout.hearsAFedServer()) {
@@ -224,6 +238,6 @@ final class Caps implements Shares.Seating {
 
     /** Returns when to call again. */
     long onTick() {
-        return Math.min(shares.onTick(hasBeenCurrent), hasBeenCurrent ? movers.onTick() : Long.MAX_VALUE);
+        return Math.min(shares.onTick(hasBeenCurrent), movers.onTick());
     }
 }

@@ -146,6 +146,13 @@ final class Lookout {
                         && names(Role.BRIDGE).noneMatch(bridge -> says(bridge, server, true)));
     }
 
+    /** Whether the registry knows of a bridge that hears it, though this member hears neither. */
+    boolean playsOnCutOff(String server) {
+        return registrysWords.values().stream()
+                .map(Dated::word)
+                .anyMatch(word -> word.server().equals(server) && word.isSure());
+    }
+
     /** Whether the list is right, as far as anybody that this member hears can tell. */
     boolean isCurrent() {
         return names(Role.VOICE)
@@ -242,7 +249,7 @@ final class Lookout {
     }
 
     private boolean hasGhosts(String server) {
-        return claims(server) > 0 && silentNs(server) > CLAIMS_END_NS;
+        return claims(server) > 0 && silentNs(server) > CLAIMS_END_NS && !playsOnCutOff(server);
     }
 
     private int claims(String server) {

@@ -49,6 +49,7 @@ final class Shares {
     private long session;
     private long round;
     private boolean hasStatedAll;
+    private boolean hasForfeited;
     private long askedNs;
     private long answeredNs;
     private long askAtNs;
@@ -108,6 +109,10 @@ final class Shares {
         return Ruling.PENDING;
     }
 
+    int of(long room) {
+        return seats.get(room);
+    }
+
     /** Has the registry told of a room in which a seat is taken without its leave. */
     void state(long room) {
         seats.putIfAbsent(room, 0);
@@ -144,6 +149,7 @@ final class Shares {
     void forfeit() {
         seats.replaceAll((_, _) -> 0);
         recorded.forget();
+        hasForfeited = true;
     }
 
     void onRound() {
@@ -183,11 +189,11 @@ final class Shares {
     /**
      * Returns when to call again.
      *
-     * @param knowsItsSeats until then the registry is told nothing
+     * @param knowsItsSeats until then the registry is told nothing, unless the last leader's shares bound them
      */
     long onTick(boolean knowsItsSeats) {
         recorded.onTick();
-        if (!knowsItsSeats) {
+        if (!knowsItsSeats && hasForfeited) {
             return Long.MAX_VALUE;
         }
         if (env.nowNs() >= askAtNs) {

@@ -98,6 +98,9 @@ final class Upkeep {
         }
         silentRounds.keySet().removeIf(server -> table.lease(server) == null);
         table.leases().forEach(lease -> silentRounds.merge(lease.server(), 1, Integer::sum));
+        if (!table.leases().stream().map(ServerLease::server).allMatch(lookout::hears)) {
+            lookout.askRegistry();
+        }
         roundsLed++;
         expireSilentServers(nowNs);
         if (unfinished == 0) {
@@ -116,7 +119,8 @@ final class Upkeep {
         table.end(lease -> silentRounds.getOrDefault(lease.server(), 0) > SILENT_ROUNDS
                 && !isBeingEmptied(lease, nowNs)
                 && !isCutOff.test(lease.server())
-                && lookout.seemsDead(lease.server()));
+                && lookout.seemsDead(lease.server())
+                && !lookout.playsOnCutOff(lease.server()));
         expired.add(before - table.leases().size());
     }
 

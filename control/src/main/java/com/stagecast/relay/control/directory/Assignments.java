@@ -3,6 +3,7 @@ package com.stagecast.relay.control.directory;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.Table;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ final class Assignments {
     private static final int GENERATION = 0;
 
     private final SeatRows rows = new SeatRows(1);
+    private final Long2IntOpenHashMap sizeByRoom = new Long2IntOpenHashMap();
     private long weight;
 
     /** 0 for a seat that it lacks. */
@@ -28,7 +30,10 @@ final class Assignments {
         int row = rows.findOrAdd(to.seat());
         long before = rows.get(row, GENERATION);
         rows.set(row, GENERATION, Math.max(before, to.generation()));
-        weight += before == 0 ? Weight.ofAssignment(to.seat().participant()) : 0;
+        if (before == 0) {
+            weight += Weight.ofAssignment(to.seat().participant());
+            sizeByRoom.addTo(to.seat().room(), 1);
+        }
         return before;
     }
 
@@ -49,6 +54,7 @@ final class Assignments {
 
     void replaceAll(List<Seat.At> seats) {
         rows.clear();
+        sizeByRoom.clear();
         weight = 0;
         seats.forEach(this::raise);
     }
@@ -59,6 +65,10 @@ final class Assignments {
 
     int size() {
         return rows.size();
+    }
+
+    int size(long room) {
+        return sizeByRoom.get(room);
     }
 
     long weight() {
@@ -87,7 +97,11 @@ final class Assignments {
     }
 
     private void removeRow(int row) {
-        weight -= Weight.ofAssignment(rows.seat(row).participant());
+        Seat seat = rows.seat(row);
+        weight -= Weight.ofAssignment(seat.participant());
+        if (sizeByRoom.addTo(seat.room(), -1) == 1) {
+            sizeByRoom.remove(seat.room());
+        }
         rows.remove(row);
     }
 }

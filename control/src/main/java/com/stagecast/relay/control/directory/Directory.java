@@ -94,6 +94,10 @@ public final class Directory implements ReplicatedState {
         return assigned.size() + inherited.size();
     }
 
+    public int size(long room) {
+        return assigned.size(room) + inherited.size(room);
+    }
+
     /** The {@link Weight} of its assignments. */
     public long weight() {
         return assigned.weight() + inherited.weight();

@@ -130,8 +130,12 @@ public sealed interface DirectoryMessage {
     /** Asks a bridge, or the registry, about a voice server that a member does not hear. */
     record Missing(String server) implements DirectoryMessage {}
 
-    /** Whether the bridge hears it; or, from the registry, whether any may be feeding it. */
-    record Sighting(String server, boolean seen) implements DirectoryMessage {}
+    /**
+     * Whether the bridge hears it; or, from the registry, whether any may be feeding it.
+     *
+     * @param isSure whether a bridge is known to hear it
+     */
+    record Sighting(String server, boolean seen, boolean isSure) implements DirectoryMessage {}
 
     /** Clears the writer, and writes this message with its topic. */
     default Writer write(Writer out) {
@@ -175,8 +179,8 @@ public sealed interface DirectoryMessage {
             case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
             case GivenAway(List<Seat.At> seats) -> out.u8(15).list(seats, (to, seat) -> seat.write(to));
             case Missing(String server) -> out.u8(9).text(server);
-            case Sighting(String server, boolean seen) ->
-                out.u8(10).text(server).bool(seen);
+            case Sighting(String server, boolean seen, boolean isSure) ->
+                out.u8(10).text(server).bool(seen).bool(isSure);
         };
     }
 
@@ -203,7 +207,7 @@ public sealed interface DirectoryMessage {
                                 new Verdict(each.choice(Verdict.RULINGS), each.bool(), each.varint(), each.varint())));
             case 8 -> new Replaced(in.list(Seat.At::read));
             case 9 -> new Missing(in.text());
-            case 10 -> new Sighting(in.text(), in.bool());
+            case 10 -> new Sighting(in.text(), in.bool(), in.bool());
             case 11 -> new Contested(in.list(Seat.At::read));
             case 12 -> new Moved(in.list(Seat.At::read));
             case 13 -> new Covers(in.list(Seat.At::read));

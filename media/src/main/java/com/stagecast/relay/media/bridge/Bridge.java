@@ -168,7 +168,8 @@ public final class Bridge implements Machine, FrameSink {
             throw new MalformedException("not a directory's question for a bridge");
         }
         Link link = mesh.link(server, Role.VOICE);
-        from.send(new DirectoryMessage.Sighting(server, link != null && link.isUp()).write(new Writer()));
+        boolean isHeard = link != null && link.isUp();
+        from.send(new DirectoryMessage.Sighting(server, isHeard, isHeard).write(new Writer()));
     }
 
     private void onDemand(long room, boolean wanted) {

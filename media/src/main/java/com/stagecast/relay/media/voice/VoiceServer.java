@@ -234,7 +234,8 @@ public final class VoiceServer implements Machine {
                 panel.sharedNs(seats.table.reporters() + seats.table.strained(), seated),
                 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)),
                 panel.isAudioQueued() && !grayness.expectsRelief(),
-                grayness.wasGray());
+                grayness.wasGray(),
+                seats.table.isDeserted());
         shards.sendOutlook(outlook, admission.vacancy());
         Shard.Report inShards = shards.total();
         QueueState queues = admission.gate().state().plus(inShards.queue());

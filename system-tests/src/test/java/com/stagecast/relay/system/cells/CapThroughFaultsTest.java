@@ -3,6 +3,7 @@ package com.stagecast.relay.system.cells;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A listener who comes back in time has its seat, one whose seat was given away waits, and a failover is never refused. */
@@ -137,6 +139,41 @@ class CapThroughFaultsTest {
                 .isEqualTo(first)
                 .allMatch(fan -> fan.seat().cell().equals(TWO));
         assertThat(seated(second)).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aServerThatIsCutFromItsDirectoryClosesNoRoomThatHasSeats(boolean isOfOneCell, boolean leaderDies) {
+        Fan bystander = show.seat(1, ONE).getFirst();
+        show.cut(show.serverOf(bystander), show.nodes(Role.DIRECTORY, ONE));
+        kill(leaderDies ? show.leaders(ONE) : List.of());
+        show.runFor(5 * SECOND);
+        cluster.ok(new Write.CreateRoom(LOUNGE, isOfOneCell ? List.of(ONE) : List.of(), RoomInfo.Handoff.BARRIER, "")
+                .withLimits(0, 10));
+        show.runFor(SECOND);
+        List<Fan> fans = new ArrayList<>(join(4, ONE, 5));
+        assertThat(seated(fans))
+                .isEqualTo(fans)
+                .allMatch(fan -> fan.seat().cell().equals(ONE));
+
+        fans.addAll(join(12, ONE, 10));
+        assertThat(seated(fans)).hasSize(10);
+    }
+
+    @Test
+    void theSeatOfOneWhoMovesToSuchAServerIsNotGivenToAnotherCell() {
+        create(2);
+        Fan mover = join(1, ONE, 3).getFirst();
+        Node standby = cluster.node(mover.machine.standby()).node();
+        cluster.ok(new Write.Drain(Write.Target.NODE, mover.seat().server(), 30_000));
+        assertThat(cluster.world().runUntil(() -> show.serverOf(mover).equals(standby), 5 * SECOND))
+                .isTrue();
+        show.cut(standby, show.nodes(Role.DIRECTORY, ONE));
+        show.runFor(4 * SECOND);
+        List<Fan> others = join(4, TWO, 10);
+
+        assertThat(seated(List.of(mover))).hasSize(1);
+        assertThat(seated(others)).hasSize(1);
     }
 
     private void create(int maxListeners) {

@@ -14,7 +14,6 @@ import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.system.cells.Show.Fan;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -132,7 +131,6 @@ class TrueListsTest {
     }
 
     @Test
-    @KnownIssue("those who are counted")
     void itsListenersAreStillCounted() {
         List<Fan> fans = show.seat(10, ONE);
         List<Node> host = List.of(
@@ -143,6 +141,7 @@ class TrueListsTest {
         show.runFor(12 * SECOND);
 
         assertThat(counts().listeners()).as("those who are counted").isEqualTo(fans.size());
+        assertThat(counts().silentCells()).containsExactly(ONE);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -34,7 +33,6 @@ class DepartedCrowdTest {
     }
 
     @Test
-    @KnownIssue("the newcomer's wait")
     void aNewcomerIsSeatedSoonAfterMostHaveVanished() {
         Phone newcomer = newcomerAfter(LISTENERS * 9 / 10, phone -> phone.process.kill());
 

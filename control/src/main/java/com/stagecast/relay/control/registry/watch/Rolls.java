@@ -106,8 +106,8 @@ public final class Rolls {
                 || !(DirectoryMessage.read(in) instanceof DirectoryMessage.Missing(String server))) {
             throw new MalformedException("not a directory's question for the registry");
         }
-        from.send(
-                new DirectoryMessage.Sighting(server, !catalog.hasCaughtUp() || mayBeFed(server)).write(new Writer()));
+        from.send(new DirectoryMessage.Sighting(server, !catalog.hasCaughtUp() || mayBeFed(server), hears(server))
+                .write(new Writer()));
     }
 
     boolean isCalledByAny() {

@@ -34,7 +34,7 @@ public final class Sender {
         pace.onWait(outlook.readDelayNs() - Schedule.GRACE_NS);
         pace.setMayShed(outlook.mayShed());
         pace.adapt(cpu, outlook.queueNs(), nowNs);
-        headroom.forgetCrowdIfGone(seated, outlook.wasGray());
+        headroom.forgetCrowdIfGone(outlook.isDeserted() ? 0 : seated, outlook.wasGray());
         headroom.step(seated, joining, outlook.growth(), nowNs);
         pace.onQueueOfAll(outlook.queueOfAllNs());
         return new Strain(

@@ -23,6 +23,10 @@ public final class Headroom {
         estimate = pace.estimate;
     }
 
+    public static boolean areFew(int left, int crowd) {
+        return left * FEW_IN < crowd;
+    }
+
     /** Whether a newcomer would harm those who are seated. */
     public boolean isFull() {
         return nowNs < fullUntilNs;
@@ -39,7 +43,7 @@ public final class Headroom {
      */
     public void forgetCrowdIfGone(int seated, boolean wasGray) {
         crowd = pace.wasCongested() && !wasGray ? Math.max(crowd, seated) : 0;
-        if (seated * FEW_IN < crowd && pace.tryForgetNetwork()) {
+        if (areFew(seated, crowd) && pace.tryForgetNetwork()) {
             crowd = 0;
             fullUntilNs = nowNs;
         }

@@ -9,8 +9,15 @@ package com.stagecast.relay.media.voice.load;
  * @param growth by what factor the loss of the worst machine would multiply the listeners
  * @param mayShed whether a queue in the network is a reason to start shedding, and not only to bundle
  * @param wasGray whether listeners who have gone may have gone because this server's own link is slow
+ * @param isDeserted whether most who are seated have fallen silent
  */
 public record Outlook(
-        long readDelayNs, long queueNs, long queueOfAllNs, double growth, boolean mayShed, boolean wasGray) {
-    public static final Outlook CALM = new Outlook(0, 0, 0, 1, true, false);
+        long readDelayNs,
+        long queueNs,
+        long queueOfAllNs,
+        double growth,
+        boolean mayShed,
+        boolean wasGray,
+        boolean isDeserted) {
+    public static final Outlook CALM = new Outlook(0, 0, 0, 1, true, false, false);
 }

@@ -7,6 +7,7 @@ import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.media.voice.seat.Seat;
+import com.stagecast.relay.media.voice.seat.SeatTable;
 import com.stagecast.relay.media.voice.shard.Connection;
 import com.stagecast.relay.media.voice.shard.SeatAtHub;
 import com.stagecast.relay.protocol.door.Receipt;
@@ -100,6 +101,9 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     protected void tend(long nowNs) {
         if (state() == State.SEATED) {
             server.seats().table.awaitPing(this);
+            if (SeatTable.isOverdue(this) && server.seats().table.isDeserted()) {
+                server.panel().remove(this); // or its last report would stand until its seat expires
+            }
             drawnForPanel |= server.panel().draws(server.seats().table.reporters());
             Node standby = server.seats().standbys().replace(claim(), nowNs);
             Reply.Advice advice = standby == null ? null : advice(standby, "");
