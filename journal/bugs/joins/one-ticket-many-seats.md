@@ -37,4 +37,15 @@ Ending a long cover, or voiding the ticket, was not built: the device dials agai
 and those who had lost their seat were refused by every server for 11 s. That could be mended, but not the root: an honest listener on a bad path draws the same audio as a second device, and confining it breaks the 500 ms that the brief promises.
 Nor did it close the bug. A second device heard for a minute, one that asked for under half of the audio was never stopped, and nobody was while the directory was down.
 
+**Built next, and not kept.** An honest client takes a seat at its standby within half a second, so a narrower rule spares it: void a ticket whose seat has had a second hearer for 10 s on end. In the simulation a second device then heard, in a minute:
+
+| The second device | Frames heard, of 3,000 |
+|---|---|
+| Keeps one standby | 640 |
+| Changes its standby every 5 s | 3,000 |
+| Changes it every second | 3,000 |
+
+That made the expected failure pass and left the bug open, since each new standby plays for 2 s before it claims anything. Counting those seconds too is the first attempt again. It also cut off a lone client that hears from its standby for long, which the protocol allows.
+Binding a ticket to one address was not built: a phone has another address for each server behind some carriers, and after each change of network.
+
 **What is left.** Devices that share a ticket all hear, and the participant is listed once. `OneSeatTest.aTicketLetsOnlyOneDeviceHear` is expected to fail.

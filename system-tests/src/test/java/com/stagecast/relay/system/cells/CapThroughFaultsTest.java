@@ -11,8 +11,10 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -174,6 +176,41 @@ class CapThroughFaultsTest {
 
         assertThat(seated(List.of(mover))).hasSize(1);
         assertThat(seated(others)).hasSize(1);
+    }
+
+    @Test
+    @KnownIssue("those who keep their seats")
+    void thoseWhoWaitDoNotPassForMoversFromACellThatHasNoDirectory() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> former = join(4, ONE, 3);
+        former.forEach(fan -> fan.phone.pause());
+        List<Fan> holders = join(4, ONE, 14);
+        former.forEach(fan -> fan.phone.resume());
+        show.runFor(5 * SECOND);
+        kill(show.nodes(Role.DIRECTORY, ONE));
+        show.runFor(3 * SECOND);
+
+        holders.forEach(fan -> fan.phone.pause());
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        show.runFor(3 * SECOND);
+        holders.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(Stream.concat(former.stream(), holders.stream()).toList()))
+                .as("those who keep their seats")
+                .isEqualTo(holders);
+    }
+
+    @Test
+    @KnownIssue("the newcomer")
+    void aCellKeepsItsShareThroughARestartOfItsWholeDirectoryWhileTheRegistryIsAway() {
+        create(10);
+        kill(registry);
+        kill(show.nodes(Role.DIRECTORY, TWO));
+        kill(show.nodes(Role.DIRECTORY, ONE));
+        show.nodes(Role.DIRECTORY, ONE).forEach(cluster.fleet()::start);
+
+        assertThat(seated(join(1, ONE, 10))).as("the newcomer").hasSize(1);
     }
 
     private void create(int maxListeners) {
