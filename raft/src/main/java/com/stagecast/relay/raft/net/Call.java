@@ -43,7 +43,7 @@ public enum Call {
     /** It ends in the version that nodes speak, so that members of two versions never pass each other's census. */
     private static final String SERVICE = "stagecast.Member" + Datagram.NODE_VERSION;
 
-    /** @param large the calls that are answered with an archive, which is sent without being copied */
+    /** The {@code large} calls are answered with an archive, which is sent without being copied. */
     public static ServerServiceDefinition serve(
             Map<Call, Function<byte[], CompletableFuture<byte[]>>> small,
             Map<Call, Function<byte[], CompletableFuture<ByteString>>> large) {
