@@ -26,7 +26,7 @@ These were argued, and not built.
 **Cost.** One check a second for each WHIP source. After a pause, a browser's first packets wait one round trip if that is over 50 ms. Audio on a route that has become 250 ms slower is now `late`, where it passed for fresh.
 
 **What cannot be mended.** A sender that answers no checks is late until its next report, and for good if it sends none: packet n arrives at 20n + 1000 ms whether the encoder or the route lost that second.
-The reverse holds for a sender whose clock loses no more than the length of a pause between the same two reports. It sends just what a slower route would, and is `late` until its clock is put right or it restarts.
+The reverse holds for a sender whose clock loses no more than the length of a pause between the same two reports. It [sends just what a slower route would](clock-that-stops-with-capture.md).
 A stream whose very first packets are a backlog arrives just like a file whose start is read at once, as ffmpeg does by default. Refusing either would silence encoders that work today.
 
 **Test.** `DelayedEncoderTest`, in which 3,950 and 4,000 packets were played late, and `RtpStreamTest.aReportShowsThat…`. The two cases that remain are expected failures in `RtpStreamTest`.

@@ -5,9 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Dates RTP packets. One is as old as it is late by its timestamp, so audio that queued is not taken for fresh. */
 final class CaptureClock {
-    /** How much slower than ours the encoder's clock may run: 1%. */
-    private static final long DRIFT_DIVISOR = 100;
-
     /** For this long after a restart, a rush of packets shows that it was a backlog after all, which began slowly. */
     private static final long PROBATION_NS = 500 * Timing.MS;
 
@@ -22,7 +19,7 @@ final class CaptureClock {
     long date(RtpPacket packet, long routeNs) {
         long nowNs = packet.arrivalNs();
         long stepNs = last == null ? 0 : packet.afterNs(last);
-        long driftNs = Math.min(stepNs / DRIFT_DIVISOR, Math.max(0, nowNs - routeNs - captureNs - stepNs));
+        long driftNs = Math.min(Route.driftNs(stepNs, routeNs), Math.max(0, nowNs - routeNs - captureNs - stepNs));
         long dueNs = last == null ? nowNs : captureNs + stepNs + driftNs;
         long earlyNs = Math.max(0, dueNs - nowNs);
         last = packet;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.edge.ingest;
 
 import com.stagecast.relay.protocol.wire.Timing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much of a stream's lag lies on its way here. By its packets alone, a route that has gained a delay looks just like an
@@ -13,9 +14,24 @@ final class Route {
     private long leastRoundTripNs = Long.MAX_VALUE;
     private long delayNs;
     private long answeredLagNs;
-    private long transitNs;
     private long forgivenNs;
-    private boolean hasReported;
+
+    /** That of a report on the route at its quickest. */
+    private long quickTransitNs;
+
+    private @Nullable Report judged;
+    private @Nullable Report unjudged;
+
+    /** Its transit is its arrival on our clock, less its departure on the sender's. */
+    private record Report(long arrivalNs, long transitNs) {}
+
+    /**
+     * How much lag a sender's slow clock is taken to add in this time: 1%. On a route that has become slower it is 0.1%, which
+     * covers any crystal, or the allowance would soon make up the route's delay.
+     */
+    static long driftNs(long elapsedNs, long delayNs) {
+        return elapsedNs / (delayNs > RtpStream.BEHIND_NS ? 1000 : 100);
+    }
 
     /** By which it is slower than it has been. */
     long delayNs() {
@@ -27,12 +43,18 @@ final class Route {
         return lagNs - delayNs > JITTER_NS && !(answersChecks() && lagNs - answeredLagNs > JITTER_NS);
     }
 
-    /** No route is slower than a packet that has just come by it. */
-    void onPacket(long lagNs) {
-        long goneNs = Math.max(0, delayNs - lagNs);
-        delayNs -= goneNs;
-        transitNs -= goneNs;
+    /** Returns how much of what was forgiven before a report was the route's after all. */
+    long onPacket(long lagNs) {
+        long olderNs = 0;
+        if (unjudged != null) {
+            judge(unjudged, lagNs);
+            unjudged = null;
+            olderNs = Math.max(0, delayNs - lagNs);
+        }
+        // No route is slower than a packet that has just come by it.
+        delayNs = Math.min(delayNs, lagNs + olderNs);
         answeredLagNs = Math.min(answeredLagNs, lagNs);
+        return olderNs;
     }
 
     void onForgiven(long lagNs) {
@@ -47,22 +69,29 @@ final class Route {
         answeredLagNs = lagNs;
     }
 
-    /**
-     * Takes a report's arrival on our clock, less its departure on the sender's. Returns how much of what was forgiven since the
-     * last report was the route's after all. A delay that the packets have not had is a step of the sender's clock.
-     */
-    long onReport(long newTransitNs, long lagNs) {
-        if (answersChecks()) {
-            return 0;
+    /** It is judged with the next packet, since it may itself be the first datagram on a slower route. */
+    void onReport(long arrivalNs, long sentWallNs) {
+        if (!answersChecks()) {
+            unjudged = new Report(arrivalNs, arrivalNs - sentWallNs);
         }
-        long reportedNs = hasReported ? delayNs + newTransitNs - transitNs : 0;
+    }
+
+    private void judge(Report report, long lagNs) {
+        if (judged == null) {
+            quickTransitNs = report.transitNs;
+        } else {
+            long grownNs = report.transitNs - quickTransitNs;
+            quickTransitNs += Math.min(grownNs, driftNs(report.arrivalNs - judged.arrivalNs, grownNs));
+        }
+        long reportedNs = report.transitNs - quickTransitNs;
         if (reportedNs <= lagNs + forgivenNs + RtpStream.BEHIND_NS) {
-            delayNs = Math.clamp(reportedNs, 0, lagNs + forgivenNs);
+            delayNs = Math.min(reportedNs, lagNs + forgivenNs);
+        } else {
+            // A delay that the packets have not had is a step of the sender's clock.
+            quickTransitNs = report.transitNs - delayNs;
         }
-        transitNs = newTransitNs;
         forgivenNs = 0;
-        hasReported = true;
-        return Math.max(0, delayNs - lagNs);
+        judged = report;
     }
 
     private boolean answersChecks() {

@@ -85,9 +85,7 @@ final class RtpStream {
                 && Math.abs(Opus.microsecondsOf(report.timestamp() - lastTimestamp)) > REPORT_APART_US) {
             return;
         }
-        long olderNs = route.onReport(arrivalNs - report.wallNs(), lastAgeNs);
-        clock.setBack(olderNs);
-        lastAgeNs += olderNs;
+        route.onReport(arrivalNs, report.wallNs());
     }
 
     /** {@code missedNs} is for how long another encoder could have been aired, and was not. */
@@ -143,9 +141,12 @@ final class RtpStream {
             }
         }
         long captureNs = clock.date(packet, route.delayNs());
+        long olderNs = route.onPacket(packet.arrivalNs() - captureNs);
+        clock.setBack(olderNs);
+        captureNs -= olderNs;
+        lastAgeNs += olderNs;
 
         long ageNs = packet.arrivalNs() - captureNs;
-        route.onPacket(ageNs);
         fellBehindAtOnce = ageNs > BEHIND_NS && (fellBehindAtOnce || ageNs - lastAgeNs > BEHIND_NS);
         Onset slowOnset = breaks.explain(ageNs) ? Onset.IN_BREAKS : Onset.GRADUAL;
         lastAgeNs = ageNs;

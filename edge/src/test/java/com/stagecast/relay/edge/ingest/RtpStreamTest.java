@@ -199,6 +199,17 @@ class RtpStreamTest {
         assertThat(stale()).size().isZero();
     }
 
+    /** By chance, this seed's jitter makes the queue's growth look like steps. */
+    @Test
+    @KnownIssue("played late")
+    void norOneWhoseJitterFeignsBreaks() {
+        Random random = new Random(27_385);
+        long[] lastMs = {0};
+        send(0, 2000, i -> lastMs[0] = Math.max(lastMs[0], 2000L * i / 85 + random.nextInt(41)));
+
+        assertThat(stale()).as("played late").isEmpty();
+    }
+
     @Test
     void aFullLinkThatSendsInTurnsIsNotTakenForBreaks() {
         send(0, 1000, i -> 118L * (i / 5));
@@ -215,6 +226,92 @@ class RtpStreamTest {
         }
 
         assertThat(stale()).allMatch(place -> number(place) < 100);
+    }
+
+    /** Its timestamps run on through the mute, if there is one. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150})
+    void soDoesOneThatIsTheFirstDatagramOnTheSlowerRoute(int muted) {
+        for (int i = 0; i < 1000; i++) {
+            long arrivalMs = 20L * i + (i < 200 ? 0 : 1000);
+            if (i % 100 == 0) {
+                report(i, 20L * i, arrivalMs);
+            }
+            if (i < 200 || i >= 200 + muted) {
+                send(i, i + 1, _ -> arrivalMs);
+            }
+        }
+
+        assertThat(stale()).size().isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2", "false, 20", "true, 2", "true, 20"})
+    void jitterDoesNotWearARoutesDelayAway(boolean answersChecks, int jitterMs) {
+        Random random = new Random(jitterMs);
+        for (int i = 0; i < 15_000; i++) {
+            long delayMs = (i < 200 ? 0 : 1000) + random.nextInt(jitterMs);
+            if (i % 50 == 0 && !answersChecks) {
+                report(i, 20L * i, 20L * i + delayMs);
+            }
+            send(i, i + 1, n -> 20L * n + delayMs);
+            if (i % 50 == 0 && answersChecks) {
+                stream.onRoundTrip(delayMs * MS);
+            }
+        }
+
+        assertThat(stale()).filteredOn(place -> number(place) > 300).size().isZero();
+    }
+
+    /** It pauses every 3 s, so that there is always some lag which could be the route's. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000, 8000})
+    void aSenderWhoseClocksAreSlowIsHeardForAnHour(int partsPerMillion) {
+        Random random = new Random(partsPerMillion);
+        for (int i = 0; i < 150_000; i++) {
+            long sentMs = 20L * i + 600L * (i / 150);
+            long arrivalMs = sentMs + sentMs * partsPerMillion / 1_000_000 + random.nextInt(20);
+            if (i % 200 == 0) {
+                report(i, sentMs, arrivalMs);
+            }
+            send(i, i + 1, _ -> arrivalMs);
+        }
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct().count())
+                .isEqualTo(150_000);
+    }
+
+    /** It sends just what a sender does whose clocks are 0.8% slow. */
+    @Test
+    @KnownIssue("played late")
+    void audioOnARouteWhoseDelayCreepsUpKeepsItsAge() {
+        for (int i = 0; i < 5000; i += 100) {
+            report(i, 20L * i, 20L * i * 1008 / 1000);
+            send(i, i + 100, n -> 20L * n * 1008 / 1000);
+        }
+
+        assertThat(stale()).size().as("played late").isZero();
+    }
+
+    /** It sends just what a sender does whose route has gained a second. */
+    @Test
+    @KnownIssue("its last packets")
+    void anEncoderWhoseClockStoppedWithItsCaptureIsHeardAgain() {
+        soIsOneWhoseClockIsThenPutRight(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 160, 20})
+    void soIsOneWhoseClockIsThenPutRight(long msPerReport) {
+        for (int i = 0; i < 6000; i += 100) {
+            long correctedMs = Math.clamp((i / 100 - 2) * msPerReport, 0, 1000);
+            report(i, 20L * i + correctedMs, 20L * i + (i == 0 ? 0 : 1000));
+            send(i, i + 100, n -> 20L * n + (n < 50 ? 0 : 1000));
+        }
+
+        assertThat(places.subList(places.size() - 100, places.size()))
+                .as("its last packets")
+                .allMatch(place -> place.packet().arrivalNs() - place.captureNs() <= RtpStream.BEHIND_NS);
     }
 
     @ParameterizedTest
