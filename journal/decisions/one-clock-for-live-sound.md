@@ -21,6 +21,6 @@ A device whose buffer overflowed first gives sound from before the stall, and th
 The C library knows more: if its own thread ran through the gap, the app has muted. It then sends what it holds 10 ms after the last write, unless that is over 400 ms of sound.
 
 **What it cannot see.** A backlog whose first 60 ms come evenly, at the pace of real time, passes for live sound until it has gained 60 ms.
-If only a C app's capture thread stalls, and it then writes under 400 ms of old sound, that is taken for a pause. Such an app can give true times to `stagecast_send`.
+If only a C app's capture thread stalls, [the length of its burst](../bugs/speakers/c-capture-thread-stalls.md) must show that.
 
 **What it made worse at first.** [A device that gives bursts lost more of them](../bugs/speakers/bursty-microphone-loses-words.md).

@@ -290,7 +290,7 @@ class TranslatedClientTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 5", "true, 250", "false, 250"})
+    @CsvSource({"true, 5", "true, 250", "false, 2", "false, 5", "false, 19", "false, 250"})
     void aSpeakerThatHasStoodStillSendsNoOldBacklog(boolean wholeProcess, int blocks) {
         show = new Show(21);
         SimDevice fan = show.player(show.token("fan"));
@@ -309,13 +309,36 @@ class TranslatedClientTest {
         show.cluster.world().runFor(20 * Timing.MS);
         show.humTo(fan, 1000);
 
-        assertThat(fan.frames).as("the frames after the stall").hasSizeBetween(49, blocks == 5 ? 50 : 70);
+        assertThat(fan.frames).as("the frames after the stall").hasSizeBetween(49, blocks < 250 ? 50 : 70);
     }
 
+    /** It writes just what one that has muted would. */
     @Test
     @KnownIssue("the frames after the stall")
-    void norDoesOneWhoseCaptureThreadAloneStoodStillWithLittleSound() {
-        aSpeakerThatHasStoodStillSendsNoOldBacklog(false, 5);
+    void norDoesOneWhoseCaptureThreadAloneStoodStillWithOneBlock() {
+        aSpeakerThatHasStoodStillSendsNoOldBacklog(false, 1);
+    }
+
+    /** Its words begin and end anywhere in a burst. */
+    @Test
+    void aSpeakerWhoseDeviceGivesBurstsLosesNothingByMuting() {
+        show = new Show(22);
+        SimDevice fan = show.player(show.token("fan"));
+        show.cluster.world().runFor(2 * Timing.SECOND);
+        Random random = new Random(22);
+        int written = 0;
+
+        for (int word = 0; word < 10; word++) {
+            for (int blocks : List.of(random.nextInt(1, 6), 5, 5, random.nextInt(1, 6))) {
+                for (int i = 0; i < blocks; i++, written++) {
+                    show.caster.call(Call.WRITE, new byte[1920]);
+                }
+                show.cluster.world().runFor(100 * Timing.MS);
+            }
+            show.cluster.world().runFor(random.nextLong(2, 8) * 100 * Timing.MS);
+        }
+
+        assertThat(fan.frames).hasSize(written);
     }
 
     @Test

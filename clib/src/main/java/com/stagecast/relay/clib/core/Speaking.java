@@ -19,9 +19,6 @@ import java.util.List;
 
 /** A speaker's stay. */
 final class Speaking implements Stay, SpeakerEvents {
-    /** An application that has written nothing for this long has written all that it had. */
-    private static final long BURST_ENDS_NS = 10 * Timing.MS;
-
     /** A tick that is this late shows that the whole process has stood still, and not that the application has muted. */
     private static final long STALL_NS = 100 * Timing.MS;
 
@@ -31,6 +28,7 @@ final class Speaking implements Stay, SpeakerEvents {
     private final Encoder encoder;
     private final short[] block = Encoder.newBlock();
     private final LiveClock<byte[]> clock = new LiveClock<>();
+    private final Bursts bursts = new Bursts();
     private long blocks;
     private long burstEndsNs = Long.MAX_VALUE;
     private long tickDueNs = Long.MAX_VALUE;
@@ -49,9 +47,10 @@ final class Speaking implements Stay, SpeakerEvents {
 
     void write(byte[] sound) {
         long nowNs = watchForStall();
+        hasStoodStill |= bursts.isBacklog(nowNs);
         encodeAndSend(clock.onRead(sound, blocks++ * Encoder.PACKET_NS, nowNs, !hasStoodStill));
         hasStoodStill &= clock.isBehind();
-        burstEndsNs = clock.isBehind() ? env.nowNs() + BURST_ENDS_NS : Long.MAX_VALUE;
+        burstEndsNs = clock.isBehind() ? env.nowNs() + Bursts.END_NS : Long.MAX_VALUE;
     }
 
     private void encodeAndSend(List<LiveClock.Dated<byte[]>> due) {
