@@ -61,7 +61,7 @@ export function changeOver(former: Link, successor: Link, attach: () => void): v
 /** What a link is playing now, on the speaker's clock. Undefined in a silence. */
 function position(link: Link): number | undefined {
   const [played] = link.receiver?.getSynchronizationSources() ?? [];
-  const offset = link.status?.rtpOffset;
+  const offset = link.rtpOffset;
   if (!played || offset === undefined) return undefined;
   const sinceMs = performance.timeOrigin + performance.now() - played.timestamp;
   return sinceMs < SILENT_MS ? played.rtpTimestamp - offset + sinceMs * TICKS_PER_MS : undefined;

@@ -35,6 +35,7 @@ export class Doors {
   readonly #given: string[];
   #dialled = "";
   #entered: string | undefined;
+  #answered: string | undefined;
   #named: string[] = [];
   #hidden: string[] = [];
   /** In this round. */
@@ -79,7 +80,7 @@ export class Doors {
     this.#rotate(this.#given.indexOf(url ?? ""));
     this.#tried.clear();
     this.#isLongShotDue = false;
-    this.#entered = this.#doubt = undefined;
+    this.#entered = this.#answered = this.#doubt = undefined;
   }
 
   /** A client that `isPlaying` has time to find out whether a server that failed is back. */
@@ -93,10 +94,24 @@ export class Doors {
       2 * Number(url === this.#entered) +
       Number(company.taken.includes(url));
     const [best = ""] = round.filter((url) => !this.#tried.has(url)).sort((a, b) => drawbacks(a) - drawbacks(b));
-    this.#dialled = (takesLongShot ? this.#longShot(round, company) : undefined) ?? best;
+    this.#dialled = this.#answered ?? (takesLongShot ? this.#longShot(round, company) : undefined) ?? best;
+    this.#answered = undefined;
     this.#tried.add(this.#dialled);
     this.#rotate(this.#given.indexOf(this.#dialled) + 1);
     return this.#dialled;
+  }
+
+  /** One server of each kind, to try beside one that is slow to answer. */
+  spares(slow: string): string[] {
+    const others = (urls: (string | undefined)[]) =>
+      urls.filter((url) => url !== undefined).filter((url) => url !== slow);
+    const named = others(this.#named);
+    return [...new Set(others([this.#entered, others(this.#given)[0], named[this.#firstShot % named.length]]))];
+  }
+
+  /** That spare is dialled next. */
+  onAnswered(spare: string): void {
+    this.#answered = spare;
   }
 
   onEntered(): void {

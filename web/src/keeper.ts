@@ -1,5 +1,6 @@
 import type { Admission, Credential, TokenSource } from "./admission.js";
 import type { Company, Doors } from "./doors.js";
+import { knock } from "./knock.js";
 import type { Status } from "./line.js";
 import { Link } from "./link.js";
 import { notify } from "./notify.js";
@@ -34,6 +35,9 @@ export interface Policy {
 /** The application is then asked again at once. */
 const TOKEN_MS = 15_000;
 const TOKEN_OVERDUE = new RelayError("unreachable");
+
+/** Another server has answered first, and is dialled at once. */
+const OVERTAKEN = new RelayError("unreachable");
 
 const FIRST_RETRY_MS = 100;
 const LONGEST_RETRY_MS = 5000;
@@ -148,10 +152,11 @@ export abstract class Keeper {
       elsewhere = elsewhere ? undefined : trouble.elsewhere;
       const covered = this.#current?.plays === true && failures <= this.policy.quietAttempts;
       if (!covered) this.#setState(this.#current ? "reconnecting" : "connecting", trouble);
-      if (next === "retry now" || elsewhere || trouble === TOKEN_OVERDUE) continue;
-      const backOffMs = Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
+      if (next === "retry now" || elsewhere || trouble === TOKEN_OVERDUE || trouble === OVERTAKEN) continue;
+      const waitMs = trouble.retryMs + Math.random() * Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
       if (covered && !refusal) await Promise.race([sleep(Math.random() * this.policy.spreadMs), link.silent]);
-      else await sleep(trouble.retryMs + Math.random() * backOffMs);
+      else if (trouble.isUnanswered && this.#current?.plays) await Promise.race([sleep(waitMs), this.#current.silent]);
+      else await sleep(waitMs);
     }
   }
 
@@ -165,12 +170,22 @@ export abstract class Keeper {
       clearTimeout(overdue);
       if (link.isClosed) return undefined;
       link.wasDialled = true;
+      // The answer to an offer may wait in a queue for seats, so a slow one says nothing.
+      if (link.transport === "websocket") this.#watchDial(link, url);
       await this.dial(link, new URL(`${url}/v1/`), token);
       credential.onAdmitted(undefined);
       return undefined;
     };
     const failed = (error: unknown) => (error instanceof RelayError ? error : new RelayError("unreachable"));
     return Promise.race([link.trouble, connect().catch(failed)]);
+  }
+
+  #watchDial(link: Link, url: string): void {
+    const onAnswer = (spare: string) => {
+      this.doors.onAnswered(spare);
+      link.lose(OVERTAKEN);
+    };
+    void knock(link, this.#current, () => this.doors.spares(url), onAnswer);
   }
 
   #adopt(link: Link): void {

@@ -71,6 +71,7 @@ type Message =
   | { type: "end"; reason: string; retryMs: number; elsewhere: string | null };
 
 export interface LineEvents {
+  onOpen?(): void;
   onStatus(status: Status): void;
   onReceipt(receipt: string): void;
   onAudio?(message: ArrayBuffer): void;
@@ -107,6 +108,7 @@ export class Line {
     this.#socket = new WebSocket(url.href.replace(/^http/, "ws"));
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
+      events.onOpen?.();
       this.#socket.send(credential);
       this.#ask();
     };
@@ -126,12 +128,12 @@ export class Line {
     if (this.#socket.readyState === WebSocket.OPEN && this.#socket.bufferedAmount < 4096) this.#socket.send(message);
   }
 
-  /** Asks the server for a sign of life, and says whether one came in time. */
+  /** Asks the server for a sign of life, and says whether one came in time. If it has ended, its standby gets that time. */
   async answers(): Promise<boolean> {
     const before = this.#messages;
     await sleep(Math.max(0, this.#hurriedMs + HURRY_EVERY_MS - performance.now()));
-    if (this.#messages === before && this.#socket.readyState === WebSocket.OPEN) {
-      this.#hurry();
+    if (this.#messages === before) {
+      if (this.#socket.readyState === WebSocket.OPEN) this.#hurry();
       await sleep(this.clock.rttMs + this.#slackMs + ANSWER_MARGIN_MS);
     }
     return this.#messages > before;

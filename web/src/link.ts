@@ -21,6 +21,9 @@ export class Link {
   readonly trouble: Promise<RelayError>;
   /** Resolves when it no longer plays, which may be long after that. */
   readonly silent: Promise<void>;
+  /** Resolves when a WebSocket of its own has opened. */
+  readonly reached: Promise<void>;
+  onReached = () => {};
   /** False while it waits for its token. */
   wasDialled = false;
   /** The WebSocket that `openLine` made last. */
@@ -31,6 +34,8 @@ export class Link {
   stream: MediaStream | undefined;
   /** Where that comes from, on WebRTC. */
   receiver: RTCRtpReceiver | undefined;
+  /** That of the last status which had one. It outlives the server, since a standby stamps its packets alike. */
+  rtpOffset: number | undefined;
   latencyMs: () => Promise<number | undefined> = async () => undefined;
 
   takeReading: () => Promise<Reading> = async () => emptyReading();
@@ -55,6 +60,9 @@ export class Link {
     });
     this.silent = new Promise((resolve) => {
       this.#fallSilent = resolve;
+    });
+    this.reached = new Promise((resolve) => {
+      this.onReached = resolve;
     });
   }
 
@@ -85,6 +93,7 @@ export class Link {
   openLine(url: URL, credential: string, onAudio?: (message: ArrayBuffer, clock: ServerClock) => void): Promise<Line> {
     return new Promise((resolve) => {
       const line: Line = new Line(url, credential, {
+        onOpen: this.onReached,
         onAudio: (message) => onAudio?.(message, line.clock),
         onStatus: (status) => {
           this.report(status);
@@ -120,6 +129,7 @@ export class Link {
 
   report(status: Status): void {
     this.#told = { status, atMs: performance.now() };
+    this.rtpOffset = status.rtpOffset ?? this.rtpOffset;
     this.watcher(status);
     if (status.move) this.move();
     this.events.onStatus?.(this, status);

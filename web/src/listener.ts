@@ -177,7 +177,7 @@ export class Listener extends Keeper {
       const timer = setTimeout(() => former.close(), MAX_AGE_MS);
       former.onClose(() => clearTimeout(timer));
       successor.onClose(() => former.close());
-    } else if (isFed && this.audio.srcObject === former.stream && canChangeOver(former, successor)) {
+    } else if (former.plays && this.audio.srcObject === former.stream && canChangeOver(former, successor)) {
       this.#leaving = former;
       changeOver(former, successor, () => successor === this.link && this.#play(successor));
     } else {

@@ -75,6 +75,7 @@ export class SocketPair {
       url,
       credential,
       {
+        onOpen: this.link.onReached,
         onAudio: (message) => this.onAudio(message, line.clock),
         onStatus: (status) => this.#onStatus(line, status),
         onReceipt: (receipt) => this.link.keep(receipt),

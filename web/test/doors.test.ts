@@ -20,6 +20,8 @@ const CLIENTS = {
 class Scene {
   readonly client: Listener | Monitor | Speaker;
   named: string[] = [];
+  /** More fields of each status. */
+  status = {};
   endedAs: string | undefined;
   /** The sockets before this one were opened on a network that is gone. */
   #firstAlive = 0;
@@ -66,7 +68,7 @@ class Scene {
   #answer(socket: Socket, url: string): void {
     const state = this.servers[url];
     const others = Object.keys(this.servers).filter((other) => other !== url && this.servers[other] === "up");
-    if (state === "up") socket.accept(url, { otherMachines: [...others, ...this.named] });
+    if (state === "up") socket.accept(url, { ...this.status, otherMachines: [...others, ...this.named] });
     else if (state === "down") socket.onclose?.();
     else if (state) socket.tell({ type: "end", reason: state, retryMs: 0, elsewhere: null });
   }
@@ -180,4 +182,44 @@ test("a monitor whose server falls silent does not wait for it a second time", a
   await scene.run(3000);
 
   assert.deepEqual(scene.reached, [TWO]);
+});
+
+test("a listener with no standby does not wait long for a frozen server that it dials again", async (t) => {
+  const scene = new Scene(t, "listener", { url: ONE }, { [ONE]: "up", [TWO]: "up" });
+  await scene.run(1000);
+
+  scene.servers[ONE] = undefined;
+  await scene.run(2000);
+
+  assert.deepEqual([scene.reached, scene.client.status?.server], [[TWO], TWO]);
+});
+
+for (const afterMs of [1000, 3000, 6000, 9000, 14_000]) {
+  test(`a monitor that has looked for a second machine for ${afterMs} ms is soon back on a new network`, async (t) => {
+    const scene = new Scene(t, "monitor", { url: ONE }, { [ONE]: "up" });
+    scene.named = [TWO, THREE, FOUR];
+    scene.status = { participant: "ben", stage: [{ participant: "ben" }] };
+    await scene.run(afterMs);
+
+    scene.changeNetwork();
+    await scene.run(1600);
+
+    assert.deepEqual(scene.reached, [ONE]);
+  });
+}
+
+test("on a slow network, a listener keeps to the server that it dialled first", async (t) => {
+  const scene = new Scene(t, "listener", { url: [ONE, TWO] }, {});
+  await scene.run(2000);
+
+  scene.servers[ONE] = "up";
+  await scene.run(1000);
+
+  assert.deepEqual(
+    Socket.opened.map((socket) => [serverOf(socket), socket.closed, socket.said.includes("t")]),
+    [
+      [ONE, false, true],
+      [TWO, true, false],
+    ],
+  );
 });

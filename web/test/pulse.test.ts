@@ -1,14 +1,15 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Link } from "../src/link.js";
-import { watchPulse } from "../src/pulse.js";
+import { watchPulse, watchWebRtcPulse } from "../src/pulse.js";
+import { knownIssue } from "./support/known-issue.js";
 import { pass, simulateTime } from "./support/simulated-time.js";
 import { Socket } from "./support/socket.js";
 
 const STEP_MS = 10;
 
-/** Whether a WebRTC link with a standby still plays, if its socket closes and its audio stops this much later. */
-async function outlastsSilence(t: TestContext, audioAfterCloseMs: number): Promise<boolean> {
+/** Whether a WebRTC link with a standby still plays, if its socket closes and its audio stops this much later, for so long. */
+async function outlastsSilence(t: TestContext, audioAfterCloseMs: number, silentMs = 1000): Promise<boolean> {
   Object.assign(globalThis, { WebSocket: Socket });
   Socket.opened = [];
   simulateTime(t);
@@ -31,7 +32,8 @@ async function outlastsSilence(t: TestContext, audioAfterCloseMs: number): Promi
   await play(500);
   socket?.onclose?.();
   await play(audioAfterCloseMs);
-  await pass(t, 1000);
+  await pass(t, silentMs);
+  await play(200);
   return link.plays;
 }
 
@@ -41,4 +43,24 @@ test("a pause in speech does not make the listeners whom a standby carries all c
 
 test("a listener whose audio ends together with its socket gives the link up", async (t) => {
   assert.equal(await outlastsSilence(t, 100), false);
+});
+
+test("a listener whose server also had the speaker waits for the speaker's other way", async (t) => {
+  assert.equal(await outlastsSilence(t, 0, 350), true);
+});
+
+test("a stall of TCP in a silence is not taken for a lost network", async (t) => {
+  Object.assign(globalThis, { WebSocket: Socket });
+  Socket.opened = [];
+  simulateTime(t);
+  const link = new Link("webrtc");
+  void link.openLine(new URL("http://one/v1/follow"), "session");
+  const socket = Socket.opened[0]?.accept("one", { standby: true });
+  watchWebRtcPulse(link, () => undefined);
+  await pass(t, 100);
+
+  await pass(t, 600);
+  socket?.accept("one", { standby: true });
+
+  await knownIssue("gave the link up", () => assert.ok(link.plays, "it gave the link up"));
 });

@@ -49,4 +49,4 @@ Five moves then skipped 9 to 21 ms. Opening the new link 10 ms sooner repeated 1
 
 **Cost.** A move has a pause of about 30 ms, and both connections run for 1 to 2 s. After 4 s the client changes over as before, as it must in a browser that cannot hold its buffer back. So does a move between the two transports.
 
-**Test.** `changeover.test.ts`, which listens to the decoded tracks. What the audio element itself puts out was not measured.
+**Test.** `changeover.test.ts`, which listens to the decoded tracks. What the audio element itself puts out was not measured. `hold-back.test.ts` has the same in simulated time, and a browser that cannot hold back as a known issue.

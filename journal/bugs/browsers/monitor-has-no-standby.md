@@ -8,6 +8,6 @@
 
 **Fix.** While its participant is on the stage, a monitor has two sockets on different machines, and plays whichever copy of a frame comes first. So nothing has to be detected. It chooses its servers by the same code as a caster's two ways. The second socket also watches for a change of network.
 
-**Cost.** Each voice in a browser receives its monitor twice, and takes one more source. A voice that reaches only one machine still waits for the watchdog.
+**Cost.** Each voice in a browser receives its monitor twice, and takes one more source. A voice that reaches only one machine [needed more](dialled-a-server-that-never-answers.md).
 
 **Test.** `voices.test.ts`, "a monitor plays on", and `monitor.test.ts`.

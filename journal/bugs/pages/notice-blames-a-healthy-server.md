@@ -9,6 +9,9 @@
 **Fix.** The return to WebRTC counts as part of the same move. The second connection itself stays, since WebSocket is what makes the first one quick.
 The page also blamed a server that had asked for the move, or that the listener had left to get a standby. It now blames one only if the client reported a loss, or had a standby and was not asked to move.
 
-**Cost.** None.
+The detour itself was needless where the lost server also had the speaker. The audio then stops for 310 to 350 ms, and a listener whose socket had closed gave its connection up after 250 ms of that.
+It now waits as long as it would for an open socket's answer, which is 400 ms or more. If the speaker pauses just then, it still takes the detour.
 
-**Test.** `route-news.test.ts`. `voices.test.ts` repeats the kill in Chromium.
+**Cost.** A browser that closes its sockets at a change of network notices that 150 ms and a round trip later, and so as late as one that does not.
+
+**Test.** `route-news.test.ts`, and `pulse.test.ts`, "also had the speaker". `voices.test.ts` repeats the kill in Chromium.

@@ -3,6 +3,8 @@ import type { TestContext } from "node:test";
 /** A browser's side of WebRTC. It connects at once, and never gives a connection up. */
 export class Peer {
   static opened: Peer[] = [];
+  /** One for each listener's connection to come. */
+  static receivers: object[] = [];
   readonly connectionState = "connected";
   closed = false;
   /** What it sends. */
@@ -21,9 +23,10 @@ export class Peer {
     const replaceTrack = async (next: unknown) => {
       this.track = next;
     };
-    return { sender: { replaceTrack } };
+    return { sender: { replaceTrack }, receiver: Peer.receivers.shift() };
   }
 
+  getStats = async () => new Map();
   createOffer = async () => ({});
   async setLocalDescription(): Promise<void> {}
   async setRemoteDescription(): Promise<void> {}

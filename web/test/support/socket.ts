@@ -1,5 +1,6 @@
 /** The server's end is the test's. SocketStandbyTest has the real one. */
 export class Socket {
+  static readonly OPEN = 1;
   static opened: Socket[] = [];
   readonly said: string[] = [];
   closed = false;
@@ -9,6 +10,10 @@ export class Socket {
 
   constructor(readonly url: string) {
     Socket.opened.push(this);
+  }
+
+  get readyState(): number {
+    return this.closed ? 3 : Socket.OPEN;
   }
 
   send(text: string): void {
