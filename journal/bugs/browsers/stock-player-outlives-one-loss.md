@@ -15,6 +15,12 @@ Ways to have no limit were argued, and dropped. A bound on what the dead server 
 
 A share could be given again once the index has passed all that its last holder can have used, if each server limited how fast its index rises. That rate is 400 packets a second times 14, so a holder that was last heard an hour of silence ago blocks its share for 20 million indexes. It was not built.
 
+Giving the shares out again in a ring, with no such limit, was built for the numbering alone, and run through 30 restarts with 200 seeds. No index was taken twice if each lost server had sent unheard for up to 5 minutes. With up to 15 minutes, one was in every seed.
+The ring comes round after some 200,000 indexes, and a lone server passes 700 a second. So any bound that makes reuse safe also silences a server that is alone for longer, and a repeated nonce gives away GCM's key for forgery. It was not kept.
+Smaller blocks would give more shares, but a server of 0.4.0 would then count differently from its partner.
+
+A player whose two servers are both down cannot be served by a third. WHEP has no way to name it another address, and a NAT that filters by address lets nothing in from one that the player has not sent to.
+
 **Still open.** A player is lost with both of its servers, and each may come back six times. Firefox and real NATs were not tried.
 
 **Cost.** While one server is away, the sequence jumps every 1,024 packets, where it did every 8,192. GStreamer paused for its jitter buffer at a takeover's jump, and may at these. Sending a packet does no more work than before.

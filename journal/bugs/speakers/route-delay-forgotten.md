@@ -15,7 +15,10 @@ Each report was compared only with the one before, so what jitter hid was lost, 
 
 **Cost.** A report that is held up in a pause of capture now makes the packets after the pause late, until the next report. A sender whose clocks are over 0.1% slow may stay late after its route has been slow for a long time.
 
-**Still open.** A delay that grows by under 1% of the time is taken for a slow clock, whose packets and reports it matches exactly. A limit of 0.1% on every route would catch more of those, and silence encoders that 0.4.0 played.
+**Still open.** Such a report, held up for 0.6 s, cost a gated encoder 3.2 s of timely speech. Up to the next report, it sends just what one does whose route has gained 0.6 s in a pause that was that much shorter.
+Waiting for a second report would spare it, and play that other one late for as long. `aReportThatAloneWasHeldUp…` is expected to fail.
+
+A delay that grows by under 1% of the time is taken for a slow clock, whose packets and reports it matches exactly. A limit of 0.1% on every route would catch more of those, and silence encoders that 0.4.0 played.
 By the same allowance a delay that stands is forgiven at 1 ms a second, so a route that stays a second slower is played late after ten minutes.
 
 **Test.** `RtpStreamTest.soDoesOneThatIsTheFirstDatagram…`, `jitterDoesNotWear…` and `aSenderWhoseClocksAreSlow…`. `audioOnARouteWhoseDelayCreepsUp…` is expected to fail.

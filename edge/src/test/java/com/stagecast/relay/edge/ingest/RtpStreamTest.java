@@ -340,6 +340,20 @@ class RtpStreamTest {
                 .isEqualTo(250);
     }
 
+    /** Until its next report, it sends just what one does whose route has gained 600 ms in a pause of 400. */
+    @Test
+    @KnownIssue("packets in time")
+    void aReportThatAloneWasHeldUpInAPauseCostsNoAudio() {
+        report(0, 0, 0);
+        send(0, 100, i -> 20L * i);
+        report(100, 2200, 2800);
+        send(100, 200, i -> 20L * i + 1000);
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct().count())
+                .as("packets in time")
+                .isEqualTo(200);
+    }
+
     /** An encoder that reads the first seconds of a file at once sends just the same. */
     @Test
     @KnownIssue("played late")
