@@ -42,17 +42,21 @@ export function changeOver(former: Link, successor: Link, attach: () => void): v
     if (old === undefined || behindMs >= MARGIN_MS || performance.now() >= untilMs) former.close();
     else if (isKnown) receiver.jitterBufferTarget = (receiver.jitterBufferTarget ?? 0) + HOLD_BACK_MS_PER_LOOK;
   }, LOOK_MS);
+  const handOver = () => {
+    if (!successor.isClosed) attach();
+    unheard.srcObject = null;
+  };
   former.onClose(() => {
     clearInterval(timer);
-    if (!successor.isClosed) {
-      receiver.track.enabled = false;
-      attach();
-      setTimeout(() => {
-        receiver.track.enabled = true;
-        receiver.jitterBufferTarget = null;
-      }, behindMs);
-    }
-    unheard.srcObject = null;
+    // This silences the track for those who tap the stream. An element that is given it meanwhile plays it all the same.
+    receiver.track.enabled = false;
+    if (behindMs > MARGIN_MS) setTimeout(handOver, behindMs - MARGIN_MS);
+    else handOver();
+    setTimeout(() => {
+      if (successor.isClosed) return;
+      receiver.track.enabled = true;
+      receiver.jitterBufferTarget = null;
+    }, behindMs);
   });
   void former.silent.then(() => former.close());
   successor.onClose(() => former.close());

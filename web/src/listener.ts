@@ -6,7 +6,7 @@ import { type Events, Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
-import { watchWebRtcPulse } from "./pulse.js";
+import { watchOrderedPulse } from "./pulse.js";
 import { QualityMeter } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import { readResumption, writeResumption } from "./resumption.js";
@@ -134,7 +134,7 @@ export class Listener extends Keeper {
       const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
       link.stream = new MediaStream([receiver.track]);
       link.receiver = receiver;
-      watchWebRtcPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
+      watchOrderedPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
       watchUdp(link, () => packetsReceived(peer));
       const takeReading = readings(peer);
       link.takeReading = async () => {

@@ -2,7 +2,7 @@ import { Doors } from "./doors.js";
 import type { Gate } from "./gate.js";
 import type { Events } from "./keeper.js";
 import type { Link } from "./link.js";
-import { watchPulse } from "./pulse.js";
+import { watchOrderedPulse } from "./pulse.js";
 import type { SocketPlayer } from "./socket-player.js";
 import { type Team, Teammate } from "./teammate.js";
 import type { Transport } from "./transports.js";
@@ -32,16 +32,13 @@ export class MonitorWay extends Teammate {
 
   protected override async dial(link: Link, base: URL, token: string): Promise<void> {
     const player = this.earpiece.player();
-    const line = await link.openLine(new URL("speak?monitor=true", base), token, (message, clock) => {
+    let frames = 0;
+    await link.openLine(new URL("speak?monitor=true", base), token, (message, clock) => {
+      frames++;
       const frame = this.earpiece.gate.admit(message, clock);
       if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));
     });
     // In a silence the main way suspects its server, and leaves it. The backup suspects the network, and dials again.
-    if (this.role === "main") return;
-    watchPulse(
-      link,
-      () => line.heardMs,
-      () => [line],
-    );
+    if (this.role === "backup") watchOrderedPulse(link, () => frames);
   }
 }

@@ -36,8 +36,8 @@ export function watchPulse(link: Link, pulse: () => number | undefined, lines: (
   void link.silent.then(() => clearInterval(timer));
 }
 
-/** RTP has no beacons. So while `audio` does not change, the socket that follows the session is asked for them. */
-export function watchWebRtcPulse(link: Link, audio: () => number | undefined): void {
+/** RTP has no beacons, and a monitor gets none unasked. So while `audio` does not change, they are ordered on the link's socket. */
+export function watchOrderedPulse(link: Link, audio: () => number | undefined): void {
   let last: number | undefined;
   let quietTicks = 0;
   let hasBegun = false;

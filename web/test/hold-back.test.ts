@@ -10,6 +10,9 @@ import { Socket } from "./support/socket.js";
 const STEP_MS = 10;
 const OLD_DELAY_MS = 200;
 
+/** Chromium's element is heard this long after it is given a stream, whether or not the track is enabled. */
+const START_MS = 30;
+
 /** A draining server's standby takes its sessions after this long, which closes the sockets that follow them. */
 const TAKEN_MS = 2000;
 
@@ -44,7 +47,8 @@ async function skipMs(t: TestContext, dialsAfterMs: number, aheadMs: number, hee
   t.mock.method(Math, "random", () => dialsAfterMs / 3000);
   const [old, next] = [new Receiver(OLD_DELAY_MS, heedsTarget), new Receiver(OLD_DELAY_MS - aheadMs, heedsTarget)];
   Peer.receivers = [old, next];
-  const listener = new Listener({ url: ["http://one", "http://two"], token: "t" });
+  const onStream = t.mock.fn();
+  const listener = new Listener({ url: ["http://one", "http://two"], token: "t", onStream });
   t.after(() => listener.close());
   const status = { standby: true, speakerState: "connected", rtpOffset: 0 };
 
@@ -52,7 +56,7 @@ async function skipMs(t: TestContext, dialsAfterMs: number, aheadMs: number, hee
   for (let passedMs = 0; passedMs < 10_000; passedMs += STEP_MS) {
     await pass(t, STEP_MS);
     if (Peer.opened[0]?.closed) stoppedAtMs ??= old.positionMs;
-    if (stoppedAtMs !== undefined && next.track.enabled) return next.positionMs - stoppedAtMs;
+    if (stoppedAtMs !== undefined && onStream.mock.callCount() > 1) return next.positionMs + START_MS - stoppedAtMs;
     if (passedMs < TAKEN_MS) Socket.opened[0]?.accept("one", { ...status, move: passedMs > 0 });
     else Socket.opened[0]?.onclose?.();
     Socket.opened[1]?.accept("two", status);

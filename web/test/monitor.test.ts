@@ -51,3 +51,20 @@ test("a monitor leaves both servers when one says that the room has ended", asyn
   assert.equal(monitor.state, "ended");
   assert.ok(Socket.opened.every(({ closed }) => closed));
 });
+
+test("a monitor notices a change of network in a pause of the other voices", async (t) => {
+  await hear(t);
+  for (let pausedMs = 0; pausedMs < 1500; pausedMs += 50) {
+    for (const socket of Socket.opened) {
+      // A server that has no audio for it speaks only when it is asked to.
+      if (socket.said.at(-1) === "!now") socket.accept(new URL(socket.url).host, ON_STAGE, false);
+      else if (socket.orders().includes("!beacons")) socket.tell({ type: "beacon" });
+    }
+    await pass(t, 50);
+  }
+  assert.equal(Socket.opened.length, 2);
+
+  await pass(t, 600);
+
+  assert.equal(Socket.opened.length, 3);
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Link } from "../src/link.js";
-import { watchPulse, watchWebRtcPulse } from "../src/pulse.js";
+import { watchOrderedPulse, watchPulse } from "../src/pulse.js";
 import { knownIssue } from "./support/known-issue.js";
 import { pass, simulateTime } from "./support/simulated-time.js";
 import { Socket } from "./support/socket.js";
@@ -56,7 +56,7 @@ test("a stall of TCP in a silence is not taken for a lost network", async (t) =>
   const link = new Link("webrtc");
   void link.openLine(new URL("http://one/v1/follow"), "session");
   const socket = Socket.opened[0]?.accept("one", { standby: true });
-  watchWebRtcPulse(link, () => undefined);
+  watchOrderedPulse(link, () => undefined);
   await pass(t, 100);
 
   await pass(t, 600);

@@ -28,11 +28,11 @@ export class Socket {
     this.onmessage?.({ data: JSON.stringify(message) });
   }
 
-  accept(server: string, status: object = {}): this {
+  accept(server: string, status: object = {}, withBeacon = true): this {
     this.onopen?.();
     const clock = { asked: String(performance.now()), heardMs: 0, sentMs: 0 };
     this.tell({ type: "status", server, machine: server, grant: 1, ready: true, ...clock, ...status });
-    this.tell({ type: "beacon" });
+    if (withBeacon) this.tell({ type: "beacon" });
     return this;
   }
 
