@@ -102,7 +102,10 @@ class LastTurnTest {
     void aRegistryStillHasTheServerThatItAnswersThrough() throws Exception {
         InetSocketAddress api = dir.read().node("a").bindOf(NodeConfig.Service.API);
 
-        assertThat(stopInATurn(running.get("a"), Role.REGISTRY, () -> new Socket("127.0.0.1", api.getPort()).close()))
+        assertThat(stopInATurn(
+                        running.get("a"),
+                        Role.REGISTRY,
+                        () -> new Socket(InetAddress.getLoopbackAddress(), api.getPort()).close()))
                 .isCompleted();
     }
 
