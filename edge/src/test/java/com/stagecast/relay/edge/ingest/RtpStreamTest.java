@@ -250,7 +250,7 @@ class RtpStreamTest {
     void jitterDoesNotWearARoutesDelayAway(boolean answersChecks, int jitterMs) {
         Random random = new Random(jitterMs);
         for (int i = 0; i < 15_000; i++) {
-            long delayMs = (i < 200 ? 0 : 1000) + random.nextInt(jitterMs);
+            long delayMs = (i < 200 ? 0L : 1000L) + random.nextInt(jitterMs);
             if (i % 50 == 0 && !answersChecks) {
                 report(i, 20L * i, 20L * i + delayMs);
             }

@@ -16,6 +16,7 @@ import com.stagecast.relay.protocol.listen.QualityReport.Transport;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -173,6 +174,22 @@ class QualityTest {
         show.run(2000);
 
         assertThat(link(show, "fan").detail()).contains("concealed 0.0%", "delay is 90 ms");
+    }
+
+    @Test
+    @KnownIssue("the link of a listener that has just gone")
+    void aSecondDiagnosisDoesNotRepeatTheReportOfAListenerThatHasGone() {
+        Show show = new Show(1, 1, 9);
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, 20);
+        show.run(2000);
+        link(show, "fan");
+
+        phone.offline = true;
+        show.run(1000);
+
+        assertThat(show.cluster.ok(new Read.Diagnose(Show.ROOM, "fan")).findings())
+                .as("the link of a listener that has just gone")
+                .noneMatch(finding -> finding.step().equals("link"));
     }
 
     private static Read.Finding link(Show show, String participant) {
