@@ -62,6 +62,7 @@ With 70% of loss at one cell of three, refusals fell from 48% to 8% of 400 reads
 
 **A way that suddenly grows longer still costs refusals.** At 2,000 writes a second, a round trip to the cells of 400 ms needs a window of 800. The window grows only as calls finish, which takes several such trips, and until then the longer way looks just like a queue.
 With 3 s of patience in place of 1 s, `RegistryOverloadTest.aLoadThatFits…` passed. That was not kept: a real overload would then hold a write for 3 of its 4.5 s, and a read for all of its time.
+Widening the window by the pings' round trip to the nearest directory was tried too, and the test still failed. No news of the longer way can come in its first 400 ms, by when about 800 calls wait. To empty the line within its second, the window would have to be about twice what the way needs, and pings also grow longer in a real overload.
 
 ## One handful a turn
 
