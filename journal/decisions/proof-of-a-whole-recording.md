@@ -18,6 +18,8 @@ A time is proved by any of these:
 2. One account, whose broker has heard everybody who may speak without a break. A holder has 750 ms to dial. This does not count between two sources of one speaker, since the first may have gone on in the other lane.
 3. One account, while the tapes were fed by every bridge of the other lane. That takes a recorder in each cell.
 
+**A lost broker's account** is given by its successor. For 3 s after it has taken a slot, it asks every bridge of the lane for how long that has passed on no frame of each recorded room. Listeners hear only through bridges, so the lane aired nothing in the time that all answers share. A bridge that is silent, or has restarted since, leaves the time unproved. The first try had the other lane's broker ask, which would be sooner, but it has no link to those bridges.
+
 **A turn that ends without notice,** by a revocation or the room's end, goes on for up to a lease at a broker that is cut off. Doubting that time would spoil each file whose room ends in mid-speech beside a fault. So the other broker keeps what it refuses in that second, and gives it to the recorders if the first has not confirmed the fence within 400 ms. For a stage it cannot, because each broker has its own mixer, so there the time is doubted.
 
 **What it does not prove.** Rule 2 goes by a participant, and not by each frame. Last frames can go unnoticed if they reach only one broker, and that one is then lost to the recorders and to the other broker for 2 s.

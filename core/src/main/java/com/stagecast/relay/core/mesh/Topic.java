@@ -47,5 +47,7 @@ public enum Topic {
     /** Changes in the rooms' counts of listeners, from a directory to the registry. */
     COUNTS,
     /** Each cell's share of a room's {@code max_listeners}, between its directory and the registry. */
-    SHARES
+    SHARES,
+    /** For how long a bridge has passed on no frame of some recorded rooms, which a broker asks that has taken them over. */
+    LULLS
 }

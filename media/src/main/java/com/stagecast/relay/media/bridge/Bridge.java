@@ -54,6 +54,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Subscriber brokers;
     private final Publisher voiceServers;
     private final Testifier recorders;
+    private final Lulls lulls;
     private final Teller teller;
     private final RollCall rollCall;
     private final DeadCells.Reporter deadCells;
@@ -83,10 +84,12 @@ public final class Bridge implements Machine, FrameSink {
                 this::onDemand);
         voiceServers.onComplaints(brokers::complain);
         recorders = new Testifier(env, voiceServers::subscribers);
+        lulls = new Lulls(env);
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         deadCells = new DeadCells.Reporter(env, mesh);
         mesh.on(Topic.ROLL, rollCall::onAnswer);
+        mesh.on(Topic.LULLS, lulls::onQuestion);
         mesh.on(Topic.FENCE, teller::onMessage);
         mesh.on(Topic.DIRECTORY, this::onMissing);
         mesh.on(Topic.STREAM, (from, message) -> {
@@ -116,6 +119,7 @@ public final class Bridge implements Machine, FrameSink {
         if (env.nowNs() >= censusAtNs) { // the mesh's pings bring a tick often enough
             censusAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             takeCensus();
+            lulls.forgetOld();
         }
         recorders.flush();
         long audioNs = Math.min(brokers.onTick(), voiceServers.onTick()); // the first may pass frames to the second
@@ -147,6 +151,7 @@ public final class Bridge implements Machine, FrameSink {
         }
         newest.grant = frame.grant();
         newest.brokerEpoch = frame.brokerEpoch();
+        lulls.onPassed(room);
         voiceServers.publish(room, frame, false);
     }
 

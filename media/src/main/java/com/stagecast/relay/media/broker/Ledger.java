@@ -38,6 +38,7 @@ final class Ledger {
     private Room room;
     private long sinceNs;
     private long untilNs;
+    private long tookOverAtNs = Long.MIN_VALUE;
     private long aloneSinceNs = NEVER;
     /** The last floor that was held. It stays on air under a notice. */
     private Floor onAir = Floor.FREE;
@@ -92,7 +93,12 @@ final class Ledger {
         } else if (untilNs != NEVER) {
             doubtUntil(nowNs);
             untilNs = NEVER;
+            tookOverAtNs = nowNs;
         }
+    }
+
+    boolean wasTakenOverSince(long ns) {
+        return tookOverAtNs > ns;
     }
 
     /** The broker may have dropped some of the holder's frames unseen, or have missed a change of the catalog. */

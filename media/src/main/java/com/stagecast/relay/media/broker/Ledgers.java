@@ -8,6 +8,7 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.media.stream.Testifier;
 import com.stagecast.relay.protocol.env.Env;
@@ -35,7 +36,8 @@ final class Ledgers {
     private final Lease lease;
     private final Microphones microphones;
     private final Testifier toBridges;
-    private final Testifier toOtherLane;
+    private final List<Testifier> hearers;
+    private final Inquest inquest;
     private final Long2ObjectMap<Ledger> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2LongMap stoppedNs = new Long2LongOpenHashMap();
     private long leaseEndsNs;
@@ -49,7 +51,9 @@ final class Ledgers {
         this.lease = lease;
         this.microphones = microphones;
         toBridges = new Testifier(env, bridges::subscribers);
-        toOtherLane = new Testifier(env, this::otherBrokerOf);
+        hearers = List.of(toBridges, new Testifier(env, this::otherBrokerOf));
+        inquest = new Inquest(mesh, self.lane());
+        mesh.on(Topic.LULLS, this::onLulls);
         stoppedNs.defaultReturnValue(Long.MAX_VALUE);
         mesh.feed().watch(this::onChange);
     }
@@ -86,8 +90,17 @@ final class Ledgers {
             byRoom.values().forEach(ledger -> ledger.doubtUntil(unleasedAtNs));
         }
         calledNs = nowNs;
-        List<Testifier> hearers = List.of(toBridges, toOtherLane);
         byRoom.values().forEach(ledger -> ledger.testify(nowNs, hearers));
+        hearers.forEach(Testifier::flush);
+        List<Long> inherited = byRoom.values().stream()
+                .filter(ledger -> ledger.wasTakenOverSince(nowNs - RUN_ON_NS))
+                .map(ledger -> ledger.room().id())
+                .toList();
+        inquest.ask(inherited, nowNs);
+    }
+
+    private void onLulls(Link from, Reader in) {
+        inquest.onAnswer(from, in, env.nowNs(), hearers);
         hearers.forEach(Testifier::flush);
     }
 

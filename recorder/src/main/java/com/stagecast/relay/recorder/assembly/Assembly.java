@@ -21,6 +21,8 @@ import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Merges every piece of a recording into one Ogg Opus file, which runs from its start to its stop. It holds a few pieces at a time. */
 public final class Assembly {
@@ -124,13 +126,35 @@ public final class Assembly {
         String name = nameOf(recording, Long.toString(recording.edition()));
         byte[] made = store.get(name + ".json");
         if (made == null) {
-            return makeOf(store, recording, pieces, pieces.list(receipts), name);
+            List<String> keys = pieces.list(receipts);
+            RecordingIndex same = findEarlier(store, recording, pieces, keys);
+            return same != null ? same : makeOf(store, recording, pieces, keys, name);
         }
         RecordingIndex found = RecordingIndex.parse(made);
         if (found.id() != recording.id() || found.startedAtMs() != recording.startedAtMs()) {
             throw new IOException(store.locate(name + ".json") + " is of another recording");
         }
         return found;
+    }
+
+    /**
+     * An assembler that was lost before it could report may have made the final file, under the name of its edition. A provisional one
+     * is never taken, since users may have been told of that, and have deleted it.
+     */
+    private static @Nullable RecordingIndex findEarlier(
+            Store store, Recording recording, Pieces pieces, List<String> keys) throws IOException {
+        for (Map.Entry<String, Contents> file : pieces.contents().entrySet()) {
+            boolean hasAll = keys.stream().allMatch(file.getValue()::hasPiece);
+            byte[] made = hasAll ? store.get(folderOf(recording) + file.getKey() + ".json") : null;
+            RecordingIndex found = made == null ? null : RecordingIndex.parse(made);
+            if (found != null
+                    && found.id() == recording.id()
+                    && found.stoppedAtMs() == recording.stoppedAtMs()
+                    && (found.file().whole() || found.recorders().containsAll(recording.recorders()))) {
+                return found;
+            }
+        }
+        return null;
     }
 
     private static RecordingIndex makeOf(
@@ -155,13 +179,15 @@ public final class Assembly {
         return result;
     }
 
-    /**
-     * A room's name is any text, so only its plainest characters go into a path. The edition tells rooms apart that look alike there, and
-     * the last part tells clusters apart.
-     */
-    private static String nameOf(Recording recording, String edition) {
+    /** A room's name is any text, so only its plainest characters go into a path. */
+    private static String folderOf(Recording recording) {
         String folder = recording.roomName().replaceAll("^-|[^A-Za-z0-9_-]", "_");
-        return folder.substring(0, Math.min(folder.length(), MAX_FOLDER_LENGTH)) + "/"
+        return folder.substring(0, Math.min(folder.length(), MAX_FOLDER_LENGTH)) + "/";
+    }
+
+    /** The edition tells rooms apart whose folders are the same, and the last part tells clusters apart. */
+    private static String nameOf(Recording recording, String edition) {
+        return folderOf(recording)
                 + STAMP.format(Instant.ofEpochMilli(recording.startedAtMs())) + "-" + edition + "-"
                 + HexFormat.of().toHexDigits((int) (recording.salt() ^ recording.startedAtMs()));
     }

@@ -9,6 +9,7 @@ import com.stagecast.relay.recorder.piece.Pieces;
 import com.stagecast.relay.recorder.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class Clearing {
             pieces.markEnded(self, told);
         }
         Ending ending = pieces.ending();
-        List<Contents> filed = pieces.contents();
+        Collection<Contents> filed = pieces.contents().values();
         List<String> unfiled = new ArrayList<>();
         for (String key : pieces.deleteReceipts()) {
             boolean isMerged = filed.stream().anyMatch(contents -> contents.hasPiece(key));

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -191,14 +193,14 @@ public final class Pieces {
         store.put(markers + "/" + name + CONTENTS, out -> out.write(written.array(), 0, written.length()));
     }
 
-    /** Those of every file that has been made of the recording. Any that are damaged are left out. */
-    public List<Contents> contents() throws IOException {
-        List<Contents> all = new ArrayList<>();
+    /** Those of every file that has been made of the recording, by its name. Any that are damaged are left out. */
+    public Map<String, Contents> contents() throws IOException {
+        Map<String, Contents> all = new TreeMap<>();
         for (String key : store.list(markers)) {
             byte[] stored = key.endsWith(CONTENTS) ? store.get(key) : null;
             Reader in = stored == null ? null : unseal(stored);
             if (in != null && in.u8() == FORMAT) {
-                all.add(Contents.read(in));
+                all.put(key.substring(markers.length() + 1, key.length() - CONTENTS.length()), Contents.read(in));
             }
         }
         return all;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -74,6 +77,32 @@ class S3StoreTest {
                 .isEqualTo(Stream.of(3, 5 << 20, 1)
                         .map(bytes -> Md5Utils.md5AsBase64(new byte[bytes]))
                         .toList());
+    }
+
+    /** The first upload's end never reaches the store, as when its recorder is killed. */
+    @Test
+    @KnownIssue("unfinished uploads")
+    void anUploadThatBreaksOffLeavesNoPartsOnceTheFileIsMade() throws IOException {
+        AtomicBoolean isKilled = new AtomicBoolean();
+        AtomicInteger unfinished = new AtomicInteger();
+        Store store = storeThat(exchange -> {
+            String query = String.valueOf(exchange.getRequestURI().getQuery());
+            if (exchange.getRequestMethod().matches("POST|DELETE") && !isKilled.get()) {
+                unfinished.addAndGet(query.contains("uploadId") ? -1 : 1);
+            }
+            answer(exchange, "<Result><UploadId>1</UploadId></Result>");
+        });
+        assertThatThrownBy(() -> store.put("file", out -> {
+                    out.write(new byte[6 << 20]);
+                    isKilled.set(true);
+                    throw new IOException("killed");
+                }))
+                .hasMessage("killed");
+        isKilled.set(false);
+
+        store.put("file", out -> out.write(new byte[6 << 20]));
+
+        assertThat(unfinished).as("unfinished uploads").hasValue(0);
     }
 
     @Test

@@ -22,7 +22,6 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -125,7 +124,6 @@ class RecordingFaultsTest {
     }
 
     @Test
-    @KnownIssue("files in the store")
     void anAssemblerThatIsLostBeforeItReportsLeavesNoSecondFile() throws IOException {
         Taping taping = new Taping(19, 2);
         Taping.Caster ann = taping.open();

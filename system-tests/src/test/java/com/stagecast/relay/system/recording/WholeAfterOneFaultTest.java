@@ -22,6 +22,7 @@ class WholeAfterOneFaultTest {
     enum Fault {
         BROKER_DIES,
         BRIDGES_DIE,
+        BROKER_AND_BRIDGE_DIE,
         BROKER_IS_DRAINED
     }
 
@@ -38,6 +39,8 @@ class WholeAfterOneFaultTest {
         "3, BROKER_DIES, REVOCATION",
         "3, BROKER_DIES, END",
         "2, BROKER_DIES, HOLDER_IS_AWAY",
+        "3, BROKER_DIES, HOLDER_IS_AWAY",
+        "6, BROKER_DIES, HOLDER_IS_AWAY",
         "3, BRIDGES_DIE, HOLDER_IS_AWAY",
         "3, BROKER_IS_DRAINED, HAND_OFF",
         "3, BROKER_IS_DRAINED, HOLDER_IS_AWAY"
@@ -58,6 +61,10 @@ class WholeAfterOneFaultTest {
                 cluster.fleet().kill(cluster.node("cell-1-bridge-a1").node());
                 cluster.fleet().kill(cluster.node("cell-2-bridge-a1").node());
             }
+            case BROKER_AND_BRIDGE_DIE -> {
+                cluster.fleet().kill(cluster.node("broker-a1").node());
+                cluster.fleet().kill(cluster.node("cell-3-bridge-a1").node());
+            }
             case BROKER_IS_DRAINED -> cluster.ok(new Write.Drain(Write.Target.NODE, "broker-a1", 0));
         }
         taping.run(310 * MS);
@@ -75,11 +82,11 @@ class WholeAfterOneFaultTest {
         assertThat(info.file().whole()).as("whole: %s", taping.indexOf(info)).isTrue();
     }
 
-    /** A broker that is only cut off, together with the third cell, could be airing a holder who has just come back. */
+    /** To those who are left, this looks like {@link WholeNeedsProofTest#wordsThatOneCellHeardFromACutOffBrokerAreUnwatched}. */
     @Test
     @KnownIssue("whole:")
-    void alsoAmongThreeCellsIfABrokerDiesWhileTheHolderIsAway() throws IOException {
-        theFileIsWhole(3, Fault.BROKER_DIES, Sequel.HOLDER_IS_AWAY);
+    void alsoIfABrokerAndABridgeDieWhileTheHolderIsAway() throws IOException {
+        theFileIsWhole(3, Fault.BROKER_AND_BRIDGE_DIE, Sequel.HOLDER_IS_AWAY);
     }
 
     @Test

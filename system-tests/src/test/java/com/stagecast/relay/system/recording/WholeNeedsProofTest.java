@@ -10,18 +10,29 @@ import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sim.SimProcess;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file is called whole only if listeners can have heard nothing that it lacks. */
@@ -80,6 +91,63 @@ class WholeNeedsProofTest {
         taping.end(bo);
 
         assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThan(500);
+    }
+
+    enum Bridge {
+        ANSWERS,
+        RESTARTS,
+        STAYS_DOWN
+    }
+
+    /** The broker's successor asks each bridge what it has passed on, and only the third cell's knows. */
+    @ParameterizedTest
+    @EnumSource
+    void wordsThatOneCellHeardFromACutOffBrokerAreUnwatched(Bridge fate) throws IOException {
+        SimCluster cluster = taping.cluster;
+        Taping.Caster ann = taping.open();
+        Set<Long> heard = listen();
+        taping.run(3 * SECOND);
+        ann.talking = false;
+        taping.run(2 * SECOND);
+        Node broker = cluster.node("broker-a1").node();
+        Node bridge = cluster.node("cell-3-bridge-a1").node();
+        List<Address> apart = List.of(ann.device.address(), broker.addressOf(Role.BROKER));
+        Address between = bridge.addressOf(Role.BRIDGE);
+        cut((from, to) -> apart.contains(from) != apart.contains(to) && !from.equals(between) && !to.equals(between));
+        ann.talking = true;
+        taping.run(500 * MS);
+        ann.device.kill();
+        cluster.fleet().kill(broker);
+        if (fate != Bridge.ANSWERS) {
+            cluster.fleet().kill(bridge);
+        }
+        if (fate == Bridge.RESTARTS) {
+            cluster.fleet().start(bridge);
+        }
+        taping.run(6 * SECOND);
+        cluster.ok(new Write.EndRoom(ROOM));
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        taping.captures(info).forEach(heard::remove);
+        assertThat(heard).as("what the file lacks").hasSizeGreaterThan(20);
+        assertThat(info.file().unwatchedMs()).isGreaterThan(400);
+    }
+
+    /** Seats a listener in the third cell, and gathers the capture times of what it hears. */
+    private Set<Long> listen() {
+        Set<Long> heard = new HashSet<>();
+        ListenerEvents events = new ListenerEvents() {
+            @Override
+            public void onFrame(Frame frame) {
+                heard.add(ByteBuffer.wrap(frame.payload()).getLong(1));
+            }
+        };
+        SimProcess phone = taping.cluster.client();
+        String token = taping.cluster.token("fan", ROOM, Claims.Access.LISTENER);
+        phone.run(new ListenerMachine(
+                phone, taping.cluster.relay(), token, new ListenerOptions("cell-3", new byte[0]), events));
+        return heard;
     }
 
     @Test
