@@ -6,7 +6,7 @@
 
 **Cause.** Where two mixers overlapped, the assembly kept the earlier, which was the one that had gone deaf. It did not look for overlaps between other sources.
 
-**Fix.** One rule for all sources: the one that goes on for longer is kept, the other fills its holes, and silence never replaces sound. The first try went by the dates alone. But a slow link makes a frame look up to 400 ms older, so of two encoders that overlap for less than that, only identical packets are left out.
+**Fix.** One rule for all sources: the one that goes on for longer is kept, the other fills its holes, and silence never replaces sound. The first try went by the dates alone. But a slow link makes a frame look up to 400 ms older, so of two encoders that overlap for less than that, only identical packets and [sure repeats](backlog-said-twice.md) are left out.
 
 **Cost.** The assembly holds 5 s of frames.
 

@@ -3,7 +3,6 @@ package com.stagecast.relay.recorder;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.StuckMark;
@@ -27,6 +26,7 @@ final class Tape {
     TapeClock clock;
     private final SeenFrames seen = new SeenFrames();
     final Watches watches = new Watches(this::add, seen);
+    private final Ages ages = new Ages(this::add);
     private final List<BridgeWatch> bridges = List.of(new BridgeWatch(this::add), new BridgeWatch(this::add));
     /** What was captured earlier is not of this recording. */
     private final long startsAtUs;
@@ -45,7 +45,6 @@ final class Tape {
     private long takeCapturedNs;
     private long grant;
     private long highest;
-    private long highestAgeMs;
 
     Tape(Spool spool, TapeClock clock, Recording recording, Room room) {
         this.spool = spool;
@@ -75,7 +74,9 @@ final class Tape {
     /** Frames are noted as they come, late ones too. Only the assembly puts them in order, so none is given up for lost. */
     void onFrame(FrameBuffer frame) {
         if (!seen.has(frame.grant(), frame.sequence())) {
-            noteAge(frame);
+            if (frame.isAfter(grant, highest)) {
+                ages.onFrame(frame, Math.max(0, clock.nowMs() - clock.msOf(frame.captureNs())));
+            }
             onLastFrame(frame);
         }
     }
@@ -103,17 +104,6 @@ final class Tape {
     void onFed(Note.Bridge bridge) {
         if (bridge.oneOf() <= recording.recorders().size()) { // or else it would prove nothing
             bridges.get(bridge.lane().ordinal()).onFed(bridge, clock.nowMs());
-        }
-    }
-
-    private void noteAge(FrameBuffer frame) {
-        if (frame.isAfter(grant, highest)) {
-            long ageMs = Math.max(0, clock.nowMs() - clock.msOf(frame.captureNs()));
-            boolean isFirst = frame.grant() != grant || frame.sequence() / Checkpoint.STEP != highest / Checkpoint.STEP;
-            if (ageMs > Note.Age.RISE_MS + (isFirst ? 0 : highestAgeMs)) {
-                add(Note.writeAge(note.clear(), Mark.of(frame), ageMs));
-            }
-            highestAgeMs = ageMs;
         }
     }
 

@@ -245,7 +245,10 @@ public final class Assembly {
         for (Frame frame : timeline.takeBefore(mark)) {
             contents.addFrame(frame);
             Takeovers.Kind kind = kindOf(frame);
-            takeovers.add(kind == Takeovers.Kind.MIX ? onItsSideOfTheCut(mixes.asMixed(frame), frame) : frame, kind);
+            takeovers.add(
+                    kind == Takeovers.Kind.MIX ? onItsSideOfTheCut(mixes.asMixed(frame), frame) : frame,
+                    kind,
+                    timeline.doubtNs(frame));
         }
     }
 

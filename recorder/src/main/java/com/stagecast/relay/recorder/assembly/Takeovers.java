@@ -39,6 +39,8 @@ final class Takeovers {
     private @Nullable Item passed;
     private Kind kind = Kind.VOICE;
     private boolean leads;
+    /** The latest time at which the newest source's timeline can have begun. */
+    private long originNs;
 
     interface Sink {
         /** {@code followsLoss} says that the file lacks something between the last frame and this one. */
@@ -93,8 +95,8 @@ final class Takeovers {
                 && next.captureNs() - endNs(last) < next.durationUs() * 1000L - Timing.MS;
     }
 
-    /** Takes frames in the order of their numbers. */
-    void add(Frame frame, Kind ofFrame) throws IOException {
+    /** Takes frames in the order of their numbers, each with how much too early its date may be. */
+    void add(Frame frame, Kind ofFrame, long doubtNs) throws IOException {
         boolean isNext = seen != null && Mark.before(frame).equals(Mark.of(seen.frame));
         Item item = new Item(frame, !isNext && !Mark.before(frame).equals(Mark.NONE));
         if (seen != null && (isNext || isSameSource(seen.frame, frame))) {
@@ -102,11 +104,13 @@ final class Takeovers {
         } else if (seen != null && seen.frame.grant() == frame.grant() && ofFrame != Kind.UNDATED) {
             merge(held, overlapping);
             leads = false;
+            originNs = Long.MAX_VALUE;
         } else {
             flush();
             passedOfThisGrant = new Spans();
             leads = true;
         }
+        originNs = Math.min(originNs, frame.captureNs() + doubtNs - 1000 * frame.mediaUs());
         seen = item;
         kind = ofFrame;
         if (leads) {
@@ -152,6 +156,7 @@ final class Takeovers {
                 && held.getLast().middleNs() - overlapping.getFirst().middleNs() < DATING_ERROR_NS;
         if (isBrief) {
             filling.removeIf(item -> kept.stream().anyMatch(other -> isCopy(item, other)));
+            dropSureRepeats();
         } else {
             Spans sound = timesOf(filling.stream().filter(item -> !item.isSilent()));
             kept.removeIf(item -> item.isSilent() && sound.contains(item.middleNs()));
@@ -170,6 +175,17 @@ final class Takeovers {
         overlapping.clear();
     }
 
+    /** A source may begin with a backlog. Listeners leave out what they have heard of that, and so does the file, if the dates prove it. */
+    private void dropSureRepeats() {
+        Spans any = timesOf(held.stream());
+        Spans sound = timesOf(held.stream().filter(item -> !item.isSilent()));
+        overlapping.removeIf(item -> {
+            Spans taken = item.isSilent() ? any : sound;
+            long doubtNs = Math.max(0, originNs + 1000 * item.frame.mediaUs() - item.frame.captureNs());
+            return taken.contains(item.middleNs()) && taken.contains(item.middleNs() + doubtNs);
+        });
+    }
+
     private void pass(Item item) throws IOException {
         for (Item stray = strays.takeBefore(item); stray != null; stray = strays.takeBefore(item)) {
             passAlone(stray);
@@ -181,8 +197,11 @@ final class Takeovers {
         Item last = passed;
         passed = item;
         addTime(item, passedOfThisGrant);
+        boolean hasOwnTimeline = last != null
+                && !isSameSource(last.frame, item.frame)
+                && item.frame.mediaUs() != last.frame.mediaUs() + last.frame.durationUs();
         sink.onFrame(
-                item.frame,
+                hasOwnTimeline ? item.frame.startingTake() : item.frame,
                 last == null
                         ? item.followsLoss
                         : (item.followsLoss || last.precedesLoss) && !isSeamless(last.frame, item.frame));

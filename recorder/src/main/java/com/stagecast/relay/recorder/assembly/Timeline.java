@@ -101,6 +101,12 @@ final class Timeline {
         return frames;
     }
 
+    /** By how much a frame's date may be too early. */
+    long doubtNs(Frame frame) {
+        return Math.min(
+                agesMs.getOrDefault(Mark.of(frame), Timing.MAX_AGE_NS / Timing.MS) * Timing.MS, Timing.MAX_AGE_NS);
+    }
+
     /** Removes the frame's {@link Note.Age}, and returns 0 if it has none. */
     long takeAgeNs(Frame frame) {
         Long ms = agesMs.remove(Mark.of(frame));

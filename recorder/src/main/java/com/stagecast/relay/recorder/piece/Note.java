@@ -13,7 +13,10 @@ public sealed interface Note {
     /** Its {@code captureNs} is a Unix time too. */
     record Audio(Frame frame) implements Note {}
 
-    /** How old a frame looked when it came. It is noted for a source's first, and for one that is much older than the one before. */
+    /**
+     * By how much a frame's date may be too early: how old it looked when it came. It is noted for one that is much older than the one
+     * before, and for a source's first, which is noted again if its successors show less. The least counts.
+     */
     record Age(Mark frame, long ms) implements Note {
         public static final long RISE_MS = 80;
     }

@@ -14,9 +14,11 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,6 +115,45 @@ class RecordedTimeTest {
 
         assertThat(frames.get(50).startUs() - frames.get(49).startUs()).isBetween(260_000L, 280_000L);
         assertThat(frames.get(99).startUs() - frames.get(50).startUs()).isEqualTo(49 * 20_000);
+    }
+
+    @Test
+    void aBacklogThatABackupHasAlreadySaidIsLeftOut() throws IOException {
+        List<Long> kept = recordAStalledCasterBesideItsBackup(0);
+
+        assertThat(kept).isSorted();
+        assertThat(kept.getLast() - kept.get(kept.size() - 101)).isCloseTo(2 * SECOND, within(20 * MS));
+    }
+
+    /** Its frames go on looking old, as they do if a slow link has misdated them. */
+    @Test
+    void butNotWordsThatMayOnlyLookLikeOne() throws IOException {
+        List<Long> kept = recordAStalledCasterBesideItsBackup(150 * MS);
+
+        assertThat(IntStream.range(kept.size() - 100, kept.size()).mapToLong(i -> kept.get(i) - kept.get(i - 1)))
+                .allMatch(stepNs -> stepNs < 40 * MS);
+    }
+
+    /** The caster wakes with a backlog, or with none and dates that are this much too early. */
+    private List<Long> recordAStalledCasterBesideItsBackup(long misdatedNs) throws IOException {
+        Taping.Caster ann = taping.open();
+        taping.run(SECOND + 7 * MS);
+        Taping.Caster backup = taping.new Caster(ROOM, "ann", new SpeakerOptions(0, true));
+        taping.run(2 * SECOND);
+        ann.talking = false;
+        ann.device.pause();
+        taping.run(3 * SECOND / 2);
+        ann.misdatedNs = misdatedNs;
+        ann.talking = true;
+        ann.device.resume();
+        taping.run(MS);
+        for (long ageMs = misdatedNs == 0 ? 300 : 0; ageMs > 0; ageMs -= 20) {
+            ann.say(ageMs * MS);
+        }
+        taping.run(SECOND);
+        ann.talking = false;
+        taping.end(backup);
+        return taping.captures(taping.await(State.FINISHED));
     }
 
     @Test

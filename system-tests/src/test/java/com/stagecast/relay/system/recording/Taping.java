@@ -51,6 +51,8 @@ final class Taping {
         boolean talking = true;
         /** Its frames are too old to send, as those that reach an edge after a stall are. */
         boolean isStalled;
+        /** By how much its dates are too early, as a slow link makes them. */
+        long misdatedNs;
 
         Caster(String room, String name) {
             this(room, name, SpeakerOptions.DEFAULT);
@@ -63,22 +65,27 @@ final class Taping {
         }
 
         private void talk() {
-            long capturedNs = cluster.world().nowNs();
+            if (talking) {
+                say(0);
+            }
+            cluster.world().after(20 * MS, this::talk);
+        }
+
+        /** Offers a frame that was captured this long ago. */
+        void say(long ageNs) {
+            long capturedNs = cluster.world().nowNs() - ageNs;
             byte[] payload = ByteBuffer.allocate(FRAME_BYTES)
                     .put((byte) OPUS_20_MS)
                     .putLong(capturedNs)
                     .array();
-            if (talking) {
-                device.post(() -> {
-                    if (isStalled) {
-                        machine.skipExpired();
-                        sent.add(capturedNs);
-                    } else if (machine.send(payload, 20_000, device.nowNs()) != null) {
-                        sent.add(capturedNs);
-                    }
-                });
-            }
-            cluster.world().after(20 * MS, this::talk);
+            device.post(() -> {
+                if (isStalled) {
+                    machine.skipExpired();
+                    sent.add(capturedNs);
+                } else if (machine.send(payload, 20_000, device.nowNs() - ageNs - misdatedNs) != null) {
+                    sent.add(capturedNs);
+                }
+            });
         }
     }
 
