@@ -76,7 +76,7 @@ public final class ClusterClock {
         boolean counts = role == Role.REGISTRY
                 ? !from.node().equals(self)
                 : from.role() != role && Topology.follows(role, from.role());
-        if (toldMs == UNKNOWN || env.nowNs() - askedNs >= Link.DOWN_AFTER_NS) {
+        if (toldMs == UNKNOWN || askedNs > env.nowNs() || env.nowNs() - askedNs >= Link.DOWN_AFTER_NS) {
             return;
         }
         if (counts) {
@@ -96,7 +96,8 @@ public final class ClusterClock {
             long lowerMs = all[(all.length - 1) / 2];
             long upperMs = all[all.length / 2];
             offsetMs = Math.clamp(ownMs, lowerMs, upperMs);
-            lagMs = sorted(ownMs, reading -> reading.offsetMs() + reading.lagMs())[all.length / 2] - offsetMs;
+            long latestMs = sorted(ownMs, reading -> reading.offsetMs() + reading.lagMs())[all.length / 2];
+            lagMs = Math.clamp(latestMs - offsetMs, 0, Integer.MAX_VALUE); // as its readers take it, whatever was told
             known = true;
         }
     }
