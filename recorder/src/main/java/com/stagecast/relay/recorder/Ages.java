@@ -6,14 +6,14 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.piece.Note;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /** Notes by how much a tape's dates may be too early, as {@link Note.Age}s. */
 final class Ages {
     /** Any backlog with which a source begins is over by then. */
     private static final long BEGINNING_US = 2 * Timing.MAX_AGE_NS / 1000;
 
-    private final Predicate<Writer> keep;
+    private final Consumer<Writer> keep;
     private final Writer note = new Writer();
     private Mark first = Mark.NONE;
     private long firstMediaUs;
@@ -21,7 +21,7 @@ final class Ages {
     private long firstAgeMs;
     private long lastAgeMs;
 
-    Ages(Predicate<Writer> keep) {
+    Ages(Consumer<Writer> keep) {
         this.keep = keep;
     }
 
@@ -35,7 +35,7 @@ final class Ages {
             firstCaptureNs = frame.captureNs();
             noteFirst(ageMs);
         } else if (ageMs > lastAgeMs + Note.Age.RISE_MS) {
-            keep.test(Note.writeAge(note.clear(), Mark.of(frame), ageMs));
+            keep.accept(Note.writeAge(note.clear(), Mark.of(frame), ageMs));
         } else if (sinceFirstUs > 0 && sinceFirstUs < BEGINNING_US) {
             // A later frame that comes quickly, with no step in the dates, shows that the first was old and not
             // misdated.
@@ -49,6 +49,6 @@ final class Ages {
 
     private void noteFirst(long ageMs) {
         firstAgeMs = Math.max(1, ageMs); // 0 would read as unknown
-        keep.test(Note.writeAge(note.clear(), first, firstAgeMs));
+        keep.accept(Note.writeAge(note.clear(), first, firstAgeMs));
     }
 }
