@@ -8,10 +8,12 @@
 
 **Fix.** Each server's heartbeat names the standbys of its stock players. Before it drains or removes a server, the registry asks that cell for the server's partners, and refuses if one is not usable. A browser client is not counted, since it follows its status and moves.
 
+The first version forgot a server's partners after 1.25 s of silence. A model-run test got drains through while the player's server was cut off, or had just died. Its last word now stands for as long as its lease.
+
 **Not built.** A count of the players who have one server left would be simpler, but it lags the catalog. It would let two quick drains through, and refuse one that follows an undrain.
 
 **Cost.** One more question to a cell for each drain, and three bytes in a heartbeat for each partner. Taking several servers away from under stock players now needs `--force`.
 
-**What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. A player that never reached its standby is not counted, or one such player would block every drain.
+**What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. A cell with no directory names no partners. A player that never reached its standby is not counted, or one such player would block every drain.
 
 **Test.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…`.

@@ -10,8 +10,10 @@
 
 The same count decides how many seats a cell gives back. Before, a listener who had just moved to the cut server was not counted, and its seat went to another cell.
 
+**What failed.** The first version never let such a cell ask for a larger share while it counted a seat that might be empty. A model-run test drained another cell beside it, and one past visitor shut out all 14 movers of a room for 20. Now movers always ask, and so do newcomers until those seats exceed the cell's equal part of the room.
+
 **Not built.** Going by the seats that the leader knows would have given away those of listeners who moved to the cut server, and refused their failover later.
 
 **Cost.** Those who leave stay counted while the fault lasts, so a small room with many passing visitors still closes in that cell.
 
-**Tests.** `CapThroughFaultsTest.aServerThatIsCutFromItsDirectory…` and `theSeatOfOneWhoMoves…`.
+**Tests.** `CapThroughFaultsTest.aServerThatIsCutFromItsDirectory…`, `norDoesItKeep…` and `theSeatOfOneWhoMoves…`.

@@ -118,16 +118,18 @@ final class Caps implements Shares.Seating {
         int others =
                 report.hears() ? seated(room) : known(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
         int possibly = report.hears() || knowsAllSeats ? 0 : possible.count(room) - (possible.isAssigned(seat) ? 1 : 0);
-        // Seats that may be empty are no reason to take more from other cells.
-        boolean mayFillShare = possibly > others && report.cap().cells() > 1 && possibly >= shares.of(room);
+        // For newcomers, a cell takes no more than its equal part of a room in seats that may be empty.
+        boolean mayNotAsk = possibly >= shares.of(room)
+                && (long) (possibly - others) * report.cap().cells()
+                        > report.cap().listeners();
         others = Math.max(others, possibly);
-        if (others >= report.cap().listeners() || mayFillShare) {
+        if (others >= report.cap().listeners()) {
             return Ruling.REFUSED;
         } else if (report.hears() && (awaitsOlderClaims || inDoubt.unlisted(room) > 0)) {
             shares.state(room);
             return Ruling.PENDING;
         }
-        Ruling ruling = shares.request(report, others, report.hears());
+        Ruling ruling = mayNotAsk ? Ruling.REFUSED : shares.request(report, others, report.hears());
         if (ruling != Ruling.ADMITTED && !report.hears() && report.rejoins()) {
             ruling = movers.contains(seat)
                     ? shares.request(report, others, true)

@@ -111,7 +111,7 @@ final class Lookout {
 
     /** See {@link CellRecords#partners}. */
     List<String> partners(String server) {
-        if (!hears(server)) {
+        if (!mayHavePlayers(server)) {
             return List.of();
         }
         List<Integer> own = partnersNamedBy(server);
@@ -124,9 +124,13 @@ final class Lookout {
     }
 
     private List<Integer> partnersNamedBy(String server) {
-        return hears(server)
-                ? Objects.requireNonNull(heartbeats.get(server)).word().partners()
-                : List.of();
+        Beat last = heartbeats.get(server);
+        return last != null && mayHavePlayers(server) ? last.word().partners() : List.of();
+    }
+
+    /** A dead server's lease outlasts the time in which its standbys take its players for their own. */
+    private boolean mayHavePlayers(String server) {
+        return hears(server) || leases.apply(server) != null || !seemsDead(server);
     }
 
     private int listeners(String server) {

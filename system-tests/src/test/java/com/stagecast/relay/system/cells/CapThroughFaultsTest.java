@@ -162,6 +162,25 @@ class CapThroughFaultsTest {
         assertThat(seated(fans)).hasSize(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItKeepItsCellsShareFromGrowing(boolean areMovers) {
+        create(20);
+        List<Fan> first = join(14, ONE, 4);
+        join(1, TWO, 2).forEach(Fan::leave);
+        show.runFor(SECOND);
+        show.cut(show.serverOf(show.seat(1, TWO).getFirst()), show.nodes(Role.DIRECTORY, TWO));
+        first.stream().filter(_ -> !areMovers).forEach(Fan::leave);
+        show.runFor(3 * SECOND);
+        cluster.ok(new Write.Drain(Write.Target.CELL, ONE, 8000, true));
+        List<Fan> fans = areMovers ? first : show.join(14, LOUNGE, TWO);
+        show.runFor(12 * SECOND);
+
+        assertThat(seated(fans))
+                .isEqualTo(fans)
+                .allMatch(fan -> fan.seat().cell().equals(TWO));
+    }
+
     @Test
     void theSeatOfOneWhoMovesToSuchAServerIsNotGivenToAnotherCell() {
         create(2);

@@ -111,6 +111,18 @@ class WhepDrainTest {
     }
 
     @Test
+    void alsoBeforeItsStandbyHasTakenItFromADeadServer() throws Exception {
+        Show show = new Show(1);
+        show.run(1000);
+        show.edges.kill(show.owner);
+        show.run(1500);
+
+        assertThat(show.cluster.call(new Write.Drain(Write.Target.NODE, show.standby.name(), FAR_MS)))
+                .asString()
+                .contains("CONFLICT", "stock WHEP players");
+    }
+
+    @Test
     void butNotForAPlayerThatHasLeft() throws Exception {
         Show show = new Show(1);
         drain(show, show.standby, FAR_MS);
