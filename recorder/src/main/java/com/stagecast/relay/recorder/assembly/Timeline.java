@@ -31,6 +31,9 @@ final class Timeline {
     /** A tape hears of the stop well within this. */
     private static final long STOP_IS_HEARD_MS = 3000;
 
+    /** A recorder that has just started may be told the time late. It has had a quick answer within this. */
+    private static final long SETTLES_MS = 3000;
+
     private final Recording recording;
     private final Map<Long, Tape> tapes = new LinkedHashMap<>();
     /** Those that have frames, in the order of their first. */
@@ -57,6 +60,19 @@ final class Timeline {
         long stopMs;
         /** Whether it ran until any stop, such as one that a restore has undone. */
         boolean hasStopped;
+        /** By how much its clock was set too early, as its first looks at the cluster's showed. */
+        long slowMs;
+
+        long beganMs = Long.MAX_VALUE;
+
+        void onClock(Note.Clock note) {
+            clock = note.atMs() >= clock.atMs() ? note : clock;
+            slowMs = note.atMs() < beganMs - SETTLES_MS ? 0 : slowMs;
+            beganMs = Math.min(beganMs, note.atMs());
+            if (note.atMs() <= beganMs + SETTLES_MS && note.aheadMs() <= STEP_MS) {
+                slowMs = Math.max(slowMs, note.aheadMs());
+            }
+        }
     }
 
     Timeline(Recording recording) {
@@ -74,7 +90,7 @@ final class Timeline {
             switch (note) {
                 case Note.Clock clock -> {
                     tape = tapeOf(clock.tape());
-                    tape.clock = clock.atMs() >= tape.clock.atMs() ? clock : tape.clock;
+                    tape.onClock(clock);
                 }
                 case Note.Audio(Frame frame) ->
                     frames.computeIfAbsent(tape, _ -> new ArrayList<>()).add(frame);
@@ -170,7 +186,7 @@ final class Timeline {
     /** A tape follows only earlier ones, and does so at each piece, since two machines' clocks drift apart. */
     private void place(Tape tape, List<Frame> frames) {
         if (!placed.contains(tape)) {
-            tape.shiftNs = shiftOfClusterNs();
+            tape.shiftNs = shiftOfClusterNs() + tape.slowMs * Timing.MS;
             long earlyNs = latestNs - (frames.getFirst().captureNs() + tape.shiftNs);
             boolean comesLast = waiting.isEmpty() || Mark.of(frames.getFirst()).isAfter(waiting.lastKey());
             tape.shiftNs += comesLast && earlyNs > STEP_MS * Timing.MS ? earlyNs : 0; // a step back that no tape saw

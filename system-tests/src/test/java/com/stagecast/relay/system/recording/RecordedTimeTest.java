@@ -156,6 +156,27 @@ class RecordedTimeTest {
         return taping.captures(taping.await(State.FINISHED));
     }
 
+    /** So it is for a recorder that has just started on busy cores. */
+    @Test
+    void recordersThatAreToldTheTimeLateAsTheyBeginMoveNothing() throws IOException {
+        List<Address> recorders = taping.recorders.stream()
+                .map(each -> each.addressOf(Role.RECORDER))
+                .toList();
+        taping.cluster
+                .world()
+                .setNetwork((_, to, _, arrive) -> arrive.accept(recorders.contains(to) ? 100 * MS : MS / 10));
+        taping.run(2 * SECOND);
+        long startNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.CreateRoom(ROOM).withRecording(true));
+        taping.run(SECOND / 2);
+        taping.cluster.world().setNetwork((_, _, _, arrive) -> arrive.accept(MS / 10));
+        taping.run(SECOND);
+        taping.giveFloor(ROOM, "ann");
+        taping.run(4 * SECOND);
+
+        assertThatItStopsInTime(startNs);
+    }
+
     @Test
     void aStepBackWhileNoRecorderRunsCostsNoFrame() throws IOException {
         Taping.Caster ann = taping.open();
