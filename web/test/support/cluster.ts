@@ -120,7 +120,7 @@ lane = '${lane}'
 
 /** Polls until the probe returns something true, and returns that. */
 export async function eventually<T>(what: string, probe: () => Promise<T>, limitMs = 20_000): Promise<NonNullable<T>> {
-  for (const endMs = Date.now() + limitMs; Date.now() < endMs; await sleep(100)) {
+  for (const endMs = performance.now() + limitMs; performance.now() < endMs; await sleep(100)) {
     const result = await probe();
     if (result) return result;
   }
