@@ -49,6 +49,8 @@ export abstract class Keeper {
   #current: Link | undefined;
   #next: Link | undefined;
   #isClosed = false;
+  /** It happens once until a link is up, or a quick server that refuses would keep the client from a slow one for good. */
+  #wasOvertaken = false;
 
   protected constructor(
     protected admission: Admission,
@@ -171,7 +173,7 @@ export abstract class Keeper {
       if (link.isClosed) return undefined;
       link.wasDialled = true;
       // The answer to an offer may wait in a queue for seats, so a slow one says nothing.
-      if (link.transport === "websocket") this.#watchDial(link, url);
+      if (link.transport === "websocket" && !this.#wasOvertaken) this.#watchDial(link, url);
       await this.dial(link, new URL(`${url}/v1/`), token);
       credential.onAdmitted(undefined);
       return undefined;
@@ -182,6 +184,7 @@ export abstract class Keeper {
 
   #watchDial(link: Link, url: string): void {
     const onAnswer = (spare: string) => {
+      this.#wasOvertaken = true;
       this.doors.onAnswered(spare);
       link.lose(OVERTAKEN);
     };
@@ -191,6 +194,7 @@ export abstract class Keeper {
   #adopt(link: Link): void {
     const former = this.#current;
     this.#current = link;
+    this.#wasOvertaken = false;
     this.doors.onEntered();
     if (former) this.retire(former, link);
     this.onLink(link);

@@ -22,6 +22,7 @@ class Scene {
   named: string[] = [];
   /** More fields of each status. */
   status = {};
+  readonly opensAfterMs: Record<string, number> = {};
   endedAs: string | undefined;
   /** The sockets before this one were opened on a network that is gone. */
   #firstAlive = 0;
@@ -66,7 +67,9 @@ class Scene {
   }
 
   #answer(socket: Socket, url: string): void {
+    if (performance.now() - socket.madeMs < (this.opensAfterMs[url] ?? 0)) return;
     const state = this.servers[url];
+    if (state === "draining") socket.onopen?.();
     const others = Object.keys(this.servers).filter((other) => other !== url && this.servers[other] === "up");
     if (state === "up") socket.accept(url, { ...this.status, otherMachines: [...others, ...this.named] });
     else if (state === "down") socket.onclose?.();
@@ -222,4 +225,13 @@ test("on a slow network, a listener keeps to the server that it dialled first", 
       [TWO, true, false],
     ],
   );
+});
+
+test("a quick server that refuses does not keep a listener from a slow one", async (t) => {
+  const scene = new Scene(t, "listener", { url: [ONE, TWO] }, { [ONE]: "draining", [TWO]: "up" });
+  scene.opensAfterMs[TWO] = 1300;
+
+  await scene.run(4000);
+
+  assert.equal(scene.client.status?.server, TWO);
 });

@@ -13,6 +13,8 @@ Each report was compared only with the one before, so what jitter hid was lost, 
 
 **Fix.** A report is judged with the packet after it, against the quickest transit so far. That baseline and the packets' timeline both give way to a slow clock by one rule: 1% on a route that is as quick as ever, and 0.1% on one that is over 100 ms slower.
 
+A model-run test of this found it undone by a mute of over 11 s, since the packets were allowed 1% of the mute and the reports were not. What is allowed for drift now counts as forgiven, so a report can take it back.
+
 **Cost.** A report that is held up in a pause of capture now makes the packets after the pause late, until the next report. A sender whose clocks are over 0.1% slow may stay late after its route has been slow for a long time.
 
 **Still open.** Such a report, held up for 0.6 s, cost a gated encoder 3.2 s of timely speech. Up to the next report, it sends just what one does whose route has gained 0.6 s in a pause that was that much shorter.

@@ -3,6 +3,7 @@ export class Socket {
   static readonly OPEN = 1;
   static opened: Socket[] = [];
   readonly said: string[] = [];
+  readonly madeMs = performance.now();
   closed = false;
   onopen: (() => void) | undefined;
   onclose: (() => void) | undefined;

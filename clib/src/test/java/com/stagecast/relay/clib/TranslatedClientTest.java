@@ -290,7 +290,7 @@ class TranslatedClientTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 5", "true, 250", "false, 2", "false, 5", "false, 19", "false, 250"})
+    @CsvSource({"true, 5", "true, 250", "false, 3", "false, 5", "false, 19", "false, 250"})
     void aSpeakerThatHasStoodStillSendsNoOldBacklog(boolean wholeProcess, int blocks) {
         show = new Show(21);
         SimDevice fan = show.player(show.token("fan"));
@@ -317,6 +317,22 @@ class TranslatedClientTest {
     @KnownIssue("the frames after the stall")
     void norDoesOneWhoseCaptureThreadAloneStoodStillWithOneBlock() {
         aSpeakerThatHasStoodStillSendsNoOldBacklog(false, 1);
+    }
+
+    @Test
+    void aSpeakerWhoseShortWordsBeginWithOneBlockMoreLosesNothing() {
+        show = new Show(23);
+        SimDevice fan = show.player(show.token("fan"));
+        show.humTo(fan, 2000);
+        fan.frames.clear();
+
+        for (int word = 0; word < 10; word++) {
+            show.cluster.world().runFor(300 * Timing.MS);
+            show.caster.call(Call.WRITE, new byte[1920]);
+            show.humTo(fan, 80);
+        }
+
+        assertThat(fan.frames).hasSize(10 * 5);
     }
 
     /** Its words begin and end anywhere in a burst. */

@@ -11,7 +11,6 @@ final class Bursts {
     /** An application that has written nothing for this long has written all that it had. */
     static final long END_NS = 10 * Timing.MS;
 
-    /** Enough to see the double block that a period of 1,024 samples gives now and then. */
     private static final int REMEMBERED = 16;
 
     private final long[] usual = new long[REMEMBERED];
@@ -32,6 +31,7 @@ final class Bursts {
         for (long each : usual) {
             longest = Math.max(longest, each);
         }
-        return longest > 0 && blocks > longest;
+        // A period that is no multiple of a block gives one more now and then.
+        return longest > 0 && blocks > longest + 1;
     }
 }

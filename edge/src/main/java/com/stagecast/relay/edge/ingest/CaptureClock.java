@@ -11,6 +11,7 @@ final class CaptureClock {
     private @Nullable RtpPacket last;
     private long captureNs;
     private long forgivenNs;
+    private long driftNs;
     private long gainedNs;
     private long probationEndsNs = Long.MIN_VALUE;
     private boolean leapt;
@@ -19,7 +20,9 @@ final class CaptureClock {
     long date(RtpPacket packet, long routeNs) {
         long nowNs = packet.arrivalNs();
         long stepNs = last == null ? 0 : packet.afterNs(last);
-        long driftNs = Math.min(Route.driftNs(stepNs, routeNs), Math.max(0, nowNs - routeNs - captureNs - stepNs));
+        driftNs = last == null
+                ? 0
+                : Math.min(Route.driftNs(stepNs, routeNs), Math.max(0, nowNs - routeNs - captureNs - stepNs));
         long dueNs = last == null ? nowNs : captureNs + stepNs + driftNs;
         long earlyNs = Math.max(0, dueNs - nowNs);
         last = packet;
@@ -31,6 +34,11 @@ final class CaptureClock {
             captureNs -= Math.max(0, forgivenNs - gainedNs);
         }
         return captureNs;
+    }
+
+    /** How much of the last packet's lag was put down to the encoder's clock. */
+    long driftNs() {
+        return driftNs;
     }
 
     /** Whether the last packet's timestamp ran far ahead of the time that had passed. */

@@ -19,7 +19,7 @@ final class Route {
     /** That of a report on the route at its quickest. */
     private long quickTransitNs;
 
-    private @Nullable Report judged;
+    private @Nullable Report last;
     private @Nullable Report unjudged;
 
     /** Its transit is its arrival on our clock, less its departure on the sender's. */
@@ -43,8 +43,11 @@ final class Route {
         return lagNs - delayNs > JITTER_NS && !(answersChecks() && lagNs - answeredLagNs > JITTER_NS);
     }
 
-    /** Returns how much of what was forgiven before a report was the route's after all. */
-    long onPacket(long lagNs) {
+    /**
+     * {@code driftNs} has been taken off its lag. Returns how much of what was forgiven before a report was the route's after all.
+     */
+    long onPacket(long lagNs, long driftNs) {
+        forgivenNs += Math.max(0, driftNs);
         long olderNs = 0;
         if (unjudged != null) {
             judge(unjudged, lagNs);
@@ -71,18 +74,21 @@ final class Route {
 
     /** It is judged with the next packet, since it may itself be the first datagram on a slower route. */
     void onReport(long arrivalNs, long sentWallNs) {
-        if (!answersChecks()) {
-            unjudged = new Report(arrivalNs, arrivalNs - sentWallNs);
+        if (answersChecks()) {
+            return;
         }
-    }
-
-    private void judge(Report report, long lagNs) {
-        if (judged == null) {
+        Report report = new Report(arrivalNs, arrivalNs - sentWallNs);
+        if (last == null) {
             quickTransitNs = report.transitNs;
         } else {
             long grownNs = report.transitNs - quickTransitNs;
-            quickTransitNs += Math.min(grownNs, driftNs(report.arrivalNs - judged.arrivalNs, grownNs));
+            quickTransitNs += Math.min(grownNs, driftNs(arrivalNs - last.arrivalNs, grownNs));
         }
+        last = report;
+        unjudged = report;
+    }
+
+    private void judge(Report report, long lagNs) {
         long reportedNs = report.transitNs - quickTransitNs;
         if (reportedNs <= lagNs + forgivenNs + RtpStream.BEHIND_NS) {
             delayNs = Math.min(reportedNs, lagNs + forgivenNs);
@@ -91,7 +97,6 @@ final class Route {
             quickTransitNs = report.transitNs - delayNs;
         }
         forgivenNs = 0;
-        judged = report;
     }
 
     private boolean answersChecks() {

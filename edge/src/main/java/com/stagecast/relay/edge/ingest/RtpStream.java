@@ -141,7 +141,7 @@ final class RtpStream {
             }
         }
         long captureNs = clock.date(packet, route.delayNs());
-        long olderNs = route.onPacket(packet.arrivalNs() - captureNs);
+        long olderNs = route.onPacket(packet.arrivalNs() - captureNs, clock.driftNs());
         clock.setBack(olderNs);
         captureNs -= olderNs;
         lastAgeNs += olderNs;

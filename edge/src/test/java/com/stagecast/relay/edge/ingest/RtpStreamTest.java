@@ -230,9 +230,9 @@ class RtpStreamTest {
 
     /** Its timestamps run on through the mute, if there is one. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 150})
+    @ValueSource(ints = {0, 150, 1500})
     void soDoesOneThatIsTheFirstDatagramOnTheSlowerRoute(int muted) {
-        for (int i = 0; i < 1000; i++) {
+        for (int i = 0; i < 1000 + muted; i++) {
             long arrivalMs = 20L * i + (i < 200 ? 0 : 1000);
             if (i % 100 == 0) {
                 report(i, 20L * i, arrivalMs);
