@@ -1,5 +1,6 @@
 package com.stagecast.relay.mixer;
 
+import com.stagecast.relay.core.source.LateRivals;
 import com.stagecast.relay.player.sound.Decoder;
 import com.stagecast.relay.player.sound.Pcm;
 import com.stagecast.relay.player.sound.Stretch;
@@ -27,6 +28,7 @@ final class Channel {
     private final NavigableMap<Long, Waiting> waiting = new TreeMap<>();
     private final Replays replays = new Replays();
     private final StuckMark stuck = new StuckMark();
+    private final LateRivals lateRivals = new LateRivals();
     private final Pcm pcm = new Pcm();
     private final Decoder decoder = new Decoder(pcm);
     private final short[] stereo = new short[Mix.BLOCK * Pcm.CHANNELS];
@@ -49,6 +51,9 @@ final class Channel {
     private record Waiting(Frame frame, long arrivedNs) {}
 
     void offer(Frame frame, long nowNs) {
+        if (lateRivals.sent(frame)) {
+            return;
+        }
         // In a silence every copy of what has passed expires, and a new broker may number the voice afresh.
         if (isQuiet(nowNs) || stuck.isToBeTold(new Mark(frame.grant(), passedSequence), frame, nowNs)) {
             waiting.clear();
@@ -173,6 +178,7 @@ final class Channel {
             nextCaptureNs = aheadNs > 0 && next.frame.startsTake() ? Math.min(nextCaptureNs, captureNs) : captureNs;
             leastWaitNs = Math.min(leastWaitNs, dueNs + aheadNs - next.arrivedNs);
             last = next.frame;
+            lateRivals.onPlayed(last);
             concealed = 0;
         }
     }

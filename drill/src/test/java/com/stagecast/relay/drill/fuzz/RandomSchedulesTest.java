@@ -53,6 +53,14 @@ class RandomSchedulesTest {
         assertHeld(RandomSources.run(seed));
     }
 
+    /** A host's links grow slow, and its broker airs another source than the other broker does. */
+    @ParameterizedTest
+    @ValueSource(longs = {700_012, 700_182, 700_235, 700_366})
+    @Slow
+    void aSourceThatComesLateDoesNotShutOutOneThatIsInTime(long seed) {
+        assertHeld(RandomSources.run(seed));
+    }
+
     /** These have had files that were wrongly called not whole, or had two sources' sound in a row. */
     @ParameterizedTest
     @ValueSource(longs = {6, 21, 30, 33, 57})

@@ -26,13 +26,13 @@ final class Arrival {
         return isKnown && ageNs > limitNs;
     }
 
-    /** Whether the other is late, and this one brings as much and brings it sooner. */
+    /** Whether the other is late, and this one brings as much and brings it sooner. Any sound beats more that has expired. */
     boolean overtakes(Arrival other, long limitNs) {
         return isKnown
                 && other.isLate(limitNs)
                 && ageNs + QUICKER_BY_NS < other.ageNs
                 && ageNs < Timing.MAX_AGE_NS
-                && voices >= other.voices;
+                && voices >= (other.isLate(Timing.MAX_AGE_NS) ? Math.min(1, other.voices) : other.voices);
     }
 
     boolean isBetterThan(Arrival other, long limitNs) {

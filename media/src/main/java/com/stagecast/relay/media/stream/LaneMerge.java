@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.stream;
 
+import com.stagecast.relay.core.source.LateRivals;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.listen.Mark;
@@ -25,6 +26,7 @@ public final class LaneMerge {
     private final Sequencer sequencer = new Sequencer();
     private final BetterCopy better = new BetterCopy();
     private final StuckMark stuck = new StuckMark();
+    private final LateRivals lateRivals = new LateRivals();
     private final Counter firstOnA;
     private final Counter firstOnB;
     private final Counter copies;
@@ -67,11 +69,18 @@ public final class LaneMerge {
             epochs[lane] = frame.brokerEpoch();
         }
         lastFrameNs[lane] = nowNs;
+        if (lateRivals.sent(frame)) {
+            copies.increment();
+            return false;
+        }
         if (better.holds(frame, nowNs)) {
             return false;
         }
         Sequencer.Verdict passed = sequencer.pass(frame);
         count(frame.lane(), passed != null ? passed : enqueue(frame.toFrame(), nowNs));
+        if (passed == Sequencer.Verdict.TAKEN) {
+            lateRivals.onPlayed(frame);
+        }
         return passed == Sequencer.Verdict.TAKEN;
     }
 
@@ -108,9 +117,13 @@ public final class LaneMerge {
         }
         Mark last = sequencer.mark();
         Frame frame = sequencer.poll(nowNs);
-        if (frame != null && !last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {
+        if (frame == null) {
+            return null;
+        }
+        if (!last.equals(Mark.NONE) && Mark.before(frame).isAfter(last)) {
             holes.increment();
         }
+        lateRivals.onPlayed(frame);
         return frame;
     }
 

@@ -80,7 +80,7 @@ class StageFaultsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 80, 150, 250})
+    @ValueSource(ints = {0, 80, 150})
     void aMixerThatTakesOverOnASlowerLaneFromOneThatIsStillHeardPlaysNothingTwice(int slowerMs) throws OpusException {
         Booth booth = new Booth(1);
         booth.new Caster("ann", ANN);
@@ -91,6 +91,29 @@ class StageFaultsTest {
         booth.cutMixersApart(cutAtNs, slowerMs);
 
         booth.run(4000);
+
+        assertThat(booth.heard.pieces.getLast().frame().lane()).isEqualTo(waiting.lane());
+        assertThat(booth.heard.repeats()).isEmpty();
+        assertThat(booth.heard.longestGapMs(cutAtNs)).isLessThan(slowerMs + 150);
+        assertThat(booth.heard.hears(ANN)).containsExactly(ANN);
+    }
+
+    @Test
+    void oneOnAFarSlowerLaneIsHeardOnlyOnceTheOtherHasStopped() throws OpusException {
+        int slowerMs = 250;
+        Booth booth = new Booth(1);
+        booth.new Caster("ann", ANN);
+        booth.stage("ann");
+        booth.run(3000);
+        Node live = booth.liveMixer().node();
+        Node waiting = booth.waitingMixer().node();
+        long cutAtNs = booth.now() + 1000 * MS;
+        booth.cutMixersApart(cutAtNs, slowerMs);
+        booth.run(4000);
+        assertThat(booth.heard.longestGapMs(cutAtNs)).isLessThan(100);
+
+        booth.cluster.fleet().kill(live);
+        booth.run(1000);
 
         assertThat(booth.heard.pieces.getLast().frame().lane()).isEqualTo(waiting.lane());
         assertThat(booth.heard.repeats()).isEmpty();
