@@ -117,6 +117,15 @@ public final class Mix {
                 .ifPresentOrElse(voice -> strip.channel.skipTo(voice.nextSequence()), strip.channel::skip));
     }
 
+    /** A block with no sound, for listeners and for each voice that hears the others. */
+    Block silence(long dueNs) {
+        Map<Long, byte[]> others = new LinkedHashMap<>();
+        strips.values().stream()
+                .filter(strip -> strip.voice.hears())
+                .forEach(strip -> others.put(strip.voice.id(), Encoder.silence()));
+        return new Block(Talking.add(Encoder.silence(), List.of()), dueNs, others);
+    }
+
     /** The next block, of the voices that were admitted under this grant. Null if there is nothing to send. */
     public @Nullable Block next(long underGrant, long dueNs) {
         if (underGrant != grant) {

@@ -9,7 +9,6 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.Origin;
-import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -20,9 +19,7 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sdk.speak.StageEvents;
-import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +39,6 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
 
     /** A waiting mixer claims a voice only after this long. One that begins beside it has yet to reach a live mixer that is far away. */
     private static final long HEAD_START_NS = 150 * Timing.MS;
-
-    private static final byte[] SILENCE = Talking.add(Encoder.silence(), List.of());
 
     private final Env env;
     private final Node self;
@@ -142,8 +137,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
         } else if (leadInLeft > 0) {
             mix.skip(); // the other mixer may have played it
         }
-        Mix.Block block =
-                grant == 0 ? null : leadInLeft > 0 ? new Mix.Block(SILENCE, dueNs, Map.of()) : mix.next(grant, dueNs);
+        Mix.Block block = grant == 0 ? null : leadInLeft > 0 ? mix.silence(dueNs) : mix.next(grant, dueNs);
         if (block == null) {
             speaker().skipSilence();
             return;

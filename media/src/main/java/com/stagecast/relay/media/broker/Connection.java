@@ -96,6 +96,7 @@ final class Connection {
     private boolean saysLate;
     private long aliveSinceNs;
     private long lastFrameNs;
+    private long echoedNs;
     private long overtakenNs = Long.MIN_VALUE;
     private long betterSinceNs = Long.MAX_VALUE;
 
@@ -115,6 +116,7 @@ final class Connection {
         aliveSinceNs = nowNs;
         deadAfterNs = microphone.speaker.equals(Names.STAGE) ? Cast.MIXER_DEAD_AFTER_NS : DEAD_AFTER_NS;
         heardNs = nowNs;
+        echoedNs = nowNs;
         falteredNs = nowNs;
         flow = new Flow(env, this, allowance, witness);
     }
@@ -228,7 +230,13 @@ final class Connection {
 
     /** An application may have muted after one late frame, so only the time until its last frame counts against it. */
     boolean hasProvedBetter(Connection live, long nowNs) {
-        return betterSinceNs <= (live.hello.yields() ? nowNs : live.lastFrameNs) - BETTER_FOR_NS;
+        long forNs = live.isDeafMixer() ? 0 : BETTER_FOR_NS;
+        return betterSinceNs <= (live.hello.yields() ? nowNs : live.lastFrameNs) - forNs;
+    }
+
+    /** A mixer that pings on, and has stopped echoing the answers, lacks a voice for that reason and not by chance. */
+    private boolean isDeafMixer() {
+        return microphone.speaker.equals(Names.STAGE) && heardNs - echoedNs > deadAfterNs;
     }
 
     /** For an application: its audio is late, and that of the backup on air is not. */
@@ -277,6 +285,7 @@ final class Connection {
             flow.peer = from;
             onTrial = null;
         }
+        echoedNs = nowNs;
         clock.onAnswer(askedNs, readingUs, nowNs);
     }
 

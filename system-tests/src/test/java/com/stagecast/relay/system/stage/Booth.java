@@ -27,6 +27,7 @@ import com.stagecast.relay.sim.SimProcess;
 import io.github.jaredmdobson.concentus.OpusException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,7 @@ final class Booth implements ListenerEvents {
     List<String> talking = List.of();
     SpeakerState speakerState;
     private final Map<Address, LongSupplier> delaysNs = new HashMap<>();
+    private final Set<Address> deaf = new HashSet<>();
     private final SimProcess phone;
     private final Map<Address, Long> fromClientsNs = new HashMap<>();
     private final Map<Address, Map<Address, Long>> fromCasterNs = new HashMap<>();
@@ -128,7 +130,7 @@ final class Booth implements ListenerEvents {
         heard = new Tape(cluster.world());
         cluster.world().setNetwork((from, to, _, arrive) -> {
             long delayNs = delaysNs.getOrDefault(from, () -> MS / 4).getAsLong();
-            if (delayNs >= 0) {
+            if (delayNs >= 0 && (!deaf.contains(to) || deaf.contains(from))) {
                 arrive.accept(delayNs + Math.max(distanceNs(from, to), distanceNs(to, from)));
             }
         });
@@ -140,6 +142,11 @@ final class Booth implements ListenerEvents {
                 cluster.token("fan", ROOM, Claims.Access.LISTENER),
                 ListenerOptions.DEFAULT,
                 this));
+    }
+
+    /** From now on these hear only each other. */
+    void deafen(Set<Address> host) {
+        deaf.addAll(host);
     }
 
     void placeClientsIn(String region) {

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import io.github.jaredmdobson.concentus.OpusException;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +72,39 @@ class StageLinksTest {
         booth.run(8000);
 
         assertHeardOnceWithoutALongGap(sinceNs);
+    }
+
+    @Test
+    void voicesHearEachOtherWithin500MsWhenADeafMixersSuccessorIsInAnotherRegion() throws OpusException {
+        assertHeardThroughADeafMixer(80 * MS);
+    }
+
+    @Test
+    @KnownIssue("without the other voice")
+    void andWhenThatRegionIs200MsAway() throws OpusException {
+        assertHeardThroughADeafMixer(200 * MS);
+    }
+
+    /** The voices are in the region of the live mixer, whose host can then send but not receive. */
+    private static void assertHeardThroughADeafMixer(long roundTripNs) throws OpusException {
+        Booth far =
+                new Booth(new Scale(2, 3, 100, List.of("eu", "us"), roundTripNs, roundTripNs, 0, Servers.DEFAULT), 1);
+        far.placeClientsIn("eu");
+        Booth.Caster ann = far.new Caster("ann", ANN, SpeakerOptions.DEFAULT, true);
+        far.new Caster("bo", BO);
+        far.stage("ann", "bo");
+        far.run(8000);
+        assertThat(far.liveMixer().node().region()).isEqualTo("eu");
+        long sinceNs = far.now();
+
+        far.deafen(addressesOf(far.liveMixer()));
+        far.run(2000);
+
+        assertThat(List.of(ann.others, far.heard))
+                .allSatisfy(tape -> assertThat(tape.longestWithoutMs(BO, sinceNs))
+                        .as("the time without the other voice")
+                        .isLessThan(500));
+        assertThat(far.heard.repeats()).isEmpty();
     }
 
     @ParameterizedTest
