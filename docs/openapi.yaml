@@ -970,4 +970,4 @@ components:
                   canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
               out_of_group: { type: boolean, description: "It runs a member of the registry or of a directory that has no leader, or has not caught up." }
-              trouble: { type: string, description: "Empty unless it is a bridge that misses a slot's broker, or a recorder that fails a running recording." }
+              trouble: { type: string, description: "Empty unless it is a bridge that misses a slot's broker, a voice server that a lane does not reach, or a recorder that fails a running recording." }

@@ -8,6 +8,8 @@
 
 **Fix.** The registry already knew from the bridges' reports which brokers they reach. The API now shows a bridge that misses a slot's broker as that node's `trouble`. `cluster status` prints it, and the check fails on it, before and after an upgrade.
 
+**What the first fix missed.** A second test cut the bridge from the voice servers instead, and the check passed again. The brokers' roll calls say which servers each lane's bridges hear, so a server that one lane misses now has `trouble` too.
+
 **Cost.** One more field in `GET /v1/cluster`. The bridge's `/readyz` still passes: it says when a restart is over, and must do so while a broker is down.
 
-**Tests.** `RestartInTurnTest.aBridgeThatMissesItsBroker…` and `CellCheckTest.aCellOnOneLane…`.
+**Tests.** `RestartInTurnTest.aBridgeThatMissesItsBroker…`, `.soIsAVoiceServer…` and `CellCheckTest.aCellOnOneLane…`.

@@ -50,7 +50,7 @@ public record ClusterInfo(
 
     /**
      * {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty unless it is heard.
-     * {@code trouble} says why a bridge or a recorder could not carry on alone if its partner stopped, or is empty.
+     * {@code trouble} says why one more restart would cost audio at a bridge, a voice server or a recorder, or is empty.
      */
     public record NodeInfo(
             String name,

@@ -44,7 +44,20 @@ class RestartInTurnTest {
         stage.harm((from, to, _) -> from.startsWith("broker-a") && to.equals("cell-1-bridge-a1") ? Harm.LOST : 0);
         stage.world.runFor(5 * SECOND);
         assertThat(troubles(stage)).contains("cell-1-bridge-a1 gets no audio from broker-a1");
-        assertThat(troubles(stage)).allMatch(trouble -> trouble.startsWith("cell-1-bridge-a1"));
+        assertThat(troubles(stage)).allMatch(trouble -> trouble.startsWith("cell-1-"));
+
+        stage.harm(Harm.NONE);
+        stage.world.runFor(5 * SECOND);
+        assertThat(troubles(stage)).isEmpty();
+    }
+
+    @Test
+    void soIsAVoiceServerThatOneLaneDoesNotReach() {
+        Stage stage = new Stage(3, 1);
+
+        stage.harm(Harm.between("cell-1-bridge-a", "cell-1-voice"));
+        stage.world.runFor(5 * SECOND);
+        assertThat(troubles(stage)).hasSize(2).allMatch(trouble -> trouble.matches("cell-1-voice.* lane A"));
 
         stage.harm(Harm.NONE);
         stage.world.runFor(5 * SECOND);

@@ -19,6 +19,7 @@ import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -169,6 +170,11 @@ public final class ClusterView {
                     .distinct()
                     .filter(broker -> !coverage.mayReach(broker, List.of(node)))
                     .forEach(broker -> troubles.add(node.name() + " gets no audio from " + broker.name()));
+        }
+        if (node.has(Role.VOICE) && health == Health.UP) {
+            Stream.of(Lane.values())
+                    .filter(lane -> rolls.isMissedOn(lane, node.name()))
+                    .forEach(lane -> troubles.add(node.name() + " is out of the reach of lane " + lane));
         }
         if (node.has(Role.RECORDER) && recorders.letsDownARecording(node.name())) {
             troubles.add(recorders.troubleOf(node.name()));

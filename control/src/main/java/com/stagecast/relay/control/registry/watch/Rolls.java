@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.watch;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
@@ -34,9 +35,12 @@ public final class Rolls {
     private final Map<String, CallRun> runs = new HashMap<>();
     private final List<CallRun> unlapsed = new ArrayList<>();
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
+    private final Map<OnLane, Long> onLaneUntilNs = new HashMap<>();
     private List<Slot> slots = List.of();
     private LongConsumer onMonitored = _ -> {};
     private long tendAtNs;
+
+    private record OnLane(String node, Lane lane) {}
 
     public Rolls(Env env, ClusterClock clock, Catalog catalog, ConnectedSpeakers recorded) {
         this.env = env;
@@ -56,11 +60,15 @@ public final class Rolls {
         }
         long nowNs = env.nowNs();
         CallRun run = runOf(from, nowNs);
+        Node broker = catalog.node(from.node());
         Census.read(in, line -> {
             switch (line) {
                 case Census.Server(String name) -> {
                     if (catalog.node(name) != null) {
                         nodesUntilNs.put(name, CallRun.lapseNs(nowNs, 1));
+                        if (broker != null) {
+                            onLaneUntilNs.put(new OnLane(name, broker.lane()), CallRun.lapseNs(nowNs, 1));
+                        }
                     }
                 }
                 case Census.Present present -> speakers.onPresent(run, present, nowNs);
@@ -90,6 +98,12 @@ public final class Rolls {
     /** Whether a bridge of its cell hears a node. */
     public boolean hears(String node) {
         return env.nowNs() < nodesUntilNs.getOrDefault(node, Long.MIN_VALUE);
+    }
+
+    /** Whether a broker of that lane calls the roll, and none says that a bridge hears the node. */
+    public boolean isMissedOn(Lane lane, String node) {
+        return env.nowNs() >= onLaneUntilNs.getOrDefault(new OnLane(node, lane), Long.MIN_VALUE)
+                && catalog.slots().stream().anyMatch(slot -> slot.lane() == lane && isCalledBy(slot.broker()));
     }
 
     /** Whether a node of a cell may be getting audio: a bridge hears it, or a broker that would say so is not heard. */
@@ -138,6 +152,7 @@ public final class Rolls {
         }
         runs.values().stream().filter(run -> !run.isSettled()).forEach(Rolls::askForRecount);
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
+        onLaneUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         speakers.tend(nowNs);
         if (leading) {
             speakers.changes(clock.nowMs()).forEach(propose);
