@@ -74,6 +74,21 @@ class ClockFaultsTest {
     }
 
     @Test
+    @KnownIssue("the oldest frame")
+    void aRouteInsideACellThatGrowsLongerCostsOnlyItsDelay() {
+        layFarServers(0, 0);
+        Phone phone = listen(2);
+        delayFarServers(160, 160);
+        show.run(10_000);
+
+        phone.startCounting();
+        show.run(5000);
+
+        assertThat(phone.played).isPositive();
+        assertThat(phone.worstAgeNs).as("the oldest frame").isLessThan(250 * MS);
+    }
+
+    @Test
     void aHandOffIsFencedThoughALopsidedRouteInsideACellHidesASkew() {
         layFarServers(300, 0);
         step(ClockFaultsTest::isFarServer, -150);
@@ -338,6 +353,15 @@ class ClockFaultsTest {
     /** All is in one place but the second cell's voice servers. */
     private void layFarServers(long outMs, long backMs) {
         show = new Show(Scale.of(2, 2, 100), 1);
+        delayFarServers(outMs, backMs);
+        for (SimNode server : show.nodes(Role.VOICE, 1)) { // so that the round trips of before are forgotten
+            show.kill(server);
+            show.cluster.fleet().start(server.node());
+        }
+        show.run(10_000);
+    }
+
+    private void delayFarServers(long outMs, long backMs) {
         Map<Address, Node> nodes = Harness.ports(show.cluster.layout().nodes());
         show.delayNs = (from, to) -> {
             boolean crosses = nodes.containsKey(from)
@@ -345,11 +369,6 @@ class ClockFaultsTest {
                     && isFarServer(nodes.get(from)) != isFarServer(nodes.get(to));
             return MS / 10 + (!crosses ? 0 : isFarServer(nodes.get(to)) ? outMs : backMs) * MS;
         };
-        for (SimNode server : show.nodes(Role.VOICE, 1)) { // so that the round trips of before are forgotten
-            show.kill(server);
-            show.cluster.fleet().start(server.node());
-        }
-        show.run(10_000);
     }
 
     private static boolean isFarServer(Node node) {
