@@ -26,12 +26,13 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A removal's answer said that a cued speaker had the floor already](api/removal-says-a-cue-is-over.md)
 - [Removing a cued voice changed the stage with no `stage_changed`](api/cued-voice-leaves-unannounced.md)
 - [A cell with no nodes kept every room from timing out](api/empty-cell-stops-timeouts.md)
-- [The leader remembered ended rooms for as long as their timeouts (open)](api/ended-rooms-stay-due.md)
+- [The leader remembered ended rooms for as long as their timeouts](api/ended-rooms-stay-due.md)
 - [A late call put voices on air after a revocation that had found the floor free](api/late-call-follows-an-idle-revocation.md)
 - [A room timed out while a voice was connected by its monitor](api/monitored-room-times-out.md)
 - [A room's totals lost its peak, and still said `complete`](api/peak-lost-before-a-move.md)
 - [A removal during a cue got another answer when it was repeated](api/repeated-removal-answers-differently.md)
-- [A member's first call could take 6.5 s (open)](api/slow-first-call.md)
+- [A member's first call could take 6.5 s](api/slow-first-call.md)
+- [The manual hid that calling off a cue silences a bound source](api/called-off-cue-and-a-bound-source.md)
 
 ## Browsers and WebRTC
 
@@ -79,6 +80,9 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A silent server cost a browser's monitor over 2 s](browsers/monitor-has-no-standby.md)
 - [Speakers and monitors were never asked to leave a draining server](browsers/speakers-never-asked-to-move.md)
 - [A browser that waited for a seat asked for a token at every attempt](browsers/waiting-browser-asks-for-tokens.md)
+- [A browser that heard nothing waited 5 s for a server that never answered](browsers/dialled-a-server-that-never-answers.md)
+- [A drain that was not forced cut off stock WHEP players](browsers/drain-of-a-players-last-server.md)
+- [In a real drain most WebRTC listeners skipped or repeated audio](browsers/drain-skips-the-changeover.md)
 
 ## The floor and fencing
 
@@ -110,7 +114,10 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Planned moves overlooked stages](floor/moves-overlook-stages.md)
 - [Rooms got brokers that were far from their listeners (open)](floor/placement-ignores-distance.md)
 - [A holder who was quiet at the promises stayed silenced](floor/quiet-holder-gets-no-holdover.md)
-- [One lost host can still silence a hand-off for 520 ms (open)](floor/lost-host-with-a-bridge-in-a-hand-off.md)
+- [One lost host silenced a hand-off for 520 ms](floor/lost-host-with-a-bridge-in-a-hand-off.md)
+- [A broker that is lost in a hand-off with every member, or most of its voters, silences the room (open)](floor/broker-lost-with-its-witnesses.md)
+- [Rooms stay silent if every broker restarts while the registry is down (open)](floor/every-broker-restarts.md)
+- [A voter that restarted while half of its directory was down confirmed no hand-off](floor/restarted-voter-confirms-nothing.md)
 
 ## Joins, lists and presence
 
@@ -167,6 +174,13 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A directory's new leader put seated listeners out of capped rooms](joins/new-leader-puts-listeners-out.md)
 - [Listeners who came back by ticket overbooked a sold-out cell](joins/ticket-overbooks-a-cell.md)
 - [Listeners who waited with old receipts took the seats of those who had to move](joins/waiters-pass-for-movers.md)
+- [A cell that invents a device's move hides its true seat from lists (open)](joins/a-cell-invents-a-move.md)
+- [A cell with wrong clocks ranked an older device above a newer one](joins/a-wrong-clock-outranks-a-newer-device.md)
+- [Three more ways past `max_listeners`](joins/cap-exceeded-after-faults.md)
+- [The listeners of a host that was cut off with its bridge were not listed](joins/cut-off-host-unlisted.md)
+- [A cell with no directory kept its share of a room that had left it](joins/emptied-cell-keeps-its-share.md)
+- [One deaf server closed every capped room of its cell](joins/one-server-closes-capped-rooms.md)
+- [A directory's new leader had no share of a capped room](joins/share-lost-in-an-election.md)
 
 ## Keys and tokens
 
@@ -254,6 +268,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A phone that got every frame too late was told that it was listening](listening/late-frames-pass-for-listening.md)
 - [After its interface was made anew, a server sent by UDP and said AF_XDP](listening/xdp-lost-unnoticed.md)
 - [A thread that returned to AF_XDP threw, and sent audio to the wrong neighbour](listening/xdp-return-uses-old-hops.md)
+- [A voice server far from its bridges lost audio](listening/server-far-from-its-bridges.md)
 
 ## Operations
 
@@ -295,10 +310,14 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Bridges that were added again stayed refused](operations/readded-bridges-stay-refused.md)
 - [`records status` succeeded with members dead that the file no longer listed](operations/status-hides-a-dead-member.md)
 - [A member that did not hear a recorder let it be removed in mid-recording](operations/working-recorder-removed.md)
-- [A directory's member that got no datagrams passed for well (open)](operations/deaf-directory-passes-for-well.md)
+- [A directory's member that got no datagrams passed for well](operations/deaf-directory-passes-for-well.md)
 - [A recorder that heard nothing passed every check](operations/deaf-recorder-passes-the-check.md)
 - [Going back to the last release by the manual left every cell without a directory](operations/going-back-leaves-cells-dead.md)
 - [Lane B had no spare, and nothing said so](operations/lane-with-no-spare.md)
+- [A pong to a ping that was never sent made a node throw](operations/answer-from-the-future.md)
+- [`cluster check` called a cell on one lane safe to upgrade](operations/check-passes-a-cell-on-one-lane.md)
+- [The manual said that a drained recorder exits](operations/drained-recorder-stays.md)
+- [A role threw as its node stopped](operations/role-outlives-its-threads.md)
 
 ## The room page and the console
 
@@ -377,6 +396,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Joined servers never found a registry that had moved](recovery/moved-registry-strands-joined-servers.md)
 - [A full registry could not restore its own backup](recovery/restore-runs-out-of-heap.md)
 - [A wiped cluster of one cell was founded anew](recovery/wiped-cluster-of-one-cell.md)
+- [A full registry ran out of heap at every start after a recovery](recovery/recovery-runs-out-of-heap.md)
 
 ## Speakers and encoders
 
@@ -450,6 +470,12 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A stage lost 0.1 s whenever its room changed brokers](speakers/planned-change-of-mixer.md)
 - [A loud voice with steep edges clipped after the limiter](speakers/shrill-voice-clips.md)
 - [A route that gained a delay was taken for an encoder's pause](speakers/slow-route-taken-for-a-pause.md)
+- [An application stayed unheard after its backup was lost with the other broker](speakers/application-under-a-lost-backup.md)
+- [A C app's stalled capture thread aired old sound as fresh](speakers/c-capture-thread-stalls.md)
+- [An RTP encoder whose clock stops with its capture is taken for late (open)](speakers/clock-that-stops-with-capture.md)
+- [A deaf mixer cost a stage's voices over 500 ms across two regions](speakers/deaf-mixer-across-regions.md)
+- [A source that came late shut out one that was in time](speakers/late-source-shuts-out-a-timely-one.md)
+- [An RTP route's delay was forgotten, and a slow clock was taken for one](speakers/route-delay-forgotten.md)
 
 ## Raft and storage
 
@@ -506,6 +532,12 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A step of the frames' dates put silence in the wrong place](storage/steps-of-the-dates.md)
 - [Nothing reported a turn after a restore that no recorder saw](storage/turn-after-a-restore-unreported.md)
 - [A file kept the wrong one of two sources, or both](storage/two-sources-in-a-file.md)
+- [A stage's file grew with each change of mixer](storage/a-stage-outgrows-its-show.md)
+- [After a caster's stall, a file said 0.4 s twice](storage/backlog-said-twice.md)
+- [A group of one resigned after its process had stood still](storage/lone-leader-resigns-after-a-pause.md)
+- [A lost assembler left a second file in the store](storage/second-file-of-a-lost-assembler.md)
+- [`listen --out` mixed stereo down if a mono speaker came first](storage/stereo-written-as-mono.md)
+- [A file was too short if a recorder was told the time late](storage/tape-set-by-a-late-clock.md)
 
 ## Tests and drills
 
@@ -524,3 +556,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A node could crash, or a suite skip its tests, and CI stayed green](testing/crashes-left-ci-green.md)
 - [CI accepted a void demo, whatever had voided it](testing/any-void-demo-passed.md)
 - [A test of growth counted the servers' idle traffic as load](testing/growth-counted-idle-traffic.md)
+- [Two tests of the records raced their own set-up](testing/two-races-in-set-up.md)

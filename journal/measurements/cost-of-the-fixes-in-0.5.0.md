@@ -31,3 +31,24 @@ The same method, with 195e2fab. The cores waited for the host for 31, 5 and 0 s 
 | `joins --rates 1000,1700 --seconds 4` | CPU for a join in the last step, µs | 894, 1,004, 471 | 1,150, 912, 889 |
 
 A hand-off takes about 6 ms longer, and brokers use about 5% more CPU. Joins were dearer in two pairs of three, but these runs are so short that the old build's own differ by a factor of two.
+
+## With the fixes to the records' memory, shares and routes
+
+The same method, with 0d219bea. The first three benchmarks ran side by side on 16, 10 and 6 cores, and then the last two on 10 and 16.
+The cores waited for the host for 15, 37 and 9 s in the old build's runs, and 34, 17 and 27 s in the new one's. Runs in brackets did not hold.
+
+| `./stagecast bench` | Figure | 20d58d71 | 0d219bea |
+|---|---|---|---|
+| `fanout --crowd --listeners 20000 --standbys --transport xdp --frames-per-datagram 3 --seconds 8` | CPU for a delivery, µs | (0.87), (0.87), (0.83) | (0.81), (0.82), 0.74 |
+| | Frames in a datagram | 3.99, 3.80, 3.22 | 3.24, 3.14, 3.00 |
+| `handoffs --seconds 10` | Median, ms | 464, 454, 445 | 501, 458, 450 |
+| | p99, ms | 571, 616, 561 | 882, 581, 596 |
+| | Brokers' cores | 1.52, 1.50, 1.51 | 1.55, 1.58, 1.57 |
+| `directory` | 200,000 rejoin while the leader is killed, s | 5.20, 5.82, 4.72 | 6.52, 5.60, 5.92 |
+| | They rejoin by receipt, s | 3.84, 2.68, 3.38 | 3.15, 3.62, 3.52 |
+| `fanout --listeners 2500 --frames-per-datagram 1 --seconds 8` | CPU for a delivery, µs | 6.0, (6.6), 5.7 | 6.5, 6.0, 5.5 |
+| | The bridges' CPU for a frame, µs | 1,150, 1,300, 1,125 | 2,125, 1,700, 1,600 |
+| `joins --server-cpus 16,17 --rates 3000,3000,3000 --seconds 2` | CPU for a join in the last step, µs | 429, 405, 440 | 429, 412, 324 |
+
+Deliveries and joins cost what they did. Hand-offs take about 5 ms longer, with one worse run, and brokers use 4% more CPU. A rejoin with a killed leader was slower in two pairs of three.
+The bridges used 30 to 85% more in the plain fan-out, which is under 0.05 of a core, and no more in the run with a crowd. The cause was not looked for.
