@@ -269,6 +269,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [After its interface was made anew, a server sent by UDP and said AF_XDP](listening/xdp-lost-unnoticed.md)
 - [A thread that returned to AF_XDP threw, and sent audio to the wrong neighbour](listening/xdp-return-uses-old-hops.md)
 - [A voice server far from its bridges lost audio](listening/server-far-from-its-bridges.md)
+- [A listener kept a lost standby, and hung up on its successor](listening/spare-pushes-out-the-successor.md)
 
 ## Operations
 

@@ -86,6 +86,9 @@ final class Backups {
         if (line == standby) {
             return;
         } else if (line != next) {
+            if (isSpare && standby != null && newest() != standby) {
+                makeRoomForSpare(standby, nowNs);
+            }
             Line.hangUp(next);
             next = line;
             nextIsSpare = isSpare;
@@ -219,6 +222,18 @@ final class Backups {
         lacksSpare = spare != null && !hasSpare() && standby != null && standby.heard.isPlaying(nowNs);
         if (standby != null && lacksSpare && !lacked) {
             standby.pingSoon();
+        }
+    }
+
+    /**
+     * The standby has been replaced, perhaps because it is lost, and its successor is slow. If the standby does not answer, it
+     * goes in place of the successor. Otherwise it is asked, since it is about to be relied on again.
+     */
+    private void makeRoomForSpare(Line replaced, long nowNs) {
+        if (replaced.isInDoubt(nowNs) && !plays(replaced, nowNs)) {
+            promote();
+        } else {
+            replaced.pingSoon();
         }
     }
 

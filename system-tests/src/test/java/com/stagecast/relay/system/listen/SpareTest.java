@@ -115,6 +115,31 @@ class SpareTest {
         assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
     }
 
+    /** Only the third hello of each try reaches the successor, and none reaches the spare. */
+    @Test
+    void aSpareDoesNotKeepALostStandbyInPlaceOfItsSlowSuccessor() {
+        Show show = new Show(1, 4, 1);
+        Phone phone = show.seat(1, 120).getFirst();
+        List<Address> dialled = new ArrayList<>();
+        Map<Long, Integer> hellos = new LinkedHashMap<>();
+        show.loses = (from, to, datagram) -> {
+            if (!from.equals(phone.process.address()) || datagram[0] != Datagram.HELLO) {
+                return false;
+            }
+            dialled.add(to);
+            int count = hellos.merge(ByteBuffer.wrap(datagram).getLong(1), 1, Integer::sum);
+            return count < 3 || !to.equals(dialled.getFirst());
+        };
+        String lost = phone.machine.standby();
+        show.kill(show.cluster.node(lost));
+        show.run(2500);
+
+        assertThat(phone.machine.standby()).as("the standby").isNotNull().isNotEqualTo(lost);
+        show.kill(show.serverOf(phone));
+        show.run(2000);
+        assertThat(phone.gapMs()).isLessThanOrEqualTo(500);
+    }
+
     @Test
     void aStandbyIsDialledWithNoProbe() {
         Show show = new Show(1, 3, 2);
