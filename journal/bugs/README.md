@@ -181,6 +181,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A cell with no directory kept its share of a room that had left it](joins/emptied-cell-keeps-its-share.md)
 - [One deaf server closed every capped room of its cell](joins/one-server-closes-capped-rooms.md)
 - [A directory's new leader had no share of a capped room](joins/share-lost-in-an-election.md)
+- [A server that restarted quickly lost its listeners' seats to newcomers](joins/quick-restart-gives-seats-away.md)
 
 ## Keys and tokens
 

@@ -38,6 +38,7 @@ final class Caps implements Shares.Seating {
     private final CellSeats table;
     private final PossibleSeats possible;
     private final SeatsInDoubt inDoubt = new SeatsInDoubt();
+    private final KeptSeats kept = new KeptSeats();
     /** By room, those who came by ticket and so are listed, but for whom there may be no seat. */
     private final Map<Long, Set<Seat>> onTrial = new HashMap<>();
 
@@ -107,7 +108,8 @@ final class Caps implements Shares.Seating {
         if (report.hears() && maySellOut && awaitsOlderClaims) {
             return Ruling.PENDING;
         }
-        boolean isSoldOut = cellSeats > 0 && table.listedCount() - allOnTrial >= cellSeats;
+        boolean isSoldOut =
+                cellSeats > 0 && table.listedCount() + kept.besides(report.seat()) - allOnTrial >= cellSeats;
         return isSoldOut ? Ruling.REFUSED : Ruling.ADMITTED;
     }
 
@@ -201,7 +203,16 @@ final class Caps implements Shares.Seating {
         }
     }
 
+    void onLostInRestart(Seat seat) {
+        if (table.listed(seat) == null) {
+            kept.add(seat);
+        }
+    }
+
     void onPresence(Seat seat) {
+        if (!kept.isEmpty() && table.listed(seat) != null) {
+            kept.remove(seat);
+        }
         if (isOnTrial(seat) && table.listed(seat) == null) {
             endTrial(seat);
         }
@@ -219,6 +230,7 @@ final class Caps implements Shares.Seating {
         maySellOut = lookout.statedClaims() + allOnTrial >= cellSeats;
         onTrial.entrySet().removeIf(room -> room.getValue().isEmpty() || table.listedCount(room.getKey()) == 0);
         allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
+        kept.onRound();
         possible.onRound();
         shares.onRound();
         movers.onRound();
@@ -231,7 +243,7 @@ final class Caps implements Shares.Seating {
             directory.seats().stream().filter(seat -> !table.isSeated(seat)).forEach(this::onDropped);
         }
         hasBeenCurrent |= isCurrent;
-        if (inDoubt.isEmpty() || lookout.accountsForAll()) {
+        if (inDoubt.isEmpty() || (lookout.accountsForAll() && kept.isEmpty())) {
             inDoubt.clear();
         } else {
             lookout.askRegistry();

@@ -156,6 +156,12 @@ final class Era implements CellSeats.Watcher {
     }
 
     @Override
+    public void onLostInRestart(Seat seat) {
+        onDropped(seat);
+        caps.onLostInRestart(seat);
+    }
+
+    @Override
     public void onReplaced(ServerLease loser, Seat.At winner) {
         replaced.add(loser.server(), winner);
     }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,11 @@ public final class CellSeats {
         /** The lease of a seat's server has ended, and no other server has seated its listener. */
         default void onDropped(Seat seat) {}
 
+        /** The same, when its server has opened a new lease before the old one ran out. */
+        default void onLostInRestart(Seat seat) {
+            onDropped(seat);
+        }
+
         void onReplaced(ServerLease loser, Seat.At winner);
 
         /** A later join has begun for a seat that this server claims. */
@@ -85,7 +91,7 @@ public final class CellSeats {
 
     /** Gives a server a lease with no claims, in place of any that it had. */
     public ServerLease open(String server, long id) {
-        end(lease -> lease.server().equals(server));
+        end(lease -> lease.server().equals(server), watcher::onLostInRestart);
         ServerLease lease = new ServerLease(server, id, ++leasesOpened, rows);
         seats.leases.put(lease.serial, lease);
         leases.put(server, lease);
@@ -94,11 +100,15 @@ public final class CellSeats {
 
     /** Ends leases. One pass over the cell for each death is cheaper than an index that every join must keep. */
     public void end(Predicate<ServerLease> isOver) {
+        end(isOver, watcher::onDropped);
+    }
+
+    private void end(Predicate<ServerLease> isOver, Consumer<Seat> onDropped) {
         Set<ServerLease> ended = leases.values().stream().filter(isOver).collect(Collectors.toSet());
         leases.values().removeAll(ended);
         if (ended.stream().anyMatch(lease -> lease.claims > 0)) {
             for (int row : rows.rows()) {
-                dropClaims(row, ended);
+                dropClaims(row, ended, onDropped);
             }
         }
         ended.forEach(lease -> seats.leases.remove(lease.serial));
@@ -303,12 +313,12 @@ public final class CellSeats {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private void dropClaims(int row, Set<ServerLease> ended) {
+    private void dropClaims(int row, Set<ServerLease> ended, Consumer<Seat> onDropped) {
         Occupancy rest = seats.claims(row);
         if (rest.claims().removeIf(claim -> ended.contains(claim.lease()))) {
             setClaims(rows.seat(row), row, seats.claims(row), rest);
             if (rest.highestSeated() == 0) {
-                watcher.onDropped(rows.seat(row));
+                onDropped.accept(rows.seat(row));
             }
         }
     }

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.system.cells.Show.Fan;
 import com.stagecast.relay.testing.KnownIssue;
@@ -43,6 +44,29 @@ class CapThroughFaultsTest {
         assertThat(Show.tally(seated(fans), seat -> seat.cell()))
                 .containsEntry(ONE, 5L)
                 .containsEntry(TWO, 5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 300})
+    void aFullRoomKeepsItsListenersThroughAQuickRestartOfTheirServer(int downMs) {
+        create(12);
+        List<Fan> fans = join(12, ONE, 5);
+        Node server = cluster.node(fans.getFirst().seat().server()).node();
+
+        kill(List.of(server));
+        show.runFor(downMs * Timing.MS);
+        cluster.fleet().start(server);
+        fans.forEach(fan -> fan.phone.pause()); // so that they are as slow to move as far ones
+        List<Fan> newcomers = new ArrayList<>();
+        for (int n = 0; n < 30; n++) {
+            newcomers.addAll(show.join(1, LOUNGE, ONE));
+            show.runFor(30 * Timing.MS);
+        }
+        fans.forEach(fan -> fan.phone.resume());
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(newcomers)).isEmpty();
+        assertThat(seated(fans)).isEqualTo(fans);
     }
 
     @Test

@@ -20,6 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rush of 80 newcomers at a cell of 120 seats, in which 78 listen already. */
 class OverbookingTest {
@@ -129,6 +130,29 @@ class OverbookingTest {
         show.run(15_000);
 
         assertThat(listening()).hasSize(SEATS).hasSameElementsAs(seated);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 300})
+    void norThoughTheServerIsBackBeforeItsListenersHaveMoved(int downMs) {
+        List<Phone> seated = show.seat(SEATS, 200);
+        for (int n = 0; n < SEATS; n++) {
+            show.phone(show.token("newcomer" + n), ListenerOptions.DEFAULT, 2);
+        }
+        show.run(10_000);
+        assertThat(listening()).hasSameElementsAs(seated);
+        SimNode server = show.nodes(Role.VOICE, 0).getFirst();
+
+        show.kill(server);
+        show.run(downMs);
+        show.cluster.fleet().start(server.node());
+        for (int n = 0; n < 100; n++) {
+            show.phone(show.token("latecomer" + n), ListenerOptions.DEFAULT, 2);
+            show.run(10);
+        }
+        show.run(10_000);
+
+        assertThat(listening()).hasSameElementsAs(seated);
     }
 
     private List<Phone> listening() {

@@ -1,0 +1,15 @@
+# A server that restarted quickly lost its listeners' seats to newcomers
+
+**Found by** `drill fuzz --failover`, in 2 of 100 fresh seeds (800090 and 800098). 20d58d71 passes both. It came with the rule that [every claim needs a free seat](rush-takes-overdue-seats.md).
+
+**How it showed.** In a sold-out cell a voice server crashed, and was back within 300 ms. Eight of its listeners were put out as they failed over, and one heard nothing for 9 s. A full room did the same in a simulated test.
+
+**Cause.** A dead server's seats stay taken until its lease ends, 3 s later, and its listeners have moved by then. One that restarts opens a new lease, which freed them at once. Newcomers took them, and the standbys' claims found the cell full.
+
+**Fix.** The directory's leader keeps such seats for their listeners for as long as a lease lasts, against the cell's seats and against a room's cap.
+
+**Rejected.** Admitting every claim from a standby would refuse no failover, but would overbook by as many newcomers as had got in.
+
+**Cost.** After a restart, newcomers to a sold-out cell or a full room wait up to 3 s longer for the seats of listeners who do not return. The leader holds one entry for each seat meanwhile.
+
+**Tests.** `OverbookingTest.norThoughTheServerIsBackBeforeItsListenersHaveMoved` and `CapThroughFaultsTest.aFullRoomKeepsItsListenersThroughAQuickRestartOfTheirServer`. All six cases fail without the fix. It has not been shown on real processes, where a restart takes about a second, which only far listeners outlast.
