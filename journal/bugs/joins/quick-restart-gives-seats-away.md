@@ -8,6 +8,8 @@
 
 **Fix.** The directory's leader keeps such seats for their listeners for as long as a lease lasts, against the cell's seats and against a room's cap.
 
+**What failed.** At first only the seats that nobody had listed were kept. In seed 800098 a standby had one listed at the restart, and stopped playing 36 ms before its listener claimed it.
+
 **Rejected.** Admitting every claim from a standby would refuse no failover, but would overbook by as many newcomers as had got in.
 
 **Cost.** After a restart, newcomers to a sold-out cell or a full room wait up to 3 s longer for the seats of listeners who do not return. The leader holds one entry for each seat meanwhile.

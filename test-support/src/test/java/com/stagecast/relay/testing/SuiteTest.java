@@ -3,6 +3,7 @@ package com.stagecast.relay.testing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @RealTime
 class SuiteTest {
-    /** Logs to a file, which it deletes once the suite's JVM has opened it. */
+    /** Logs to a file, which it deletes once the suite's JVM has opened it. Only the test knows the file's other name. */
     private static final String NODE =
             "exec 2>node.log; until ls -l /proc/$PPID/fd | grep -q node.log; do sleep 0.1; done; rm node.log; ";
 
@@ -48,6 +49,7 @@ class SuiteTest {
     }
 
     private Outcome run(String script) throws Exception {
+        Path otherName = Files.createLink(folder.resolve("same-file"), Files.createFile(folder.resolve("node.log")));
         Process jvm = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--class-path=" + System.getProperty("java.class.path"),
@@ -59,6 +61,8 @@ class SuiteTest {
                 .redirectErrorStream(true)
                 .start();
         String output = new String(jvm.getInputStream().readAllBytes(), UTF_8);
-        return new Outcome(jvm.waitFor(), output);
+        Outcome outcome = new Outcome(jvm.waitFor(), output);
+        Files.write(otherName, new byte[0]); // The suite that runs this test may have opened that log too.
+        return outcome;
     }
 }

@@ -204,14 +204,13 @@ final class Caps implements Shares.Seating {
     }
 
     void onLostInRestart(Seat seat) {
-        if (table.listed(seat) == null) {
-            kept.add(seat);
-        }
+        kept.add(seat);
+        onPresence(seat);
     }
 
     void onPresence(Seat seat) {
-        if (!kept.isEmpty() && table.listed(seat) != null) {
-            kept.remove(seat);
+        if (!kept.isEmpty()) {
+            kept.setListed(seat, table.listed(seat) != null);
         }
         if (isOnTrial(seat) && table.listed(seat) == null) {
             endTrial(seat);

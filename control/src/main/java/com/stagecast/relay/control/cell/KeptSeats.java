@@ -1,8 +1,10 @@
 package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.core.directory.Seat;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * The seats of servers that have just restarted, whose listeners are still failing over. A server that stays down keeps its seats
@@ -12,19 +14,24 @@ final class KeptSeats {
     private static final long ROUNDS = Upkeep.LEASE_NS / Upkeep.ROUND_NS;
 
     private final SequencedMap<Seat, Long> untilRound = new LinkedHashMap<>();
+    /** A standby that plays has a seat listed, which must not count twice. It may stop again before the listener has moved. */
+    private final Set<Seat> unlisted = new HashSet<>();
+
     private long round;
 
     void add(Seat seat) {
         untilRound.putLast(seat, round + ROUNDS);
     }
 
-    void remove(Seat seat) {
-        untilRound.remove(seat);
+    void setListed(Seat seat, boolean isListed) {
+        if (untilRound.containsKey(seat)) {
+            var _ = isListed ? unlisted.remove(seat) : unlisted.add(seat);
+        }
     }
 
-    /** How many are kept for others than this seat's listener. */
+    /** How many that are not listed are kept for others than this seat's listener. */
     int besides(Seat seat) {
-        return untilRound.isEmpty() ? 0 : untilRound.size() - (untilRound.containsKey(seat) ? 1 : 0);
+        return unlisted.isEmpty() ? 0 : unlisted.size() - (unlisted.contains(seat) ? 1 : 0);
     }
 
     boolean isEmpty() {
@@ -34,7 +41,7 @@ final class KeptSeats {
     void onRound() {
         round++;
         while (!untilRound.isEmpty() && untilRound.firstEntry().getValue() < round) {
-            untilRound.pollFirstEntry();
+            unlisted.remove(untilRound.pollFirstEntry().getKey());
         }
     }
 }
