@@ -7,10 +7,10 @@
 **Cause.** Every use of a snapshot, a draft or a backup read the whole file into one array, and then copied its state into another: about 200 MB for each use. A leader did so once for each follower, at the same time, only to check the checksum. So did every restart of the log, as at a change of keys, beside the state that was already loaded.
 [The earlier fix](restore-runs-out-of-heap.md) had only put two of those uses one after the other.
 
-**Fix.** No stored archive is on the heap any more. Its file is mapped, and its state and entries are slices of that mapping. Encoding joins slices, and they are streamed to the disk or to another member. What remains is one copy of the bytes while a snapshot or a backup is made, or while another member's records are fetched. The format is unchanged.
+**Fix.** No stored archive is on the heap any more. A leader checks a snapshot as a stream. To load one, a member reads the file once into memory outside the heap, takes its state and entries as slices of that, and frees it when they have been applied. Encoding joins slices, and they are streamed to the disk or to another member. One copy is on the heap while a snapshot or a backup is made, or while another member's records are fetched. The format is unchanged.
 
-Streams in place of a mapping would have needed an owner for each open file, since Ratis can swap the folder before the state's thread reads it.
+**What failed first.** The files were mapped. A test of that fix saw deleted snapshots keep their space on the disk until the next full collection. And a disk that failed under a mapping would have ended the node with an `InternalError`. Streaming into the state has the same flaw, since a read can fail when the state is half replaced. Now a failing disk gives an `IOException` before the state is touched, and the member leaves its group and tries again.
 
-**Cost.** A file is read through once before it is mapped, so that a failing disk gives an `IOException`. A deleted snapshot that was mapped keeps its space on the disk until the next full collection.
+**Cost.** While it loads a snapshot, a member needs the file's size in memory beside its heap: about 100 MB for a full registry with a catalog of 32 MiB. The copy that it reads for a recovery or a restore of its own records is freed only by the collector.
 
 **Test.** `LargeRecordsTest`, which counts the bytes that each step allocates.

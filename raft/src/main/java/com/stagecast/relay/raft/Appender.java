@@ -105,7 +105,7 @@ abstract class Appender extends GrpcLogAppender {
     /** A snapshot that has rotted since it was written must not spread. */
     private boolean isSound(SnapshotInfo snapshot) {
         try {
-            Snapshots.read((SingleFileSnapshotInfo) snapshot);
+            Snapshots.requireIntact((SingleFileSnapshotInfo) snapshot);
             return true;
         } catch (IOException e) {
             onFault.accept(e);

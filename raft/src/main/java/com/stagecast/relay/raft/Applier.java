@@ -4,6 +4,7 @@ import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Snapshots;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,10 +90,18 @@ final class Applier extends BaseStateMachine {
             if (sent) {
                 directory.beforeCut(snapshot.getIndex()); // it may replace a longer log that was never committed
             }
-            Archive archive = Snapshots.read(snapshot);
-            noteConfiguration(LogEntryProto.parseFrom(archive.configuration()));
+            Arena arena = Arena.ofShared();
+            Archive archive;
+            try {
+                archive = Snapshots.read(snapshot, arena);
+                noteConfiguration(LogEntryProto.parseFrom(archive.configuration()));
+            } catch (IOException e) {
+                arena.close();
+                throw e;
+            }
             adopt(snapshot, archive);
             replica.restore(snapshot.getTermIndex(), archive);
+            replica.post(arena::close);
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
     }

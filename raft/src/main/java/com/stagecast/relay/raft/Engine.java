@@ -21,6 +21,7 @@ import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Snapshots;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -356,10 +357,14 @@ final class Engine implements AutoCloseable {
         return stall.isEmpty() ? proposals.trouble() : stall;
     }
 
-    /** All that this member has, whether or not it knows it to be committed. Its log must be standing still. */
+    /**
+     * All that this member has, whether or not it knows it to be committed. Its log must be standing still.
+     * Other threads read the result for as long as they need, so the collector frees it.
+     */
     private Archive records() throws IOException {
         SingleFileSnapshotInfo snapshot = applier.getLatestSnapshot();
-        Archive base = snapshot == null ? Archive.empty(setup.group().name()) : Snapshots.read(snapshot);
+        Archive base =
+                snapshot == null ? Archive.empty(setup.group().name()) : Snapshots.read(snapshot, Arena.ofAuto());
         List<ByteString> entries = new ArrayList<>(base.entries());
         for (long index = snapshot == null ? 0 : snapshot.getIndex() + 1; index < log().getNextIndex(); index++) {
             LogEntryProto entry = log().get(index);

@@ -12,6 +12,7 @@ import com.stagecast.relay.raft.store.DataDirectory;
 import com.stagecast.relay.raft.store.Entry;
 import com.stagecast.relay.raft.store.Reseed;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,7 +145,9 @@ final class Turnover {
                     && given != null
                     && all(census, "to be restarted", other -> !other.caughtUp())
                     && all(census, "to carry out an earlier order", other -> !goesFirst(other, given))) {
-                makeDraft(given, files::backup, census, System.currentTimeMillis());
+                try (Arena arena = Arena.ofConfined()) {
+                    makeDraft(given, () -> files.backup(arena), census, System.currentTimeMillis());
+                }
             }
         }
         return leavingFor != 0;

@@ -13,6 +13,7 @@ import com.stagecast.relay.raft.store.Reseed;
 import com.stagecast.relay.raft.store.Snapshots;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -83,7 +84,7 @@ class ComparisonsTest {
             group.stopAll();
             try (DataDirectory directory = DataDirectory.open(group.disk("m0"), TestMember.GROUP)) {
                 var newest = directory.snapshots().newestFirst().getFirst();
-                Archive was = Snapshots.read(newest);
+                Archive was = Snapshots.read(newest, Arena.ofAuto());
                 directory
                         .snapshots()
                         .write(

@@ -3,10 +3,15 @@ package com.stagecast.relay.raft.store;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
@@ -20,6 +25,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  */
 public record Archive(String group, Origin origin, byte[] configuration, ByteString state, List<ByteString> entries) {
     private static final long MAGIC = 0x5354_4147_4543_5354L; // "STAGECST"
+    private static final String DAMAGED = "its checksum is wrong, so it is damaged or cut short";
 
     /**
      * Whose it is. Format 1 did not say.
@@ -69,7 +75,7 @@ public record Archive(String group, Origin origin, byte[] configuration, ByteStr
             }
             int end = bytes.size() - Long.BYTES;
             if (new Slices(bytes.substring(end)).number(Reader::u64) != checksum(bytes.substring(0, end))) {
-                throw new IOException("its checksum is wrong, so it is damaged or cut short");
+                throw new IOException(DAMAGED);
             }
             int format = in.number(Reader::u16);
             DataDirectory.requireKnownFormat(format);
@@ -80,6 +86,19 @@ public record Archive(String group, Origin origin, byte[] configuration, ByteStr
             return new Archive(group, origin, in.bytes().toByteArray(), in.bytes(), in.list());
         } catch (MalformedException e) {
             throw new IOException("it is cut short", e);
+        }
+    }
+
+    /** Checks a file's checksum, and keeps none of it in memory. */
+    static void requireIntact(Path file) throws IOException {
+        CRC32C crc = new CRC32C();
+        try (DataInputStream in =
+                new DataInputStream(new CheckedInputStream(new BufferedInputStream(Files.newInputStream(file)), crc))) {
+            in.skipNBytes(Files.size(file) - Long.BYTES);
+            long ofBody = crc.getValue();
+            if (in.readLong() != ofBody) {
+                throw new IOException(DAMAGED);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.stagecast.relay.raft.store.Segment.Ending;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,17 +32,18 @@ public final class Repair {
     /**
      * What is sound.
      *
+     * @param configuration the snapshot's
      * @param entries those after the snapshot
      * @param findings what was wrong, a sentence for each file
      */
     public record Contents(
-            long term, TermIndex last, Archive snapshot, List<LogEntryProto> entries, List<String> findings) {
+            long term, TermIndex last, byte[] configuration, List<LogEntryProto> entries, List<String> findings) {
         /** The names in the last list of members, the old and the new during a change. Empty if it has no such list. */
         public List<String> members() throws IOException {
             RaftConfigurationProto newest = entries.reversed().stream()
                     .filter(LogEntryProto::hasConfigurationEntry)
                     .findFirst()
-                    .orElse(LogEntryProto.parseFrom(snapshot.configuration()))
+                    .orElse(LogEntryProto.parseFrom(configuration))
                     .getConfigurationEntry();
             return Stream.concat(newest.getPeersList().stream(), newest.getOldPeersList().stream())
                     .map(peer -> peer.getId().toStringUtf8())
@@ -53,11 +55,10 @@ public final class Repair {
     private final DataDirectory directory;
     private final List<String> findings = new ArrayList<>();
     private TermIndex snapshotEnd = TermIndex.valueOf(0, -1);
-    private Archive snapshot;
+    private byte[] configuration = new byte[0];
 
     private Repair(DataDirectory directory) {
         this.directory = directory;
-        this.snapshot = Archive.empty(directory.group().name());
     }
 
     public static Contents run(DataDirectory directory) throws IOException {
@@ -70,7 +71,7 @@ public final class Repair {
         long term = repair.checkTerm(last.getTerm());
         repair.resetConfiguration();
         directory.syncNote().onRepaired(last.getIndex());
-        return new Contents(term, last, repair.snapshot, entries, repair.findings);
+        return new Contents(term, last, repair.configuration, entries, repair.findings);
     }
 
     /** Finds the newest sound snapshot. */
@@ -78,15 +79,17 @@ public final class Repair {
         List<SingleFileSnapshotInfo> all = directory.snapshots().newestFirst();
         for (SingleFileSnapshotInfo candidate : all) {
             Path file = candidate.getFile().getPath();
-            ByteString bytes = Slices.map(file);
-            try {
-                snapshot = Archive.read(bytes);
-                snapshotEnd = candidate.getTermIndex();
-                break;
-            } catch (UnusableDataException e) {
-                throw e;
-            } catch (IOException e) {
-                setAside(file, String.valueOf(e.getMessage()));
+            try (Arena arena = Arena.ofConfined()) {
+                ByteString bytes = Slices.load(file, arena);
+                try {
+                    configuration = Archive.read(bytes).configuration();
+                    snapshotEnd = candidate.getTermIndex();
+                    break;
+                } catch (UnusableDataException e) {
+                    throw e;
+                } catch (IOException e) {
+                    setAside(file, String.valueOf(e.getMessage()));
+                }
             }
         }
     }
@@ -193,10 +196,10 @@ public final class Repair {
     /** Ratis's file of members has no checksum, so it is made anew from the snapshot. The log has any later change. */
     private void resetConfiguration() throws IOException {
         Path file = directory.log().resolve("raft-meta.conf");
-        if (snapshot.configuration().length == 0) {
+        if (configuration.length == 0) {
             Files.deleteIfExists(file);
         } else {
-            Files.write(file, snapshot.configuration());
+            Files.write(file, configuration);
         }
     }
 

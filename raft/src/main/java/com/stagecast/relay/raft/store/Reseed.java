@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.net.Group;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,9 +40,9 @@ public final class Reseed {
                     .concat(Slices.of(new Writer().list(fenced, Writer::text)));
         }
 
-        static Stored read(Path file) throws IOException {
+        static Stored read(Path file, Arena arena) throws IOException {
             try {
-                Slices in = new Slices(Slices.map(file));
+                Slices in = new Slices(Slices.load(file, arena));
                 long givenMs = in.number(Reader::u64);
                 ByteString backup = in.bytes();
                 List<ByteString> fenced = in.remaining() > 0 ? in.list() : List.of();
@@ -109,11 +110,11 @@ public final class Reseed {
     }
 
     public Optional<Order> order() throws IOException {
-        try {
+        try (Arena arena = Arena.ofConfined()) {
             if (!Files.exists(order)) {
                 return Optional.empty();
             }
-            Stored stored = Stored.read(order);
+            Stored stored = Stored.read(order, arena);
             boolean restores = !stored.backup().isEmpty();
             if (restores) {
                 var _ = Archive.read(stored.backup());
@@ -125,9 +126,9 @@ public final class Reseed {
         }
     }
 
-    /** That of an order which restores. */
-    public Archive backup() throws IOException {
-        return Archive.read(Stored.read(order).backup());
+    /** That of an order which restores. It lasts as long as the arena. */
+    public Archive backup(Arena arena) throws IOException {
+        return Archive.read(Stored.read(order, arena).backup());
     }
 
     public Optional<Draft> draft() throws IOException {
@@ -135,7 +136,10 @@ public final class Reseed {
             return Optional.empty();
         }
         long start = snapshotsIn(draft).newestFirst().getFirst().getIndex();
-        return Optional.of(new Draft(Stored.read(draft.resolve("order")).givenMs(), start));
+        try (Arena arena = Arena.ofConfined()) {
+            return Optional.of(
+                    new Draft(Stored.read(draft.resolve("order"), arena).givenMs(), start));
+        }
     }
 
     /** Turns the order into a draft. */

@@ -5,8 +5,8 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.channels.FileChannel;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /** Reads what a {@link Writer} wrote, as a {@link Reader} does, but copies no run of bytes. Those may be as large as a state. */
 final class Slices {
     private static final int MAX_NUMBER_BYTES = 10;
+    private static final int PIECE_BYTES = 64 << 10;
 
     private final ByteString source;
     private int position;
@@ -26,14 +27,15 @@ final class Slices {
         this.source = source;
     }
 
-    /** A file's bytes, outside the heap. They stay readable after it has been renamed or deleted. */
-    static ByteString map(Path file) throws IOException {
-        // A disk that cannot be read gives an IOException here. Through the mapping it would give an Error.
+    /** A file's bytes, outside the heap, until the arena is closed. A mapping would turn a failing disk into an Error. */
+    static ByteString load(Path file, Arena arena) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
-            in.transferTo(OutputStream.nullOutputStream());
-        }
-        try (FileChannel channel = FileChannel.open(file)) {
-            return UnsafeByteOperations.unsafeWrap(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()));
+            ByteBuffer bytes = arena.allocate(Files.size(file)).asByteBuffer();
+            byte[] piece = new byte[PIECE_BYTES];
+            for (int length; (length = in.read(piece, 0, Math.min(PIECE_BYTES, bytes.remaining()))) > 0; ) {
+                bytes.put(piece, 0, length);
+            }
+            return UnsafeByteOperations.unsafeWrap(bytes.flip());
         }
     }
 

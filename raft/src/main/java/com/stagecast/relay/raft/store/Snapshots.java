@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft.store;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -30,8 +31,13 @@ public final class Snapshots {
                 .toList();
     }
 
-    public static Archive read(SingleFileSnapshotInfo snapshot) throws IOException {
-        return Archive.read(Slices.map(snapshot.getFile().getPath()));
+    /** Its state and its entries last as long as the arena. */
+    public static Archive read(SingleFileSnapshotInfo snapshot, Arena arena) throws IOException {
+        return Archive.read(Slices.load(snapshot.getFile().getPath(), arena));
+    }
+
+    public static void requireIntact(SingleFileSnapshotInfo snapshot) throws IOException {
+        Archive.requireIntact(snapshot.getFile().getPath());
     }
 
     public SingleFileSnapshotInfo write(TermIndex last, Archive archive) throws IOException {
