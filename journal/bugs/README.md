@@ -182,6 +182,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [One deaf server closed every capped room of its cell](joins/one-server-closes-capped-rooms.md)
 - [A directory's new leader had no share of a capped room](joins/share-lost-in-an-election.md)
 - [A server that restarted quickly lost its listeners' seats to newcomers](joins/quick-restart-gives-seats-away.md)
+- [A listener who moves twice can lose its seat in a sold-out cell (open)](joins/second-move-frees-the-seat.md)
 
 ## Keys and tokens
 

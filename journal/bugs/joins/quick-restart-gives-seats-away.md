@@ -8,7 +8,7 @@
 
 **Fix.** The directory's leader keeps such seats for their listeners for as long as a lease lasts, against the cell's seats and against a room's cap.
 
-**What failed.** At first only the seats that nobody had listed were kept. In seed 800098 a standby had one listed at the restart, and stopped playing 36 ms before its listener claimed it.
+**What failed.** At first only the seats that nobody had listed were kept. Seed 800098 still failed, and the guess was a standby that had a seat listed at the restart and then stopped playing. Such seats are now kept too, which no test shows. But the guess was wrong: that seed has [a second bug](second-move-frees-the-seat.md).
 
 **Rejected.** Admitting every claim from a standby would refuse no failover, but would overbook by as many newcomers as had got in.
 

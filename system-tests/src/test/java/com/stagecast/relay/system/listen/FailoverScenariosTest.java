@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,6 +72,14 @@ class FailoverScenariosTest {
     @Slow
     void aRandomScheduleMeetsItsLimits(int seed) {
         assertPasses(Scenario.parse(RandomLosses.toToml(seed)));
+    }
+
+    /** One phone moves twice in quick succession, and is listed nowhere for 36 ms. */
+    @Test
+    @Slow
+    @KnownIssue("ordinary_gap_ms")
+    void aListenerWhoMovesTwiceInASoldOutCellKeepsItsSeat() {
+        assertPasses(Scenario.parse(RandomLosses.toToml(800_098)));
     }
 
     private static void assertPasses(Scenario scenario) {
