@@ -561,3 +561,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A test of growth counted the servers' idle traffic as load](testing/growth-counted-idle-traffic.md)
 - [Two tests of the records raced their own set-up](testing/two-races-in-set-up.md)
 - [The watch for crashes failed a suite over its own test](testing/watcher-reads-its-own-test.md)
+- [No test noticed a broker that forwards a speaker without the floor](testing/mutant-of-the-floor-survived.md)

@@ -112,6 +112,18 @@ class HandoffTest {
         assertThat(stage.fencedFrames()).isEmpty();
     }
 
+    /** With no successor, listeners have no later grant by which to drop her frames. */
+    @Test
+    void alsoAfterARevocation() {
+        Stage stage = new Stage(2, 7);
+        stage.deafen("ann");
+        stage.cluster.ok(new Write.RevokeFloor(ROOM));
+        int played = stage.played.size();
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(stage.played).hasSize(played);
+    }
+
     @Test
     void answersARevocationOnlyWhenNothingMoreCanBePlayed() {
         Stage stage = new Stage(2, 8);
