@@ -8,6 +8,8 @@
 
 **Fix.** A cell that has been silent for 10 s loses a room's share 10 s after its drain's deadline, or after the room was assigned away. Its servers follow both with no directory, and the wait lets their listeners move first.
 
-**Cost.** An assignment has no deadline, so stock WHEP players stay behind, and are not counted until the directory is back. Asking the brokers who still takes the room would have let one such player hold the whole share.
+**What failed.** A directory that was only cut from the registry knew nothing of this. A model-run test undrained such a cell, and it filled its old share: 9 heard in a room for 6. Now each server's heartbeat says when it last saw its cell drained or a capped room leave (`Closures`). A silent directory whose catalog is older gives up all its shares.
 
-**Test.** `CapThroughFaultsTest.aCellThatWasEmptied…`.
+**Cost.** Such a cell takes no newcomers to any capped room of several cells until it reaches the registry. An assignment has no deadline, so stock WHEP players stay behind, and are not counted until the directory is back. Asking the brokers who still takes the room would have let one such player hold the whole share.
+
+**Tests.** `CapThroughFaultsTest.aCellThatWasEmptied…` and `norDoesItFillItsOldShare…`.

@@ -233,7 +233,7 @@ final class Caps implements Shares.Seating {
         possible.onRound();
         shares.onRound();
         movers.onRound();
-        if (shares.sinceAnswerNs() >= REGISTRY_AWAY_NS && !lookout.hearsAFedServer()) {
+        if (shares.sinceAnswerNs() >= REGISTRY_AWAY_NS && (!lookout.hearsAFedServer() || lookout.hasMissedAClosure())) {
             shares.forfeit();
         }
         if (isCurrent && !hasBeenCurrent && !lookout.accountsForAll()) {

@@ -145,7 +145,7 @@ final class Shares {
         return recorded.has(room);
     }
 
-    /** The registry may have taken this cell for dead, and given its shares to others. */
+    /** The registry may have taken this cell for dead or empty, and given its shares to others. */
     void forfeit() {
         seats.replaceAll((_, _) -> 0);
         recorded.forget();

@@ -41,6 +41,7 @@ public sealed interface DirectoryMessage {
      * @param hasUnlisted whether it plays to somebody who came by ticket, and for whom the directory had no room
      * @param recordedUs on its own clock: all whom it took in by ticket before then are on record
      * @param partners the {@linkplain #tagOf tags} of the only other servers that its stock WHEP players can hear
+     * @param closedAt the catalog's version when it last saw its cell drained or a capped room assigned away, or 0
      */
     record Heartbeat(
             Vitals vitals,
@@ -49,7 +50,8 @@ public sealed interface DirectoryMessage {
             boolean isCaughtUp,
             boolean hasUnlisted,
             long recordedUs,
-            List<Integer> partners)
+            List<Integer> partners,
+            long closedAt)
             implements DirectoryMessage {
         /** So many tags leave room in a datagram for the rest. */
         public static final int MAX_PARTNERS = 256;
@@ -148,7 +150,8 @@ public sealed interface DirectoryMessage {
                     boolean isCaughtUp,
                     boolean hasUnlisted,
                     long recordedUs,
-                    List<Integer> partners) ->
+                    List<Integer> partners,
+                    long closedAt) ->
                 vitals.write(out.u8(1))
                         .choice(vitals.canary())
                         .varint(claims)
@@ -156,7 +159,8 @@ public sealed interface DirectoryMessage {
                         .bool(isCaughtUp)
                         .bool(hasUnlisted)
                         .u64(recordedUs)
-                        .list(partners, (to, tag) -> to.varint(tag));
+                        .list(partners, (to, tag) -> to.varint(tag))
+                        .varint(closedAt);
             case Leading(long lease, long recordedUs) -> out.u8(2).varint(lease).u64(recordedUs);
             case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
             case Opened(long nonce, long lease) -> out.u8(4).u64(nonce).varint(lease);
@@ -194,7 +198,8 @@ public sealed interface DirectoryMessage {
                         in.bool(),
                         in.bool(),
                         in.u64(),
-                        in.list(Reader::count));
+                        in.list(Reader::count),
+                        in.varint());
             case 2 -> new Leading(in.varint(), in.u64());
             case 3 -> new Open(in.u64(), in.varint());
             case 4 -> new Opened(in.u64(), in.varint());

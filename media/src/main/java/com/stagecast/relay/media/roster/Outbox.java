@@ -43,6 +43,7 @@ final class Outbox {
     private final Env env;
     private final Mesh mesh;
     private final ClaimTable claims;
+    private final Closures closures;
     private final Hearer hearer;
 
     /** With each, whether the leader was last told that it is claimed. */
@@ -101,10 +102,11 @@ final class Outbox {
     /** @param movedInNs when the first of its seats was taken by ticket, if any was */
     private record Sent(Batch batch, long movedInNs) {}
 
-    Outbox(Env env, Mesh mesh, ClaimTable claims, Hearer hearer) {
+    Outbox(Env env, Mesh mesh, String cell, ClaimTable claims, Hearer hearer) {
         this.env = env;
         this.mesh = mesh;
         this.claims = claims;
+        closures = new Closures(mesh, cell);
         this.hearer = hearer;
         nonce = env.random().nextLong();
     }
@@ -202,7 +204,8 @@ final class Outbox {
                         saidCaughtUp,
                         !unlisted.isEmpty(),
                         recordedNs(now) / 1000,
-                        partners)
+                        partners,
+                        closures.version())
                 .write(out);
         mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
         DirectoryMessage.inParts(List.copyOf(covers), Seat.At::seat)

@@ -68,7 +68,7 @@ public final class Roster {
         newDevices = new NewDevices(env.random(), catalog, context.self().cell());
         peers = new Peers(context, mesh);
         standbys = new Standbys(env, mesh, context.self(), peers);
-        outbox = new Outbox(env, mesh, claims, new Outbox.Hearer() {
+        outbox = new Outbox(env, mesh, context.self().cell(), claims, new Outbox.Hearer() {
             @Override
             public List<Seat> joining() {
                 return committingSinceNs.keySet().stream().map(Claim::seat).toList();

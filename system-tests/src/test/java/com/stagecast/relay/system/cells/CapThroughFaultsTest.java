@@ -168,6 +168,28 @@ class CapThroughFaultsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItFillItsOldShareIfItIsOpenedAgainWhileCutOff(boolean isDrained) {
+        create(6);
+        show.nodes(Role.DIRECTORY, ONE).forEach(member -> show.cut(member, registry));
+        if (isDrained) {
+            cluster.ok(new Write.Drain(Write.Target.CELL, ONE, 1000, true));
+        } else {
+            cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        }
+        List<Fan> first = join(6, TWO, 18);
+        assertThat(seated(first)).isEqualTo(first);
+        if (isDrained) {
+            cluster.ok(new Write.CancelDrain(Write.Target.CELL, ONE));
+        } else {
+            cluster.ok(new Write.AssignCells(LOUNGE, List.of(ONE, TWO)));
+        }
+        show.runFor(SECOND);
+
+        assertThat(seated(join(3, ONE, 8))).isEmpty();
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void aServerThatIsCutFromItsDirectoryClosesNoRoomThatHasSeats(boolean isOfOneCell, boolean leaderDies) {
         Fan bystander = show.seat(1, ONE).getFirst();
