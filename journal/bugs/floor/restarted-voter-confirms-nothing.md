@@ -11,4 +11,6 @@
 **Still open.** If the remaining room servers restart together with every voter of the cell, nobody remembers such a report.
 They then look the same as new room servers, of which the old ones have yet to hear behind a cut. Only a record that outlives them all could tell the two apart, such as the version at which each node was added, and the catalog has none.
 
+**Cost.** One more small message to a voter whose reports lag.
+
 **Tests.** `VotersTest.handsOffWhenVotersRestartWhileMostOfTheirDirectoryIsDown` and `letsNoVoterReportThroughANewRoomServerThatTheOthersHaveNotHeardOf`. `handsOffWhenAllVotersRestartWithTheLastNodeOfTheirDirectory` is expected to fail.

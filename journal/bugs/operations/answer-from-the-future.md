@@ -8,4 +8,6 @@
 
 **Fix.** Such an answer is ignored, and the way is kept within what can be written and read.
 
+**Cost.** None.
+
 **Test.** `HostileNodeTest.noMessageFromAnotherNodeThrows`.
