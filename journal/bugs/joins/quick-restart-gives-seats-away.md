@@ -10,6 +10,8 @@
 
 **What failed.** At first only the seats that nobody had listed were kept. Seed 800098 still failed, and the guess was a standby that had a seat listed at the restart and then stopped playing. Such seats are now kept too, which no test shows. But the guess was wrong: that seed has [a second bug](second-move-frees-the-seat.md).
 
+A model's reading found another flaw. In a capped room, those who were back first went on trial while the rest were awaited, and so counted for nothing against the cell's seats. A listener whose seat is kept now needs no ruling (`alsoInACellThatIsSoldOut`).
+
 **Rejected.** Admitting every claim from a standby would refuse no failover, but would overbook by as many newcomers as had got in.
 
 **Cost.** After a restart, newcomers to a sold-out cell or a full room wait up to 3 s longer for the seats of listeners who do not return. The leader holds one entry for each seat meanwhile.

@@ -76,7 +76,7 @@ final class Caps implements Shares.Seating {
             return Ruling.ADMITTED;
         }
         Ruling ruling = Ruling.ADMITTED;
-        if (!hasKeptItsSeat(report)) {
+        if (!hasKeptItsSeat(report) && !kept.contains(seat)) {
             ruling = byCell(report);
             ruling = ruling == Ruling.ADMITTED && isCapped ? byRoom(report) : ruling;
         } else if (isCapped) {
@@ -108,8 +108,7 @@ final class Caps implements Shares.Seating {
         if (report.hears() && maySellOut && awaitsOlderClaims) {
             return Ruling.PENDING;
         }
-        boolean isSoldOut =
-                cellSeats > 0 && table.listedCount() + kept.besides(report.seat()) - allOnTrial >= cellSeats;
+        boolean isSoldOut = cellSeats > 0 && table.listedCount() + kept.unlisted() - allOnTrial >= cellSeats;
         return isSoldOut ? Ruling.REFUSED : Ruling.ADMITTED;
     }
 

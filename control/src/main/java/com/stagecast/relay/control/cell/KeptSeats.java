@@ -29,9 +29,12 @@ final class KeptSeats {
         }
     }
 
-    /** How many that are not listed are kept for others than this seat's listener. */
-    int besides(Seat seat) {
-        return unlisted.isEmpty() ? 0 : unlisted.size() - (unlisted.contains(seat) ? 1 : 0);
+    boolean contains(Seat seat) {
+        return !untilRound.isEmpty() && untilRound.containsKey(seat);
+    }
+
+    int unlisted() {
+        return unlisted.size();
     }
 
     boolean isEmpty() {

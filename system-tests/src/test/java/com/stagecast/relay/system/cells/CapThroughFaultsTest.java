@@ -69,6 +69,37 @@ class CapThroughFaultsTest {
         assertThat(seated(fans)).isEqualTo(fans);
     }
 
+    /** Those who are back first must not leave their seats to another room while the rest are awaited. */
+    @Test
+    void alsoInACellThatIsSoldOut() {
+        Show small = new Show(Scale.of(1, 3, 6), 1);
+        small.cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, 18));
+        small.runFor(SECOND);
+        List<Fan> fans = small.join(18, LOUNGE, ONE);
+        small.runFor(8 * SECOND);
+        assertThat(seated(fans)).isEqualTo(fans);
+        String name = fans.getFirst().seat().server();
+        List<Fan> displaced =
+                fans.stream().filter(fan -> fan.seat().server().equals(name)).toList();
+        Node server = small.cluster.node(name).node();
+
+        displaced.forEach(fan -> fan.phone.pause());
+        small.cluster.fleet().kill(server);
+        small.cluster.fleet().start(server);
+        List<Fan> newcomers = new ArrayList<>();
+        for (Fan fan : displaced) {
+            for (int n = 0; n < 10; n++) {
+                newcomers.addAll(small.join(1, ONE));
+                small.runFor(30 * Timing.MS);
+            }
+            fan.phone.resume();
+        }
+        small.runFor(15 * SECOND);
+
+        assertThat(seated(newcomers)).isEmpty();
+        assertThat(seated(fans)).isEqualTo(fans);
+    }
+
     @Test
     void aNewLeaderDoesNotFillSeatsThatTheLastGaveBack() {
         create(10);
