@@ -109,5 +109,5 @@ One cluster is meant for about 50,000 open rooms, of which 28,000 talk, with 2,0
 | Hand-offs | 20,000 a second | No. The registry's leader finishes about 7,000, and every broker, bridge and directory applies each one |
 
 So run ten clusters of the usual size, which leaves each registry more than half idle. Let your backend choose a room's cluster when it creates the room, for example by a hash of its name, and give clients that cluster's URL with their token.
-Rooms share nothing, so the clusters need no link between them. Where a room's people are in one region, prefer a cluster whose registry is there too, because [distance lengthens hand-offs](../../docs/known-issues.md#hand-offs-and-distance).
+Rooms share nothing, so the clusters need no link between them. Where a room's people are in one region, prefer a cluster whose registry is there too, because [distance lengthens hand-offs](../../README.md#known-issues).
 Give the final a cluster of its own.

@@ -29,6 +29,10 @@ A complaint proves nothing, and one that is believed starts a new take for the w
 - Six count at once, and then one in 10 s. Clients and servers have a share each, so a listener cannot block a server's word.
 - An application is raised over unknown numbers only while both brokers air it. Otherwise a replaced device could come back.
 
+## When a silent source is replaced
+
+A broker replaces a silent source only once its lease has been renewed, so one that is cut off changes nothing. If its voters are over 60 ms away it does not wait, and the broker that keeps its lease numbers its source higher instead. While the other broker still hears that source, it also takes a server that has only this lane.
+
 ## What is left
 
 - An application is raised over its lost backup only on [the other lane's sealed checkpoint](../bugs/speakers/application-under-a-lost-backup.md). If no server of the room has that, it is not healed while the registry is down: fencing wins.

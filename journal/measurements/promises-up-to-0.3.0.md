@@ -37,7 +37,7 @@ off each safety mechanism in turn, and checks that a test fails.
 The bugs that are open are in [the known issues](../../docs/known-issues.md). These runs, of 0.2.0, missed a goal or passed only once.
 
 - [The full-size final](../../docs/performance.md#the-final) has passed once. Its hand-off left a silence of 610 ms, which is over the limit that the scenario now has, and in a void run of the same build the worst listener got 97.9% of its frames.
-- [A cell of 51,000 mixed clients](../../docs/performance.md#a-cell-of-mixed-clients) has passed once. It failed when one host of its simulated listeners stalled.
+- [A cell of 51,000 mixed clients](runs-up-to-0.2.0.md#a-cell-of-mixed-clients) has passed once. It failed when one host of its simulated listeners stalled.
 - [Real servers near capacity](../../docs/performance.md#faults-near-capacity) keep the 500 ms, but miss the goals of 100 and 160 ms: up to 123 ms at one frame a datagram, and 184 at three.
 - Among [8,000 WebSocket listeners](../../docs/performance.md#websockets) a lost server costs 206 to 462 ms, against a goal of 200.
 - A node that fills its only core can stand still for about 100 ms while code is compiled, though [seldom](../decisions/a-survivor-stands-still.md#options).

@@ -9,7 +9,12 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** Each kind of fault once, unless the {@code torture.*} properties ask for more. */
+/**
+ * Runs each member as a process, writes up to 500 commands a second, injects seeded faults, and then looks for every
+ * acknowledged write, at its place, on every member. It has each kind of fault once. For more:
+ *
+ * <pre>mvn -pl raft -am test -Dtest=TortureTest -Dtorture.members=5 -Dtorture.seed=3 -Dtorture.faults=60</pre>
+ */
 @Isolated
 @RealTime
 class TortureTest {
