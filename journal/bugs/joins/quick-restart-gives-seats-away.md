@@ -8,7 +8,7 @@
 
 **Fix.** The directory's leader keeps such seats for their listeners for as long as a lease lasts, against the cell's seats and against a room's cap.
 
-**What failed.** At first only the seats that nobody had listed were kept. Seed 800098 still failed, and the guess was a standby that had a seat listed at the restart and then stopped playing. Such seats are now kept too, which no test shows. But the guess was wrong: that seed has [a second bug](second-move-frees-the-seat.md).
+**What failed.** At first only the seats that nobody had listed were kept. Seed 800098 still failed, and the guess was a standby that had a seat listed at the restart and then stopped playing. Such seats are now kept too. But the guess was wrong: that seed has [a second bug](second-move-frees-the-seat.md).
 
 A model's reading found another flaw. In a capped room, those who were back first went on trial while the rest were awaited, and so counted for nothing against the cell's seats. A listener whose seat is kept now needs no ruling (`alsoInACellThatIsSoldOut`).
 

@@ -203,8 +203,11 @@ final class Caps implements Shares.Seating {
     }
 
     void onLostInRestart(Seat seat) {
-        kept.add(seat);
-        onPresence(seat);
+        if (!isOnTrial(seat)) {
+            kept.add(seat);
+            onDropped(seat);
+            onPresence(seat);
+        }
     }
 
     void onPresence(Seat seat) {

@@ -157,7 +157,6 @@ final class Era implements CellSeats.Watcher {
 
     @Override
     public void onLostInRestart(Seat seat) {
-        onDropped(seat);
         caps.onLostInRestart(seat);
     }
 

@@ -65,10 +65,11 @@ public final class CellSeats {
         /** The lease of a seat's server has ended, and no other server has seated its listener. */
         default void onDropped(Seat seat) {}
 
-        /** The same, when its server has opened a new lease before the old one ran out. */
-        default void onLostInRestart(Seat seat) {
-            onDropped(seat);
-        }
+        /**
+         * A server that claimed the seat has opened a new lease before the old one ran out. Another claim on it may be that of a server
+         * which its listener is leaving.
+         */
+        default void onLostInRestart(Seat seat) {}
 
         void onReplaced(ServerLease loser, Seat.At winner);
 
@@ -100,7 +101,11 @@ public final class CellSeats {
 
     /** Ends leases. One pass over the cell for each death is cheaper than an index that every join must keep. */
     public void end(Predicate<ServerLease> isOver) {
-        end(isOver, watcher::onDropped);
+        end(isOver, seat -> {
+            if (!isSeated(seat)) {
+                watcher.onDropped(seat);
+            }
+        });
     }
 
     private void end(Predicate<ServerLease> isOver, Consumer<Seat> onDropped) {
@@ -317,9 +322,7 @@ public final class CellSeats {
         Occupancy rest = seats.claims(row);
         if (rest.claims().removeIf(claim -> ended.contains(claim.lease()))) {
             setClaims(rows.seat(row), row, seats.claims(row), rest);
-            if (rest.highestSeated() == 0) {
-                onDropped.accept(rows.seat(row));
-            }
+            onDropped.accept(rows.seat(row));
         }
     }
 

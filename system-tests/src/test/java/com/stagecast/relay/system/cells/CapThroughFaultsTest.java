@@ -100,6 +100,43 @@ class CapThroughFaultsTest {
         assertThat(seated(fans)).isEqualTo(fans);
     }
 
+    /** Its former server still claims it at the restart, and lets it go before a third has it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoOneWhoHadOnlyJustMovedToThatServer(boolean isCapped) {
+        Show small = new Show(Scale.of(1, 3, isCapped ? 100 : 2), 1);
+        small.cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, isCapped ? 6 : 0));
+        small.runFor(SECOND);
+        List<Fan> fans = small.join(6, LOUNGE, ONE);
+        small.runFor(8 * SECOND);
+        assertThat(seated(fans)).isEqualTo(fans);
+        Fan mover = fans.getFirst();
+        Node first = small.serverOf(mover);
+        small.cluster.ok(new Write.Drain(Write.Target.NODE, first.name(), 30_000, true));
+        assertThat(small.cluster.world().runUntil(() -> !small.serverOf(mover).equals(first), 20 * SECOND))
+                .isTrue();
+        small.cluster.ok(new Write.CancelDrain(Write.Target.NODE, first.name()));
+        small.runFor(300 * Timing.MS);
+
+        mover.phone.pause();
+        small.cluster.fleet().kill(small.serverOf(mover));
+        small.cluster.fleet().start(small.serverOf(mover));
+        small.runFor(500 * Timing.MS);
+        mover.phone.resume();
+        small.runFor(Timing.MS); // enough to say goodbye to the first
+        mover.phone.pause();
+        List<Fan> newcomers = new ArrayList<>();
+        for (int n = 0; n < 30; n++) {
+            newcomers.addAll(small.join(1, LOUNGE, ONE));
+            small.runFor(30 * Timing.MS);
+        }
+        mover.phone.resume();
+        small.runFor(15 * SECOND);
+
+        assertThat(seated(newcomers)).isEmpty();
+        assertThat(seated(fans)).isEqualTo(fans);
+    }
+
     @Test
     void aNewLeaderDoesNotFillSeatsThatTheLastGaveBack() {
         create(10);

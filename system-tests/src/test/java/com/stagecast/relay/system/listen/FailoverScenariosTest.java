@@ -6,7 +6,6 @@ import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,10 +73,9 @@ class FailoverScenariosTest {
         assertPasses(Scenario.parse(RandomLosses.toToml(seed)));
     }
 
-    /** One phone moves twice in quick succession, and is listed nowhere for 36 ms. */
+    /** One phone moves to a server that restarts at once, and is then listed nowhere for 36 ms. */
     @Test
     @Slow
-    @KnownIssue("ordinary_gap_ms")
     void aListenerWhoMovesTwiceInASoldOutCellKeepsItsSeat() {
         assertPasses(Scenario.parse(RandomLosses.toToml(800_098)));
     }
