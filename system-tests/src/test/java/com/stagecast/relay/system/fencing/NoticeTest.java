@@ -243,8 +243,10 @@ class NoticeTest {
         assertThat(stage.admittedInASecond("broker-a1")).isZero();
     }
 
-    @Test
-    void letsNoOtherLeaderMoveADeadline() {
+    /** The first time is before the brokers have made their deadlines final, and the second is after. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 50})
+    void letsNoOtherLeaderMoveADeadline(int afterMs) {
         SimNode stale = stage.cluster.node(stage.leader().equals("registry-1") ? "registry-2" : "registry-1");
         stage.kill(stale.node().name());
         SimProcess process = stage.world.spawn(stale.node().addressOf(Role.REGISTRY));
@@ -252,7 +254,7 @@ class NoticeTest {
         stage.world.runFor(3 * SECOND);
         stage.deafen("ann");
         stage.begin(new Write.GrantFloor(ROOM, "bob"));
-        stage.world.runFor(50 * MS);
+        stage.world.runFor(afterMs * MS);
 
         Room room = Objects.requireNonNull(stage.cluster
                 .node(stage.leader())

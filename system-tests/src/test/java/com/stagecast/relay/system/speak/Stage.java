@@ -35,10 +35,16 @@ final class Stage {
     /** With this first byte, a broker does not take a payload for silence. */
     private static final byte OPUS_SOUND = (byte) 0xf8;
 
+    /** Pings are shorter than this, and a catalog entry is longer. */
+    private static final int SHORT_BYTES = 60;
+
     final SimCluster cluster;
     final List<Heard> heard = new ArrayList<>();
     BiPredicate<Address, Address> lost = (_, _) -> false;
     ToLongBiFunction<Address, Address> delayNs = (_, _) -> MS;
+
+    /** These links lose the catalog's entries, and stay up. */
+    BiPredicate<Address, Address> starved = (_, _) -> false;
 
     /** A played frame, by the true time of its capture, which is its payload. */
     record Heard(long capturedNs, long playedNs) {}
@@ -95,8 +101,8 @@ final class Stage {
 
     Stage(long seed, Scale scale) {
         cluster = SimCluster.start(scale, seed);
-        cluster.world().setNetwork((from, to, _, arrive) -> {
-            if (!lost.test(from, to)) {
+        cluster.world().setNetwork((from, to, datagram, arrive) -> {
+            if (!lost.test(from, to) && (datagram.length <= SHORT_BYTES || !starved.test(from, to))) {
                 arrive.accept(delayNs.applyAsLong(from, to));
             }
         });

@@ -124,6 +124,28 @@ class StaleCatalogTest {
         }
     }
 
+    @Test
+    void norDoesOneAfterWhichOnlyTheBridgesGetTheNewRoom() {
+        Set<Address> cell = addresses(node -> node.cell().equals(MUTE_CELL));
+        Set<Address> core = addresses(node -> node.cell().isEmpty());
+        Set<Address> bridges = addresses(node -> node.has(Role.BRIDGE));
+        Set<Address> servers = addresses(node -> node.has(Role.VOICE));
+        stage.lost = (from, to) -> core.contains(from) && cell.contains(to);
+        stage.cluster.ok(new Write.EndRoom(Stage.ROOM));
+        stage.cluster.ok(new Write.CreateRoom(Stage.ROOM));
+        Fan fan = new Fan(stage.cluster.token("fan", Stage.ROOM, Claims.Access.LISTENER));
+        stage.run(100 * MS);
+
+        stage.lost = (_, _) -> false;
+        stage.starved = (from, to) -> bridges.contains(from) && servers.contains(to);
+        stage.run(SECOND);
+        stage.starved = (_, _) -> false;
+        stage.run(2 * SECOND);
+
+        assertThat(fan.ended).as("the end of a listener of the open room").isNull();
+        assertThat(fan.cells).isNotEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRoomThatOnlyACutOffRegistryKnowsIsNotSaidNotToExist(boolean isOnlyDeaf) {

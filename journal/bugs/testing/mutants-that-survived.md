@@ -1,0 +1,15 @@
+# Safety rules could be switched off, and their tests still passed
+
+**Found by** a run of every mutant after the fixes of 0.5.0.
+
+**How it showed.** With each of these patches, the tests that it names passed. The rules themselves were still in the product.
+
+| Mutant | Cause | Test that now notices |
+|---|---|---|
+| `deadline-one-leader` | Brokers now make their deadlines final within 4 ms in the simulation. The test's stale leader spoke after 50 ms, when a second rule refused it anyway | `NoticeTest.letsNoOtherLeaderMoveADeadline`, which also speaks after 2 ms |
+| `join-behind-a-bridge` | Bridges push entries at once, so no test had a voice server that knew of a newer catalog and lacked it while a join waited | `StaleCatalogTest.norDoesOneAfterWhichOnlyTheBridgesGetTheNewRoom`, which is new |
+| `checkpoint-read-first` | The named tests have a replaced device come back, which another rule also keeps out | `SourcesTest.aNewDeviceIsNotEndedThough…`, which the patch now names |
+
+**Fix.** The tests above. Each was seen to fail with its patch and to pass without it.
+
+**Cost.** None in the product.
