@@ -124,6 +124,21 @@ class HandoffTest {
         assertThat(stage.played).hasSize(played);
     }
 
+    /** The broker forwards until its lease ends, and its last frames are then still on their way. */
+    @Test
+    void answersARevocationOnlyWhenACutOffBrokersLastFramesHaveExpired() {
+        Stage stage = new Stage(3, 8);
+        stage.isolate("ann", "broker-a1", "cell-3", FAR);
+        int playedAtTheCut = stage.heardBy(FAR).size();
+
+        stage.cluster.ok(new Write.RevokeFloor(ROOM));
+        int played = stage.heardBy(FAR).size();
+        stage.world.runFor(SECOND);
+
+        assertThat(played - playedAtTheCut).as("frames played beyond the cut").isGreaterThan(30);
+        assertThat(stage.heardBy(FAR)).hasSize(played);
+    }
+
     @Test
     void answersARevocationOnlyWhenNothingMoreCanBePlayed() {
         Stage stage = new Stage(2, 8);
