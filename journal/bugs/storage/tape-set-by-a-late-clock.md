@@ -9,3 +9,11 @@
 **Cost.** A true step forward of under a second, in those 3 s, becomes silence before the tape's first frame.
 
 **Test.** `RecordedTimeTest.recordersThatAreToldTheTimeLateAsTheyBeginMoveNothing`.
+
+## When nobody speaks
+
+**Found by** a model's reading of that fix, which moved a tape only when it placed the tape's first frame. In the simulation, a recording with no frame came out 101 ms short.
+
+**Fix.** A tape is moved from its first note on, so its stop and what it has watched move too. It costs nothing more.
+
+**Test.** `RecordedTimeTest.norDoTheyShortenARecordingInWhichNobodySpeaks`.

@@ -91,6 +91,7 @@ final class Timeline {
                 case Note.Clock clock -> {
                     tape = tapeOf(clock.tape());
                     tape.onClock(clock);
+                    tape.shiftNs = placed.contains(tape) ? tape.shiftNs : tape.slowMs * Timing.MS;
                 }
                 case Note.Audio(Frame frame) ->
                     frames.computeIfAbsent(tape, _ -> new ArrayList<>()).add(frame);
@@ -186,7 +187,7 @@ final class Timeline {
     /** A tape follows only earlier ones, and does so at each piece, since two machines' clocks drift apart. */
     private void place(Tape tape, List<Frame> frames) {
         if (!placed.contains(tape)) {
-            tape.shiftNs = shiftOfClusterNs() + tape.slowMs * Timing.MS;
+            tape.shiftNs += shiftOfClusterNs();
             long earlyNs = latestNs - (frames.getFirst().captureNs() + tape.shiftNs);
             boolean comesLast = waiting.isEmpty() || Mark.of(frames.getFirst()).isAfter(waiting.lastKey());
             tape.shiftNs += comesLast && earlyNs > STEP_MS * Timing.MS ? earlyNs : 0; // a step back that no tape saw

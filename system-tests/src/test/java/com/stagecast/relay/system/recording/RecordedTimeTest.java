@@ -159,6 +159,27 @@ class RecordedTimeTest {
     /** So it is for a recorder that has just started on busy cores. */
     @Test
     void recordersThatAreToldTheTimeLateAsTheyBeginMoveNothing() throws IOException {
+        long startNs = startWhileTheRecordersAreToldTheTimeLate();
+        taping.giveFloor(ROOM, "ann");
+        taping.run(4 * SECOND);
+
+        assertThatItStopsInTime(startNs);
+    }
+
+    @Test
+    void norDoTheyShortenARecordingInWhichNobodySpeaks() throws IOException {
+        long startNs = startWhileTheRecordersAreToldTheTimeLate();
+        taping.run(4 * SECOND);
+        long stopNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().durationMs()).isCloseTo((stopNs - startNs) / MS, within(25L));
+        assertThat(info.file().whole()).as("%s", taping.indexOf(info)).isTrue();
+    }
+
+    private long startWhileTheRecordersAreToldTheTimeLate() {
         List<Address> recorders = taping.recorders.stream()
                 .map(each -> each.addressOf(Role.RECORDER))
                 .toList();
@@ -171,10 +192,7 @@ class RecordedTimeTest {
         taping.run(SECOND / 2);
         taping.cluster.world().setNetwork((_, _, _, arrive) -> arrive.accept(MS / 10));
         taping.run(SECOND);
-        taping.giveFloor(ROOM, "ann");
-        taping.run(4 * SECOND);
-
-        assertThatItStopsInTime(startNs);
+        return startNs;
     }
 
     @Test
