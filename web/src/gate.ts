@@ -10,6 +10,12 @@ const FAR_ABOVE = 256n;
 /** Longer than any frame, so the source that set the mark has missed its turn. */
 const STUCK_AFTER_MS = 130;
 
+/** A broker leaves at least this many sequences clear between two sources. */
+const SOURCES_APART = 1n << 24n;
+
+/** A source with higher numbers that lags by more would bring only what was heard, and shut out the one that is in time. */
+const LONGEST_LAG_MS = 120;
+
 const HEADER_BYTES = 28;
 
 /** In the word of the duration: the frame's place on the timeline of its RTP twins follows the header. */
@@ -47,6 +53,8 @@ export function readFrame(message: ArrayBuffer): Frame | undefined {
 export class Gate {
   #grant = 0n;
   #sequence = 0n;
+  /** When the last frame was captured, in local time. */
+  #capturedMs = -Infinity;
   #tellAtMs = Infinity;
   readonly #twins = new TwinProgress();
 
@@ -73,7 +81,10 @@ export class Gate {
     if (!frame) return undefined;
     const isNew = frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence);
     const ageMs = clock.ageMs(frame.captureMs);
-    if (ageMs >= MAX_AGE_MS || performance.now() - ageMs < this.fromMs) return undefined;
+    const capturedMs = performance.now() - ageMs;
+    if (ageMs >= MAX_AGE_MS || capturedMs < this.fromMs) return undefined;
+    const isRival = frame.grant === this.#grant && frame.sequence - this.#sequence >= SOURCES_APART;
+    if (isRival && this.#capturedMs - capturedMs > LONGEST_LAG_MS) return undefined;
     if (frame.grant === this.#grant && frame.sequence + FAR_ABOVE < this.#sequence) {
       this.#tellAtMs = Math.min(this.#tellAtMs, performance.now() + STUCK_AFTER_MS);
     }
@@ -81,6 +92,7 @@ export class Gate {
     this.#tellAtMs = Infinity;
     this.#grant = frame.grant;
     this.#sequence = frame.sequence;
+    this.#capturedMs = capturedMs;
     return this.#twins.advancesTo(frame) ? frame : undefined;
   }
 }

@@ -47,6 +47,18 @@ test("frames pass once, in order, and never from a fenced grant", () => {
   assert.deepEqual(verdicts, [true, false, false, true, false]);
 });
 
+test("a late source with higher numbers waits until the one that is in time has stopped", (t) => {
+  t.mock.method(performance, "now", () => localMs);
+  roundTrip(10, 10);
+  const late = 2 ** 25;
+  const verdicts = [admits(5, 1, 0), admits(5, late + 1, 250)];
+  pass(20);
+  verdicts.push(admits(5, 2, 0), admits(5, late + 2, 250));
+  pass(140);
+  verdicts.push(admits(5, late + 9, 250));
+  assert.deepEqual(verdicts, [true, false, true, false, true]);
+});
+
 test("a slow way down does not hide a frame's age", () => {
   roundTrip(1, 190);
   assert.deepEqual([admits(1, 1, 400), admits(1, 2, 390)], [false, true]);

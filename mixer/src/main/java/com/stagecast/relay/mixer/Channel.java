@@ -1,9 +1,9 @@
 package com.stagecast.relay.mixer;
 
-import com.stagecast.relay.core.source.LateRivals;
 import com.stagecast.relay.player.sound.Decoder;
 import com.stagecast.relay.player.sound.Pcm;
 import com.stagecast.relay.player.sound.Stretch;
+import com.stagecast.relay.protocol.listen.LateRivals;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Replays;
 import com.stagecast.relay.protocol.listen.Sequencer;

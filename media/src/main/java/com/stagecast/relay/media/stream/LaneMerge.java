@@ -1,8 +1,8 @@
 package com.stagecast.relay.media.stream;
 
-import com.stagecast.relay.core.source.LateRivals;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.listen.LateRivals;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.listen.StuckMark;

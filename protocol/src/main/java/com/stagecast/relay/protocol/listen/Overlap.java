@@ -12,7 +12,7 @@ public final class Overlap {
     private static final long LONGEST_NS = 2 * Timing.MAX_AGE_NS;
 
     /** A broker leaves at least this many sequences clear between two sources. */
-    private static final long SOURCES_APART = 1 << 24;
+    static final long SOURCES_APART = 1 << 24;
 
     private long grant;
     private long sequence;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk.speak;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.LateRivals;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Overlap;
 import com.stagecast.relay.protocol.listen.StuckMark;
@@ -17,6 +18,7 @@ final class OtherVoices implements StageEvents {
     private final Consumer<Writer> toBrokers;
     private final StuckMark stuck = new StuckMark();
     private final Overlap overlap = new Overlap();
+    private final LateRivals lateRivals = new LateRivals();
     private Mark mark = Mark.NONE;
 
     OtherVoices(Env env, SpeakerEvents events, Consumer<Writer> toBrokers) {
@@ -27,9 +29,13 @@ final class OtherVoices implements StageEvents {
 
     @Override
     public void onVoice(long id, Frame frame) {
+        if (lateRivals.sent(frame)) {
+            return;
+        }
         if (frame.isAfter(mark.grant(), mark.sequence()) && !frame.hasExpired(env.nowNs() + Timing.CLOCK_MARGIN_NS)) {
             mark = Mark.of(frame);
             if (!overlap.repeats(frame)) {
+                lateRivals.onPlayed(frame);
                 events.onOtherVoices(frame);
             }
         } else if (stuck.isToBeTold(mark, frame, env.nowNs())) {

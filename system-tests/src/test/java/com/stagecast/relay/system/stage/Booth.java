@@ -187,20 +187,27 @@ final class Booth implements ListenerEvents {
 
     /** The waiting mixer's lane is slower from now on, and at the given time the two brokers' machines lose each other. */
     void cutMixersApart(long cutAtNs, int slowerMs) {
+        cutMixersApart(
+                cutAtNs,
+                slowerMs,
+                cluster.nodes(Role.BRIDGE).stream()
+                        .map(bridge -> bridge.node().addressOf(Role.BRIDGE))
+                        .collect(Collectors.toSet()));
+    }
+
+    /** The same, with that lane slower only on its way to these. */
+    void cutMixersApart(long cutAtNs, int slowerMs, Set<Address> slowTo) {
         SimNode live = liveMixer();
         SimNode waiting = waitingMixer();
         Address slowBroker = waiting.node().addressOf(Role.BROKER);
         Set<Address> here = Set.of(
                 live.node().addressOf(Role.BROKER), live.mixers().getFirst().address());
         Set<Address> there = Set.of(slowBroker, waiting.mixers().getFirst().address());
-        Set<Address> bridges = cluster.nodes(Role.BRIDGE).stream()
-                .map(bridge -> bridge.node().addressOf(Role.BRIDGE))
-                .collect(Collectors.toSet());
         cluster.world().setNetwork((from, to, _, arrive) -> {
             boolean crosses =
                     (here.contains(from) && there.contains(to)) || (there.contains(from) && here.contains(to));
             if (!crosses || now() < cutAtNs) {
-                arrive.accept(MS / 10 + (from.equals(slowBroker) && bridges.contains(to) ? slowerMs * MS : 0));
+                arrive.accept(MS / 10 + (from.equals(slowBroker) && slowTo.contains(to) ? slowerMs * MS : 0));
             }
         });
     }

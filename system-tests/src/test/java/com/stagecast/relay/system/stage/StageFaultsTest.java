@@ -121,6 +121,28 @@ class StageFaultsTest {
         assertThat(booth.heard.hears(ANN)).containsExactly(ANN);
     }
 
+    @Test
+    void soItIsForAVoiceThatHearsTheOthers() throws OpusException {
+        int slowerMs = 250;
+        Booth booth = new Booth(1);
+        booth.new Caster("ann", ANN);
+        Booth.Caster bo = booth.new Caster("bo", 0, SpeakerOptions.MONITOR, true);
+        booth.stage("ann", "bo");
+        booth.run(3000);
+        Node live = booth.liveMixer().node();
+        long cutAtNs = booth.now() + 1000 * MS;
+        booth.cutMixersApart(cutAtNs, slowerMs, Set.of(bo.device.address()));
+        booth.run(4000);
+        assertThat(bo.others.longestWithoutMs(ANN, cutAtNs)).isLessThan(100);
+        assertThat(bo.others.pieces.getLast().ageNs()).isLessThan(slowerMs * MS);
+
+        booth.cluster.fleet().kill(live);
+        booth.run(1000);
+
+        assertThat(bo.others.repeats()).isEmpty();
+        assertThat(bo.others.longestWithoutMs(ANN, cutAtNs)).isLessThan(slowerMs + 150);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 150, 350, 700})
     void aVoiceThatIsTakenOffIsHeardNeitherAfterTheAnswerNorAfterItsSuccessor(int mixerPausedMs) throws OpusException {

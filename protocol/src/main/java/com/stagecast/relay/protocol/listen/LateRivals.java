@@ -1,4 +1,4 @@
-package com.stagecast.relay.core.source;
+package com.stagecast.relay.protocol.listen;
 
 import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -23,7 +23,7 @@ public final class LateRivals {
 
     public boolean sent(FrameHead frame) {
         return frame.grant() == grant
-                && frame.sequence() - sequence >= Checkpoint.STEP
+                && frame.sequence() - sequence >= Overlap.SOURCES_APART
                 && captureNs - frame.captureNs() > LONGEST_LAG_NS;
     }
 }
