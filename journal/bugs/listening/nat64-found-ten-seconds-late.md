@@ -11,3 +11,13 @@
 **Cost.** A name that does not resolve is asked for twice.
 
 **Test.** `UncachedNamesTest`, `Nat64Test.aNewNetworkIsAskedAtOnceThoughTheOldOneHasNotAnswered` and `.keepsThePrefixThroughALookUpThatFails`.
+
+## With a name service that minds the case
+
+The test that found it uses the JVM's hosts file, which answers only to the true spelling, and so it still failed. That spelling was asked for after each failure, also between networks, and the JVM kept that failure too. No public call gets past its cache.
+
+**Fix.** The true spelling of `ipv4only.arpa` is asked for only while the device has an IPv6 address beyond its link, without which no NAT64 is of use. The first frame then came 66 ms after `networkChanged()`.
+
+**Cost.** A failed search lists the device's interfaces. Such a name service is still up to 10 s late if the device had IPv6 when it was last asked in vain. DNS is not.
+
+**Test.** `UncachedNamesTest.andTellsOfANewNetworksNat64ThoughItWasAskedBetweenNetworks`.

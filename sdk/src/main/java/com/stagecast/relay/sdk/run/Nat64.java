@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** How a network that has only IPv6 reaches IPv4 addresses: by putting them behind a prefix of its own (RFC 6052). */
 public final class Nat64 {
     /** It has only these two IPv4 addresses, so any IPv6 address for it was made with the prefix (RFC 7050). */
-    static final String WELL_KNOWN_NAME = "ipv4only.arpa";
+    public static final String WELL_KNOWN_NAME = "ipv4only.arpa";
 
     private static final int[] WELL_KNOWN_ADDRESSES = {0xc00000aa, 0xc00000ab};
     private static final int[] PREFIX_BYTES = {12, 8, 7, 6, 5, 4};
