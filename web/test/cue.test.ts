@@ -17,7 +17,7 @@ before(async () => {
 
 after(() => studio.close());
 
-/** Ann is on air, and Bo listens. The floor is changed by HTTP, since a command may take longer than a cue. */
+/** Ann is on air, and Bo listens. */
 async function show(t: TestContext) {
   const room = await studio.room();
   const link = `${await cluster.url("cell-1-1")}/#token=${await cluster.token(room, "guest", "speaker")}`;
@@ -31,13 +31,17 @@ async function show(t: TestContext) {
   const [ann, bo] = [await arrive("Ann", "Take the floor"), await arrive("Bo", "Listen")];
   await ann.sees(/You are on air/);
   await bo.sees(/Ann\s+has the floor/);
+  return { room, ann, bo, grant: await granter(t, room) };
+}
+
+/** The floor is changed by HTTP, since a command may take longer than a cue. */
+async function granter(t: TestContext, room: string) {
   const context = await studio.browser.newContext({ ignoreHTTPSErrors: true });
   t.after(() => context.close());
   const url = `https://127.0.0.1:${(await cluster.port("core-1")) + 2}/v1/rooms/${room}/floor`;
   const headers = { Authorization: `Bearer ${admin}` };
-  const grant = (speaker: string, cue_ms = 0) =>
+  return (speaker: string, cue_ms = 0) =>
     context.request.put(url, { headers, data: { speaker, cue_ms }, failOnStatusCode: true });
-  return { room, ann, bo, grant };
 }
 
 test("a holder whose cue is called off stays on air", async (t) => {
@@ -49,6 +53,21 @@ test("a holder whose cue is called off stays on air", async (t) => {
 
   await (await Ear.at(t, studio, room, "cell-1-2")).hearsMore(100);
   assert.ok(await ann.hasOpenMicrophone());
+});
+
+test("so does a speaker that is bound to the grant from before the cue", async (t) => {
+  const room = await studio.room();
+  const [page, grant] = [await studio.page(t), await granter(t, room)];
+  const options = { url: await cluster.url("cell-1-1"), token: await cluster.token(room, "ana", "speaker") };
+  await page.evaluate((given) => probe.speak({ ...given, grant: "next" }), options);
+  const ear = await Ear.at(t, studio, room, "cell-1-2");
+  await ear.hearsMore(10);
+  await grant("bo", 5000);
+
+  await grant("ana");
+
+  await ear.hearsMore(100);
+  await eventually("ana to be on air", () => page.evaluate(() => probe.speaker?.status?.onAir));
 });
 
 test("a listener who is cued sees a countdown, and Take the floor does not cut that short", async (t) => {

@@ -1,17 +1,26 @@
-# The manual hid that calling off a cue silences a bound source
+# Calling off a cue silenced a bound source
 
 **Found by** a model-run test of the core on real processes.
 
 **How it showed.** A caster spoke with `?grant=next`. A hand-off to a guest was cued, and then called off by a grant to the caster. The caster got a new grant, and its source, still bound to the old one, was no longer heard.
-The manual said that a grant to the holder changes only `stage_revision`.
+Release 0.4.0 did the same, although its manual said that a grant to the holder changes nothing.
 
-**Cause.** A cue has already given the guest a grant, and grants only rise, so the floor can only return under a new one. The manual's sentence was written for a room with no cue.
+**Cause.** A cue has already given the guest a grant, and grants only rise, so the floor can only return under a new one.
 
-**Fix.** In the manual only. It now says that the holder gets a new grant, and that a bound source must be bound anew. The call's answer has the number.
+**Fix.** Every broker sees each change of a floor. It remembers a holder's grant from the first cue on, and forgets it as soon as the room has no cue and another speaker, or none (`CalledOffCues`).
+It names that grant in the statuses of a voice server's sources, and a binding to it then covers the later ones (`Binding`). A source that connects anew with the old number is told too. `boundTo` keeps that number, since browser clients stop sending if it differs.
+Who is admitted, and under which grant, is as it was, so fencing is untouched.
 
-**Rejected.** Having the relay move the binding, as [the room page](../pages/called-off-cue-closes-the-microphone.md) does for itself. "Only under grant N" is what keeps a forgotten microphone off the air, and a backend that binds by number relies on those words.
-A source cannot tell a cue that was called off from a floor that left and came back while it was out of touch.
+**Rejected.**
 
-**Cost.** An app that binds its source must handle this case itself.
+- Correcting only the manual, which was done first.
+- Giving the old grant back. In a cue's last second the brokers have promised its end, and `expected_grant` relies on numbers that only rise.
+- Having the source decide, as [the room page](../pages/called-off-cue-closes-the-microphone.md) does. It cannot tell a called-off cue from a floor that left and came back while it was out of touch.
+- Having the voice server remember. It is sent only the floors that it follows, and may skip some.
+- Keeping the first grant in the catalog. That would outlast restarts, but changes the records and what old logs replay to.
 
-**Test.** None is new, since the product did not change.
+**Cost.** One table entry at each broker for a room that has had a cue, and a few bytes in those sources' statuses. Applications' statuses are unchanged.
+A cue counts as called off for as long as the floor is pending, so also in the moment after the guest has begun and before the barrier has passed.
+If both of a room's brokers have restarted or taken a whole copy of the catalog since the cue, a source that then connects anew with the old number is not heard, as before.
+
+**Test.** `DeclaredSourceTest.aSourceForOneGrantStaysOnAirWhenCuesAreCalledOff`, `soDoesOneThatComesBackElsewhere…` and `butNotIfTheFloorHasLeft…`, and `cue.test.ts` in a browser.

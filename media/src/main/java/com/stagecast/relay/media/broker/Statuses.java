@@ -14,6 +14,7 @@ import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
+import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -37,6 +38,7 @@ final class Statuses {
     private final Catalog catalog;
     private final Lease lease;
     private final Airtime airtime;
+    private final CalledOffCues calledOff;
     private final Microphones microphones;
     private final RoomSizes sizes;
     private final Collection<Connection> connections;
@@ -65,6 +67,7 @@ final class Statuses {
         this.sizes = sizes;
         this.connections = connections;
         this.disconnect = disconnect;
+        calledOff = new CalledOffCues(mesh); // it must see each change before the speakers are told
         mesh.feed().watch(this::onChange);
         microphones.onCheckpoint(this::reconsider);
     }
@@ -227,12 +230,25 @@ final class Statuses {
                 otherAddressOf(room, Lane.A, to),
                 otherAddressOf(room, Lane.B, to),
                 connections.size() > CROWDED_ABOVE && !room.isMain(),
-                to.equals(connection.session.peer()) ? airtime.forecast(room, microphone.speaker) : null);
+                to.equals(connection.session.peer()) ? forecast(room, connection) : null);
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);
         if (microphone.isVoice && connection.offers && connection.arrival.isLate(Lateness.IN_TIME_FOR_MIX_NS)) {
             connection.session.send(env, SpeakMessage.LATE.start(out));
         }
+    }
+
+    /** Only a voice server binds a source to a grant, so applications get nothing that their protocol lacks. */
+    private SpeakMessage.@Nullable Forecast forecast(Room room, Connection connection) {
+        String speaker = connection.microphone.speaker;
+        SpeakMessage.Forecast forecast = airtime.forecast(room, speaker);
+        long heldSince = connection.hello.origin().node().isEmpty() ? 0 : calledOff.heldSince(room.id(), speaker);
+        if (heldSince == 0) {
+            return forecast;
+        }
+        return forecast == null
+                ? new SpeakMessage.Forecast(catalog.version(), Cue.NONE, 0, heldSince)
+                : new SpeakMessage.Forecast(forecast.version(), forecast.cue(), forecast.inMs(), heldSince);
     }
 
     /** Not with a twin, which must notice its death at once, nor before its frames can be dated. */

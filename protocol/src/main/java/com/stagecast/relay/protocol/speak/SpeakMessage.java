@@ -175,8 +175,24 @@ public enum SpeakMessage {
      * What a hand-off that is under way means for a speaker.
      *
      * @param version the broker's catalog version, which is ahead of its status's until the floor has changed
+     * @param heldSince 0, or an earlier grant since which only cues that were called off have given the speaker new ones. Only a voice
+     *     server's sources are told, and also outside a hand-off
      */
-    public record Forecast(long version, Cue cue, long inMs) {}
+    public record Forecast(long version, Cue cue, long inMs, long heldSince) {
+        public Forecast(long version, Cue cue, long inMs) {
+            this(version, cue, inMs, 0);
+        }
+
+        Writer write(Writer out) {
+            out.varint(version).choice(cue).varint(inMs);
+            return heldSince == 0 ? out : out.varint(heldSince);
+        }
+
+        static Forecast read(Reader in) {
+            return new Forecast(
+                    in.varint(), in.choice(Cue.values()), in.varint(), in.remaining() > 0 ? in.varint() : 0);
+        }
+    }
 
     /**
      * What a broker knows.
@@ -227,10 +243,7 @@ public enum SpeakMessage {
                     .bool(leased);
             optional(optional(out, otherA), otherB);
             if (forecast != null) {
-                return out.bool(mayPair)
-                        .varint(forecast.version())
-                        .choice(forecast.cue())
-                        .varint(forecast.inMs());
+                return forecast.write(out.bool(mayPair));
             }
             return mayPair ? out.bool(true) : out;
         }
@@ -253,7 +266,7 @@ public enum SpeakMessage {
                     optional(in),
                     optional(in),
                     in.remaining() > 0 && in.bool(),
-                    in.remaining() > 0 ? new Forecast(in.varint(), in.choice(Cue.values()), in.varint()) : null);
+                    in.remaining() > 0 ? Forecast.read(in) : null);
         }
 
         private static Writer optional(Writer out, @Nullable Address address) {

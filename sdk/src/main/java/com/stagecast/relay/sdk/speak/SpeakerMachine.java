@@ -62,6 +62,7 @@ public final class SpeakerMachine implements Machine {
     private final ServerTime serverTime;
     private final Take take;
     private final Cues cues;
+    private final Binding binding;
     private final boolean yields;
     private final Place place;
     private final RecentFrames recent = new RecentFrames();
@@ -73,7 +74,6 @@ public final class SpeakerMachine implements Machine {
     private long room;
     private long version;
     private long grant;
-    private long boundGrant;
     private Supply supply = Supply.IN_TIME;
     private long offeredNs;
     private long offeredAgeNs;
@@ -111,7 +111,7 @@ public final class SpeakerMachine implements Machine {
         sleep = new SleepWatch(env);
         serverTime = new ServerTime(env, relay.trust(), search::doors);
         yields = options.yields();
-        boundGrant = options.grant();
+        binding = new Binding(options.grant());
         place = new Place(yields);
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
@@ -165,15 +165,15 @@ public final class SpeakerMachine implements Machine {
         return place.isLive() && !ended && !isBoundElsewhere() ? grant : 0;
     }
 
-    /** The only grant that it may speak under, or 0 if that is any, or the next and not yet known. */
+    /** The grant that it is bound to, or 0 if that is any, or the next and not yet known. */
     public long boundGrant() {
-        return Math.max(0, boundGrant);
+        return binding.grant();
     }
 
     /** From now on it speaks only under the grant of this number. A monitor stays one. */
     public void bindTo(long onlyGrant) {
         if (!isMonitor() && !ended) {
-            boundGrant = onlyGrant;
+            binding.changeTo(onlyGrant);
             tellOfFloor();
         }
     }
@@ -185,7 +185,7 @@ public final class SpeakerMachine implements Machine {
 
     /** Whether the participant has the floor under a grant that this source must not speak under. */
     private boolean isBoundElsewhere() {
-        return grant != 0 && boundGrant != SpeakerOptions.ANY_GRANT && grant != boundGrant;
+        return grant != 0 && !binding.allows(grant);
     }
 
     /** See {@link Lateness}. Its frames are still sent, unless a source that is in time takes over. */
@@ -432,7 +432,7 @@ public final class SpeakerMachine implements Machine {
     }
 
     private boolean isMonitor() {
-        return boundGrant == SpeakerOptions.NO_GRANT;
+        return binding.isToNone();
     }
 
     /** Throws {@link IllegalArgumentException} for a token that is too long. */
@@ -539,8 +539,9 @@ public final class SpeakerMachine implements Machine {
             }
             version = status.version();
             grant = status.grant();
-            boundGrant = boundGrant == SpeakerOptions.NEXT_GRANT && grant != 0 ? grant : boundGrant;
+            binding.onGrant(grant);
         }
+        binding.onStatus(status);
         cues.onStatus(status, env.nowNs());
         tellOfFloor();
     }

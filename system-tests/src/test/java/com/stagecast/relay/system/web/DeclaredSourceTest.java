@@ -11,6 +11,7 @@ import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources that say which grant they are for, and which are one application's main and backup. */
@@ -43,6 +44,78 @@ class DeclaredSourceTest {
         studio.run(1000);
         assertThat(studio.sourcesSince(sinceNs)).isEqualTo("B");
         assertThat(page.status().yielding()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1500, 2400})
+    void aSourceForOneGrantStaysOnAirWhenCuesAreCalledOff(int afterMs) {
+        Studio.Page page = studio.new Page('A', 1, ONE_TURN);
+        studio.run(1000);
+        long grant = page.status().boundTo();
+        long sinceNs = studio.now();
+
+        for (int i = 0; i < 2; i++) {
+            cueAGuest();
+            studio.run(afterMs);
+            studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+            studio.run(1000);
+        }
+
+        assertThat(page.status().onAir()).isTrue();
+        assertThat(studio.gapMsSince(sinceNs)).isLessThan(150);
+        assertThat(page.status().boundTo()).isEqualTo(grant);
+    }
+
+    @Test
+    void soDoesOneThatComesBackElsewhereAfterTheCuedGuestWasRemoved() {
+        long grant =
+                studio.cluster.ok(new Write.GrantFloor("final", "cy")).floor().grant();
+        cueAGuest();
+        studio.cluster.ok(new Write.RemoveParticipant("final", "guest"));
+        studio.run(1000);
+
+        studio.new Page('X', 1, new Declaration(0, false, grant - 1));
+        studio.run(1000);
+        studio.new Page('A', 2, new Declaration(0, false, grant));
+        studio.run(1000);
+
+        assertThat(studio.sourcesSince(0)).isEqualTo("A");
+    }
+
+    enum Break {
+        CUE_RUNS_OUT,
+        GRANTED_AT_ONCE,
+        REVOKED_IN_THE_CUE,
+        REVOKED_AFTER_IT_IS_CALLED_OFF
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void butNotIfTheFloorHasLeftItsParticipantInBetween(Break how) {
+        studio.new Page('A', 1, ONE_TURN);
+        studio.run(1000);
+        cueAGuest();
+        switch (how) {
+            case CUE_RUNS_OUT -> studio.run(4000);
+            case GRANTED_AT_ONCE -> studio.cluster.ok(new Write.GrantFloor("final", "guest"));
+            case REVOKED_IN_THE_CUE -> studio.cluster.ok(new Write.RevokeFloor("final"));
+            case REVOKED_AFTER_IT_IS_CALLED_OFF -> {
+                studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+                studio.cluster.ok(new Write.RevokeFloor("final"));
+            }
+        }
+        long sinceNs = studio.now();
+
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        cueAGuest();
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.run(1000);
+
+        assertThat(studio.sourcesSince(sinceNs)).isEmpty();
+    }
+
+    private void cueAGuest() {
+        studio.cluster.ok(new Write.GrantFloor("final", "guest", Write.ANY_GRANT, 3000));
     }
 
     @Test
