@@ -4,6 +4,7 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
@@ -11,6 +12,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.system.cells.Show.Fan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Ten listeners have lost their cell, and wait for seats in a sold-out one beside sixty newcomers. */
@@ -63,6 +65,28 @@ class SoldOutTest {
         assertThat(show.cluster.ok(new Read.GetCounts(Show.ROOM)).listeners())
                 .as("listeners in thirty seats")
                 .isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    void norMoreThanAServersSeatsWhileTheCellHasRoom() {
+        Node server = show.serverOf(seated.getFirst());
+        List<Fan> leavers =
+                seated.stream().filter(fan -> show.serverOf(fan).equals(server)).toList();
+        seated.removeAll(leavers);
+        seated.addAll(leavers);
+        free(leavers.size());
+        Stream.concat(displaced.stream(), newcomers.stream())
+                .filter(fan -> !fan.hears())
+                .forEach(fan -> fan.phone.kill());
+        free(10);
+
+        List<Fan> restored = leavers.stream()
+                .map(fan -> fan.startAnotherApp(ListenerOptions.DEFAULT.restoring(fan.machine.resumption())))
+                .toList();
+        show.runFor(5 * SECOND);
+
+        assertThat(restored).allMatch(Fan::hears);
+        assertThat(restored).extracting(show::serverOf).doesNotContain(server);
     }
 
     private void free(int seats) {

@@ -65,6 +65,9 @@ class NoticeTest {
         halved.world.runFor(2 * SECOND);
 
         assertThat(halved.longestGapNs("cell-1")).isLessThan(100 * MS);
+        assertThat(halved.longestGapNs(FAR))
+                .as("the gap of a listener whom frames with a deadline reach too late")
+                .isLessThan(100 * MS);
     }
 
     @Test
