@@ -75,12 +75,13 @@ export class Doors {
     return this.#named;
   }
 
-  /** Begins a round at this URL, if the application has given it. */
+  /** Begins a round at this URL, if the application has given it or the client is in there. */
   beginAt(url: string | undefined): void {
     this.#rotate(this.#given.indexOf(url ?? ""));
     this.#tried.clear();
     this.#isLongShotDue = false;
-    this.#entered = this.#answered = this.#doubt = undefined;
+    this.#answered = this.working.find((each) => each === url && !this.#given.includes(each));
+    this.#entered = this.#doubt = undefined;
   }
 
   /** A client that `isPlaying` has time to find out whether a server that failed is back. */

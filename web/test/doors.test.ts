@@ -235,3 +235,31 @@ test("a quick server that refuses does not keep a listener from a slow one", asy
 
   assert.equal(scene.client.status?.server, TWO);
 });
+
+test("a listener whose only URL is dead changes rooms at the server that it has turned to", async (t) => {
+  const scene = new Scene(t, "listener", { url: ONE }, { [ONE]: "up", [TWO]: "up" });
+  await scene.run(1000);
+  scene.servers[ONE] = undefined;
+  await scene.run(30_000);
+  assert.ok(scene.client instanceof Listener);
+
+  for (const token of ["second", "third"]) {
+    scene.client.changeRoom(token, {});
+    await scene.run(300);
+    assert.equal(scene.client.status?.server, TWO);
+  }
+});
+
+test("and goes back to that URL if the server is lost just then", async (t) => {
+  const scene = new Scene(t, "listener", { url: ONE }, { [ONE]: "up", [TWO]: "up" });
+  await scene.run(1000);
+  scene.servers[ONE] = "down";
+  await scene.run(5000);
+  Object.assign(scene.servers, { [ONE]: "up", [TWO]: "down" });
+  assert.ok(scene.client instanceof Listener);
+
+  scene.client.changeRoom("second", {});
+  await scene.run(2000);
+
+  assert.equal(scene.client.status?.server, ONE);
+});
