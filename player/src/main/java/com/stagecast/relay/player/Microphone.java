@@ -101,6 +101,10 @@ public final class Microphone implements AutoCloseable {
                         present.send(packet, Encoder.PACKET_US, each.captureNs());
                     }
                 }
+                Speaker present = speaker;
+                if (present != null && clock.isLate() && !muted) {
+                    present.send(Encoder.silence(), Encoder.PACKET_US, System.nanoTime() - LiveClock.LATE_NS);
+                }
             }
         }
     }

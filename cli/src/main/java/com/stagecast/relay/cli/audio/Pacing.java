@@ -17,6 +17,11 @@ interface Pacing {
     /** The speaker has had to wait for the floor. */
     void onResumed();
 
+    /** See {@link LiveClock#isLate}. */
+    default boolean isLate() {
+        return false;
+    }
+
     /** All of it, at its own pace. */
     final class Recorded implements Pacing {
         /** Input that is later than this has paused. Less is jitter, and is made up for. */
@@ -66,6 +71,11 @@ interface Pacing {
         @Override
         public void onResumed() {
             resumedNs = nanoTime.getAsLong();
+        }
+
+        @Override
+        public boolean isLate() {
+            return clock.isLate();
         }
     }
 }

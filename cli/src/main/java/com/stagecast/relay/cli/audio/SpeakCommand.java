@@ -1,6 +1,8 @@
 package com.stagecast.relay.cli.audio;
 
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.player.sound.Encoder;
+import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.recorder.ogg.BadAudioException;
 import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.Speaker;
@@ -111,6 +113,9 @@ public final class SpeakCommand implements Callable<Integer> {
                     speaker.send(each.packet().bytes(), each.packet().durationUs(), each.captureNs());
                     packets++;
                     spokenUs += each.packet().durationUs();
+                }
+                if (pacing.isLate()) {
+                    speaker.send(Encoder.silence(), Encoder.PACKET_US, System.nanoTime() - LiveClock.LATE_NS);
                 }
             }
             Thread.sleep(LINGER);

@@ -49,6 +49,9 @@ final class Speaking implements Stay, SpeakerEvents {
         long nowNs = watchForStall();
         hasStoodStill |= bursts.isBacklog(nowNs);
         encodeAndSend(clock.onRead(sound, blocks++ * Encoder.PACKET_NS, nowNs, !hasStoodStill));
+        if (clock.isLate()) {
+            send(Encoder.silence(), Encoder.PACKET_US, nowNs - LiveClock.LATE_NS);
+        }
         hasStoodStill &= clock.isBehind();
         burstEndsNs = clock.isBehind() ? env.nowNs() + Bursts.END_NS : Long.MAX_VALUE;
     }

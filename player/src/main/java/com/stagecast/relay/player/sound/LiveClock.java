@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * that has paused keeps to real time. One thread at a time may use it.
  */
 public final class LiveClock<T> {
+    /** A source is late once it has given only sound that cannot be sent for this long. */
+    public static final long LATE_NS = Timing.SECOND;
+
     private static final long NONE = Long.MIN_VALUE;
     private static final long JITTER_NS = 20 * Timing.MS;
 
@@ -48,6 +51,10 @@ public final class LiveClock<T> {
     private long lastStartNs;
     private long lastReadNs;
     private boolean wasFar;
+    private boolean hasWaited;
+
+    /** When sound was last due, or came after a pause. */
+    private long flowedNs;
 
     public record Dated<T>(T sound, long captureNs) {}
 
@@ -118,6 +125,8 @@ public final class LiveClock<T> {
         long waitedNs = nowNs - lastReadNs >= Math.min(stepNs, JITTER_NS) / 2 ? nowNs - lastReadNs : 0;
         lastStartNs = startNs;
         lastReadNs = nowNs;
+        hasWaited = waitedNs > 0;
+        flowedNs = waitedNs >= Timing.MAX_AGE_NS ? nowNs : flowedNs;
         boolean rushes = originNs != NONE && follow(next.delayNs, stepNs);
         boolean isFar = !isWithin(NEAR_NS, next);
         if (isWithin(JITTER_NS, next)) {
@@ -149,6 +158,14 @@ public final class LiveClock<T> {
     /** Whether the last sound came later than its timeline says. */
     public boolean isBehind() {
         return lag != null;
+    }
+
+    /**
+     * Whether to send, in place of the last sound, a packet of silence that is {@link #LATE_NS} old. Nobody hears that, but without it the
+     * relay would take the source for muted, and keep its backup waiting. Of a burst, only the first sound calls for one.
+     */
+    public boolean isLate() {
+        return hasWaited && lastReadNs - flowedNs >= LATE_NS;
     }
 
     /** For a caller that knows that the source is behind by its own choice, and has given all that it has. */
@@ -197,6 +214,7 @@ public final class LiveClock<T> {
             long captureNs = Math.min(originNs, next.delayNs) + next.startNs;
             if (originNs != NONE && nowNs - captureNs < Timing.MAX_AGE_NS) {
                 due.add(new Dated<>(next.sound, captureNs));
+                flowedNs = nowNs;
             }
         }
     }

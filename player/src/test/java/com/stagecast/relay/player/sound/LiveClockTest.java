@@ -80,6 +80,36 @@ class LiveClockTest {
         assertThat(sent).as("blocks after the loss").isEqualTo(100L * burst - lossAt);
     }
 
+    /** As ffmpeg does after it has stood still, it catches up at 1.05 times real time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceIsLateWhileItsBacklogDrainsSlowly(boolean mayHavePaused) {
+        LiveClock<Integer> clock = new LiveClock<>();
+        for (int i = 0; i < 2500; i++) {
+            long readMs = i < 100 ? 20L * i : Math.max(20L * i, 4000 + 19L * (i - 100));
+
+            clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, mayHavePaused);
+
+            if (i < 140 || i > 2150) {
+                assertThat(clock.isLate()).as("block %d", i).isFalse();
+            } else if (i > 300 && i < 1400) {
+                assertThat(clock.isLate()).as("block %d", i).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void butNotAfterPausesOrABacklogThatComesAtOnce() {
+        LiveClock<Integer> clock = new LiveClock<>();
+        for (int i = 0; i < BLOCKS; i++) {
+            long readMs = i < 500 ? 20L * i + i / 5 * 3000L : Math.max(20L * i + 297_000, 312_000);
+
+            clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, true);
+
+            assertThat(clock.isLate()).as("block %d", i).isFalse();
+        }
+    }
+
     /** Returns how many blocks are sent, none of which may be dated later than it was captured. */
     private static int play(IntToLongFunction capturedMs, IntToLongFunction readMs) {
         LiveClock<Integer> clock = new LiveClock<>();
