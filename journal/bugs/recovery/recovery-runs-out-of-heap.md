@@ -13,6 +13,6 @@
 
 **Cost.** While it loads a snapshot, a member needs the file's size in memory beside its heap: about 100 MB for a full registry with a catalog of 32 MiB. The copy that it reads for a recovery or a restore of its own records is freed only by the collector.
 
-**Left.** A running member that is sent a snapshot still builds the new state beside its old one. In one of three real runs, a full member with the least heap died as it caught up after a pause. Its log was not kept, and that run's script had just been signalled, so the cause is not known. The heap is the first suspect.
+**Left.** In one of three real runs, a full member with the least heap died as it caught up after a pause. Its log was not kept, and that run's script had just been signalled, so the cause is not known. [The heap was the suspect](catch-up-fills-the-heap.md).
 
 **Test.** `LargeRecordsTest`, which counts the bytes that each step allocates.

@@ -143,7 +143,8 @@ final class Applier extends BaseStateMachine {
      */
     void compact(Replica.Capture capture, RaftLog log) throws IOException {
         long previous = snapshotIndex();
-        long last = capture.last().getIndex();
+        TermIndex end = capture.last();
+        long last = end.getIndex();
         // After a restart of the engine, the state is ahead of the log's replay.
         if (last <= previous || last > getLastAppliedTermIndex().getIndex()) {
             return;
@@ -154,9 +155,10 @@ final class Applier extends BaseStateMachine {
                 setup.group().name(),
                 Archive.Origin.ofHistory(historyStart),
                 configuration.toByteArray(),
-                capture.state(),
+                // A leader's snapshot makes this one useless, and its load needs the heap that the capture holds.
+                capture.state(() -> last > snapshotIndex()),
                 List.of());
-        adopt(directory.snapshots().write(capture.last(), archive), archive);
+        adopt(directory.snapshots().write(end, archive), archive);
         directory.snapshots().prune();
         // Not awaited: a snapshot that arrives meanwhile empties the queue of disk tasks without finishing them.
         var _ = log.purge(previous);

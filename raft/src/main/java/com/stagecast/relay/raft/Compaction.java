@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft;
 
 import java.io.IOException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +45,7 @@ final class Compaction implements Runnable {
     private void compact() throws IOException, InterruptedException {
         try {
             engine.applier.compact(replica.capture().get(CAPTURE_LIMIT_MS, TimeUnit.MILLISECONDS), engine.log());
-        } catch (TimeoutException | ExecutionException busy) {
+        } catch (TimeoutException | ExecutionException | CancellationException busy) {
             setup.counters().get("log_snapshots_put_off_total").increment();
         }
     }

@@ -5,13 +5,16 @@ import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.raft.store.Archive;
 import com.stagecast.relay.raft.store.Entry;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -44,15 +47,28 @@ final class Replica {
     /** The state as it was after an entry. */
     record Capture(TermIndex last, ReplicatedState.Snapshot snapshot) {
         ByteString state() throws IOException {
+            return state(() -> true);
+        }
+
+        /** Throws {@link CancellationException} as soon as it is no longer wanted. */
+        ByteString state(BooleanSupplier isWanted) throws IOException {
             // It fills pieces and never joins them. A buffer that doubles would need up to three times the state's
             // size.
             ByteString.Output out = ByteString.newOutput();
-            snapshot.writeTo(out);
+            snapshot.writeTo(new FilterOutputStream(out) {
+                @Override
+                public void write(byte[] bytes, int from, int length) throws IOException {
+                    if (!isWanted.getAsBoolean()) {
+                        throw new CancellationException();
+                    }
+                    out.write(bytes, from, length);
+                }
+            });
             return out.toByteString();
         }
     }
 
-    /** A state that throws completes {@code failure}, since it may now differ from its peers. */
+    /** A state that throws completes {@code failure}. An error then ends its machine's thread, so that nothing is answered from it. */
     Replica(Env env, ReplicatedState state, CompletableFuture<Throwable> failure) {
         this.env = env;
         this.state = state;
@@ -150,6 +166,7 @@ final class Replica {
                 } catch (IOException | RuntimeException e) {
                     closed = true;
                     failure.complete(e);
+                    throw new AssertionError("the records may have been only half changed", e);
                 }
             });
         }

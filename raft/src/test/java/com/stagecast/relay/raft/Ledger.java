@@ -13,6 +13,8 @@ final class Ledger implements ReplicatedState {
     static final String RECOVERED = "recovered";
 
     final List<String> lines = new ArrayList<>();
+    volatile Snapshot beforeWriting = _ -> {};
+    volatile Runnable amidRestoring = () -> {};
 
     @Override
     public byte[] apply(byte[] command) {
@@ -23,7 +25,8 @@ final class Ledger implements ReplicatedState {
     @Override
     public Snapshot snapshot() {
         List<String> copy = List.copyOf(lines);
-        return out -> out.write(String.join("\n", copy).getBytes(UTF_8));
+        return Snapshot.inTurn(
+                List.of(beforeWriting, out -> out.write(String.join("\n", copy).getBytes(UTF_8))));
     }
 
     @Override
@@ -34,6 +37,7 @@ final class Ledger implements ReplicatedState {
     @Override
     public void restore(InputStream in) throws IOException {
         lines.clear();
+        amidRestoring.run();
         new String(in.readAllBytes(), UTF_8).lines().forEach(lines::add);
     }
 

@@ -40,6 +40,7 @@ final class TestMember implements Impairment, AutoCloseable {
     final String name;
     final RaftMember member;
     final Keyring keys;
+    final Ledger ledger = new Ledger();
     volatile List<Member> file;
     volatile Predicate<String> cutFrom;
     volatile Duration syncTime = Duration.ZERO;
@@ -51,7 +52,6 @@ final class TestMember implements Impairment, AutoCloseable {
     final AtomicLong sleptNs = new AtomicLong();
 
     private final ThreadEnv env = new ThreadEnv();
-    private final Ledger ledger = new Ledger();
     private final ReplicatedLog log;
 
     TestMember(Member self, List<Member> seeds, Path path, Setup.Tuning tuning, Predicate<String> cutFrom) {

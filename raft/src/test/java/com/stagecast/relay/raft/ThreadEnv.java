@@ -5,15 +5,22 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** A machine's thread, with no socket. */
 final class ThreadEnv implements Env {
-    private final ExecutorService thread =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    private final Executor thread;
     private final Counters counters = new Counters();
+
+    ThreadEnv() {
+        this(Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory()));
+    }
+
+    ThreadEnv(Executor thread) {
+        this.thread = thread;
+    }
 
     <T> T ask(Supplier<T> question) {
         return CompletableFuture.supplyAsync(question, thread).join();

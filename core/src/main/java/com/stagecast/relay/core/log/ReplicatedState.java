@@ -58,7 +58,7 @@ public interface ReplicatedState {
         return () -> Testimony.WHOLE;
     }
 
-    /** Replaces the whole state by a snapshot's. */
+    /** Replaces the whole state by a snapshot's. If it throws, the state must not be used again. */
     void restore(InputStream in) throws IOException;
 
     /**

@@ -125,7 +125,14 @@ final class SnapshotFormat {
                 .summarise();
     }
 
+    /** A full member has no heap for two copies of these. Unlike the catalog and the fences, they have no watchers to mislead. */
+    private static void dropHistory(RegistryState state) {
+        List.of(state.recentWrites.table(state.recordings.lost), state.recentWrites.spent.table(), state.events.table())
+                .forEach(table -> table.replace().accept(List.of()));
+    }
+
     static void restore(RegistryState state, InputStream stream) throws IOException {
+        dropHistory(state);
         try {
             int format = stream.read();
             switch (format) {

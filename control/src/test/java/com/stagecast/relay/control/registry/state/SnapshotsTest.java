@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +106,29 @@ class SnapshotsTest {
                 assertThat(derivedFrom(member.state)).as("seed " + seed).isEqualTo(derivedFrom(author.state));
             }
         }
+    }
+
+    /** A full member has no heap for both. */
+    @Test
+    void theOldAnswersAndEventsAreGoneBeforeAnyNewOnesAreRead() throws IOException {
+        Member member = founded().apply(call(1, new Write.CreateRoom("final")));
+        member.state.spentKeys().add(new UUID(0, 2));
+        Supplier<List<Boolean>> held = () -> List.of(
+                member.state.wasUsed(new UUID(0, 1)),
+                member.state.wasUsed(new UUID(0, 2)),
+                !member.state.events().after("", 0, 1).events().isEmpty());
+        List<Boolean> whileReading = new ArrayList<>();
+
+        member.state.restore(new ByteArrayInputStream(member.save()) {
+            @Override
+            public synchronized int read(byte[] into, int from, int length) {
+                whileReading.addAll(held.get());
+                return super.read(into, from, length);
+            }
+        });
+
+        assertThat(whileReading).containsOnly(false);
+        assertThat(held.get()).containsOnly(true);
     }
 
     /** Release 0.4.0 saved the answers that it had before a restore, ahead of the backup's. */
