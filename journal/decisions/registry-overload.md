@@ -64,6 +64,18 @@ With 70% of loss at one cell of three, refusals fell from 48% to 8% of 400 reads
 With 3 s of patience in place of 1 s, `RegistryOverloadTest.aLoadThatFits…` passed. That was not kept: a real overload would then hold a write for 3 of its 4.5 s, and a read for all of its time.
 Widening the window by the pings' round trip to the nearest directory was tried too, and the test still failed. No news of the longer way can come in its first 400 ms, by when about 800 calls wait. To empty the line within its second, the window would have to be about twice what the way needs, and pings also grow longer in a real overload.
 
+Patience that follows the measured trip was tried last: a call may wait for a second and one trip, until the line is a second and five trips old. That test then passes, and with one trip less it has 548 refusals.
+But the rule only fits that test's figures, so it was not kept. These are from the modelled server of `IntakeTest`, whose way starts at 5 ms:
+
+| Case | As it is | With that rule |
+|---|---|---|
+| Refused when the way becomes 200 ms, at 2,000 calls a second | 692 | 0 |
+| 400 ms | 2,854 | 1,019 |
+| 600 ms | 5,269 | 4,934 |
+| 400 ms, at 4,000 a second | 6,364 | 5,324 |
+| The longest wait in a real overload, 400 ms away | 746 ms | 1,401 ms |
+| The same nearby, just after the way took 3 s for a while | 100 ms | 3,261 ms |
+
 ## One handful a turn
 
 `Intake` begins 32 calls a turn, and a busy thread's turns last longer than a millisecond. That limit, and not the thread, sets the simulated peak above.
