@@ -11,6 +11,7 @@ import com.stagecast.relay.server.config.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -71,6 +72,10 @@ final class CellCheck {
                 .filter(other -> other.health() != Health.UP || other.canary() == CanaryState.DEAF)
                 .forEach(other ->
                         faults.add(other.name() + " is in trouble already, and only one cell may be at a time"));
+        nodesOfOtherCells()
+                .filter(node -> node.roles().contains(Role.DIRECTORY))
+                .filter(node -> node.health() != Health.UP || node.outOfGroup())
+                .forEach(node -> faults.add("the directory of " + node.cell() + " lacks its member " + node.name()));
         nodes.stream()
                 .filter(node -> node.vitals().onAir() > 0)
                 .forEach(node -> faults.add(
@@ -157,6 +162,14 @@ final class CellCheck {
                 .filter(node -> !node.trouble().isEmpty()
                         && (node.roles().contains(Role.RECORDER) || node.cell().equals(cell.name())))
                 .forEach(node -> faults.add(node.trouble()));
+        // The brokers' restarts would silence such a cell.
+        nodesOfOtherCells().forEach(node -> {
+            if (node.roles().contains(Role.BRIDGE) && node.health() != Health.UP) {
+                faults.add(node.name() + " is not up, so " + node.cell() + " has one lane");
+            } else if (!node.trouble().isEmpty() && !node.roles().contains(Role.RECORDER)) {
+                faults.add(node.trouble());
+            }
+        });
         cluster.slots().stream()
                 .filter(slot -> cluster.nodes().stream()
                         .noneMatch(node -> node.name().equals(slot.broker()) && node.health() == Health.UP))
@@ -197,6 +210,12 @@ final class CellCheck {
 
     private Stream<CellInfo> otherCells() {
         return cluster.cells().stream().filter(other -> !other.equals(cell) && other.drainByMs() == 0);
+    }
+
+    /** Those that are meant to be at work. */
+    private Stream<NodeInfo> nodesOfOtherCells() {
+        Set<String> names = otherCells().map(CellInfo::name).collect(Collectors.toSet());
+        return cluster.nodes().stream().filter(node -> names.contains(node.cell()) && node.drainByMs() == 0);
     }
 
     /** A joined server that is on its way out is no fault. */

@@ -66,6 +66,35 @@ class CellCheckTest {
     }
 
     @Test
+    void norIsOneWhileAnotherIsOnOneLane() {
+        CellCheck check = check(
+                west(),
+                east(),
+                node("a", Role.BRIDGE, "east", Health.UP, "a gets no audio"),
+                node("b", Role.BRIDGE, "east", Health.DOWN, ""));
+
+        assertThat(check.faultsBefore())
+                .containsExactly("a gets no audio", "b is not up, so east has one lane")
+                .isEqualTo(check.faultsAfter(BEFORE, ""));
+    }
+
+    @Test
+    void noUpgradeBeginsWhileAnotherCellsDirectoryLacksAMember() {
+        assertThat(check(west(), east(), node("d", Role.DIRECTORY, "east", Health.DOWN, ""))
+                        .faultsBefore())
+                .containsExactly("the directory of east lacks its member d");
+    }
+
+    @Test
+    void theNodesOfADrainedCellHoldUpNoUpgrade() {
+        CellInfo drained = new CellInfo("east", Health.DOWN, CanaryState.NONE, 100, 1, 0, 0, List.of());
+
+        assertThat(check(west(), drained, node("b", Role.BRIDGE, "east", Health.DOWN, ""))
+                        .faultsBefore())
+                .isEmpty();
+    }
+
+    @Test
     void aCanaryThatHearsNothingFailsTheUpgradeUnlessTheShowIsOver() {
         CellInfo quiet = cell("west", CanaryState.QUIET, 50, 100);
 
