@@ -38,5 +38,4 @@ Every message arrives at the same readings of every clock in both. P6 wants the 
 
 We tried a credit of at most 10 ms for each hop. The test of the lopsided route then had no late frame. But a far phone played 214 frames of 250 with clocks only 20 ms apart, which the fault model allows. So the credit stays.
 
-A speaker who does not pass a door's time on is the same case: its broker cannot tell a long way from a queue on its uplink. The SDK of 0.3.0 can so get no credit. A speaker with no UDP could ask through a tunnel, which has not been built.
-That alone would not do: its tunnels take their gateways in turn, however far those are, and finding the nearest door would take a TLS connection to each.
+A speaker who does not pass a door's time on is the same case: its broker cannot tell a long way from a queue on its uplink. The SDK of 0.3.0 can so get no credit. A speaker with no UDP [asks through a tunnel to the nearest door](../bugs/speakers/far-speaker-without-udp.md).

@@ -49,6 +49,7 @@ final class Fallback {
     private final Random random;
     private final Network network;
     private final Map<Address, Route> routes = new LinkedHashMap<>(16, 0.75f, true);
+    private final TimeTunnels timeTunnels = new TimeTunnels(this::openForTheTime);
 
     /** A tunnel may add to it on a thread of its own. Its lock also guards the count. */
     private final Queue<Arrival> arrivals = new ArrayDeque<>();
@@ -133,7 +134,11 @@ final class Fallback {
     /** Returns false if the datagram should go by UDP, as it does too until its tunnel is open: that may never be. */
     boolean send(Address to, byte[] bytes, int length, long nowNs) {
         if (bytes[0] == Datagram.TIME_QUERY) {
-            return false; // it is not worth a tunnel to every door
+            timeTunnels.onDoor(to);
+            if (reachability.isCutOffFromAll(nowNs)) {
+                timeTunnels.ask(Arrays.copyOf(bytes, length), nowNs);
+            }
+            return false;
         }
         reachability.onAsked(to, nowNs);
         if (bytes[0] == Datagram.LOCATE) {
@@ -198,6 +203,10 @@ final class Fallback {
         Arrival arrival;
         synchronized (arrivals) {
             arrival = arrivals.poll();
+        }
+        if (arrival != null && arrival.datagram().length > 0 && arrival.datagram()[0] == Datagram.TIME) {
+            timeTunnels.onAnswer(arrival.peer(), nowNs);
+            return arrival;
         }
         Route route = arrival == null ? null : routes.get(arrival.peer());
         if (route != null) {
@@ -302,10 +311,12 @@ final class Fallback {
         move = null;
         routes.values().forEach(route -> route.tunnel.close());
         routes.clear();
+        timeTunnels.onNewNetwork();
         tryUdpAtNs = Long.MIN_VALUE;
     }
 
     void close() {
+        timeTunnels.close();
         if (move != null) {
             move.tunnel.close();
         }
@@ -361,16 +372,33 @@ final class Fallback {
         return next;
     }
 
+    /** At the door itself if it is a gateway, and otherwise at one that works, which passes the tunnel on. */
+    private @Nullable Tunnel openForTheTime(Address door) {
+        Map<Address, String> urls = gateways.inUse();
+        if (urls.containsKey(door)) {
+            return connect(door, door, urls);
+        }
+        for (Route route : routes.values()) {
+            if (route.tunnel.isOpenAtItsGateway() && urls.containsKey(route.gateway)) {
+                return connect(door, route.gateway, urls);
+            }
+        }
+        return null;
+    }
+
     private Route open(Address to, Address gateway, Map<Address, String> urls, long nowNs) {
+        return new Route(to, gateway, connect(to, gateway, urls), nowNs);
+    }
+
+    private Tunnel connect(Address to, Address gateway, Map<Address, String> urls) {
         String target =
                 to.equals(gateway) ? "door" : to.toString().replace("[", "%5B").replace("]", "%5D");
-        Tunnel tunnel = network.open(new Tunnel.Plan(
+        return network.open(new Tunnel.Plan(
                 nat64,
                 gateways.socketOf(gateway),
                 Objects.requireNonNull(urls.get(gateway)),
                 "/v1/tunnel/" + target + "?far-end&where",
                 bytes -> onArrival(to, bytes)));
-        return new Route(to, gateway, tunnel, nowNs);
     }
 
     /** The application would see only a relay that does not answer, and trying again will not help. */

@@ -86,7 +86,7 @@ final class Reachability {
         return isCutOffFromAll(nowNs) || own.hasNoRoute || (!own.hasAnswered && own.lengthNs(nowNs) > patienceNs);
     }
 
-    private boolean isCutOffFromAll(long nowNs) {
+    boolean isCutOffFromAll(long nowNs) {
         return ofAll.lengthNs(nowNs) > (ofAll.hasAnswered ? ANY_ANSWER_NS : FIRST_ANSWER_NS);
     }
 

@@ -96,7 +96,7 @@ class ClockFaultsTest {
         assertFencedThroughAHandOff(150 * MS, () -> {});
     }
 
-    /** So it is for a caster in a tunnel, and for one of 0.3.0. */
+    /** So it is for a caster of 0.3.0. */
     @Test
     void aFarPhoneHearsACasterWhoCannotAskTheTime() {
         layRegions(110, 110);
