@@ -99,10 +99,13 @@ public final class Subscriber {
         unconfirmed.remove(room);
     }
 
-    /** Whether the neighbour has been heard lately, and the slot's audio gets through it in time. */
+    /** Whether the neighbour's stream has been heard lately, and the slot's audio gets through it in time. */
     public boolean isAlive(@Nullable Link source, int slot, long withinNs) {
         SourceHealth health = sources.get(source);
-        return source != null && health != null && source.silentNs() < withinNs && health.carries(slot, env.nowNs());
+        return source != null
+                && health != null
+                && Math.max(source.silentNs(), env.nowNs() - health.heardNs) < withinNs
+                && health.carries(slot, env.nowNs());
     }
 
     /** The same for a room that is wanted. If the neighbour is there but sends no stream, the leases are renewed. */
