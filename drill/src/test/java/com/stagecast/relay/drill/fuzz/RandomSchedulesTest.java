@@ -61,6 +61,21 @@ class RandomSchedulesTest {
         assertHeld(RandomSources.run(seed));
     }
 
+    /** All that a broker's host receives comes late, so its own mixer lacks a voice and the other's mix has expired. */
+    @ParameterizedTest
+    @ValueSource(longs = {900_562, 900_652, 901_272})
+    @Slow
+    void aSlowHostsBrokerTakesNoVoiceOffTheAir(long seed) {
+        assertHeld(RandomSources.run(seed));
+    }
+
+    /** A bridge's host can no longer send to the others, and goes on hearing its broker's pings. */
+    @Test
+    @Slow
+    void listenersLeaveAServerWhoseBridgesSubscriptionHasRunOut() {
+        assertHeld(RandomSources.run(900_184));
+    }
+
     /** These have had files that were wrongly called not whole, or had two sources' sound in a row. */
     @ParameterizedTest
     @ValueSource(longs = {6, 21, 30, 33, 57})

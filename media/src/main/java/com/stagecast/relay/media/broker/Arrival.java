@@ -35,6 +35,10 @@ final class Arrival {
                 && voices >= (other.isLate(Timing.MAX_AGE_NS) ? Math.min(1, other.voices) : other.voices);
     }
 
+    boolean hasFewerVoicesThan(Arrival other) {
+        return voices < other.voices;
+    }
+
     boolean isBetterThan(Arrival other, long limitNs) {
         return overtakes(other, limitNs)
                 || (isKnown && other.isKnown && voices > other.voices && ageNs < Timing.MAX_AGE_NS);

@@ -7,6 +7,7 @@ import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -43,6 +44,8 @@ final class Lease {
     private long askAtNs;
     private long lastAskedNs;
     private long reckonedVersion;
+    private long byCellsUntilNs;
+    private long renewalTookNs;
 
     /** One grantor's latest grant in force, and those that wait for the catalog. A nonce is the time of asking. */
     private static final class Grantor {
@@ -79,6 +82,11 @@ final class Lease {
     boolean hasFarVoters() {
         return mesh.links(Role.BRIDGE).stream()
                 .anyMatch(link -> link.clock().isKnown() && link.clock().bestRttNs() > FAR_NS);
+    }
+
+    /** Whether the voters' latest lease came late. One other host cannot cause that, so this broker's own is the slow one. */
+    boolean isSlow() {
+        return renewalTookNs > Lateness.IN_TIME_NS;
     }
 
     /** How long most of the bridges take to answer. */
@@ -209,6 +217,10 @@ final class Lease {
         long[] votes = voters.stream().mapToLong(this::voteUntilNs).sorted().toArray();
         long byMajority = votes.length == 0 ? 0 : votes[votes.length - (votes.length / 2 + 1)];
         long byCells = Electorate.isSeconded(voters) ? Electorate.granted(voters, this::voteUntilNs) : byMajority;
+        if (byCells > byCellsUntilNs) {
+            byCellsUntilNs = byCells;
+            renewalTookNs = env.nowNs() - (byCells - Timing.BROKER_LEASE_NS);
+        }
         long byRegistry = registry.untilNs(reckonedVersion);
         // A lone voter may have missed a fence that passed on this broker's word before it restarted.
         untilNs = voters.size() == 1 && byRegistry == 0 ? 0 : Math.max(byCells, byRegistry);

@@ -170,7 +170,7 @@ final class Microphone {
     /** Makes the connection's source the live one if it may be. Only a broker that is sure of its slot gives out bases. */
     void claim(Connection connection, Lease lease, long nowNs) {
         boolean isLeased = lease.isHeld(nowNs) && numbering.isCarried() && numbering.hasBasesLeft();
-        connection.compare(beatsLiveSource(connection, each -> arrivesBetter(connection, each, nowNs)), nowNs);
+        connection.compare(beatsLiveSource(connection, each -> arrivesBetter(connection, each, lease, nowNs)), nowNs);
         noteOvertaken(nowNs);
 
         // A source that was replaced must not be raised above its successor by a broker that merely does not hear that
@@ -261,8 +261,14 @@ final class Microphone {
                                         && claimant.hasBeenHeardSince(each.overdueAtNs()));
     }
 
-    /** An application may be silent on purpose, so only its lateness counts against it. */
-    private boolean arrivesBetter(Connection claimant, Connection live, long nowNs) {
+    /**
+     * An application may be silent on purpose, so only its lateness counts against it. A broker whose voters are late too is
+     * itself the slow one, and must not take voices from all the room's listeners.
+     */
+    private boolean arrivesBetter(Connection claimant, Connection live, Lease lease, long nowNs) {
+        if (lease.isSlow() && live.isAlive(nowNs) && claimant.arrival.hasFewerVoicesThan(live.arrival)) {
+            return false;
+        }
         return live.hello.yields()
                 ? !live.isAlive(nowNs) || claimant.arrival.isBetterThan(live.arrival, inTimeUpToNs(live))
                 : claimant.arrival.overtakes(live.arrival, inTimeUpToNs(live));
