@@ -55,7 +55,7 @@ class RandomSchedulesTest {
 
     /** A host's links grow slow, and its broker airs another source than the other broker does. */
     @ParameterizedTest
-    @ValueSource(longs = {700_012, 700_182, 700_235, 700_366})
+    @ValueSource(longs = {700_012, 700_182, 700_235, 700_366, 901_747})
     @Slow
     void aSourceThatComesLateDoesNotShutOutOneThatIsInTime(long seed) {
         assertHeld(RandomSources.run(seed));

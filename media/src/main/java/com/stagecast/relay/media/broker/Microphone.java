@@ -339,9 +339,9 @@ final class Microphone {
         missedNs = nowNs;
     }
 
-    /** Says whether the live source is to get a higher base. */
-    boolean onComplaint(Complaint complaint, long nowNs) {
-        if (outranked || !mayBeRaised()) {
+    /** Says whether the live source is to get a higher base. A slow broker's must not shut out one that is still on air. */
+    boolean onComplaint(Complaint complaint, Lease lease, long nowNs) {
+        if (outranked || !mayBeRaised() || (lease.isSlow() && hasRivalOnAir(nowNs))) {
             return false;
         }
         // An application that the other broker does not air may have been replaced there.
@@ -353,6 +353,12 @@ final class Microphone {
             raiseAbove(mark);
         }
         return outranked;
+    }
+
+    /** Whether another source says that the other broker airs it, under a higher base. */
+    private boolean hasRivalOnAir(long nowNs) {
+        return connections.stream()
+                .anyMatch(each -> !isLive(each) && each.isAlive(nowNs) && !each.alone && each.shownBase > base);
     }
 
     /** An application that has a successor must stay below it. */

@@ -106,7 +106,7 @@ final class Statuses {
             if (!complaint.ofClient()) {
                 each.onMissed(env.nowNs());
             }
-            if (each.wasAiredUnder(complaint.mark().grant()) && each.onComplaint(complaint, env.nowNs())) {
+            if (each.wasAiredUnder(complaint.mark().grant()) && each.onComplaint(complaint, lease, env.nowNs())) {
                 reconsider(each);
             }
         }
