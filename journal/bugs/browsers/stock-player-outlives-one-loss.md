@@ -19,6 +19,9 @@ Giving the shares out again in a ring, with no such limit, was built for the num
 The ring comes round after some 200,000 indexes, and a lone server passes 700 a second. So any bound that makes reuse safe also silences a server that is alone for longer, and a repeated nonce gives away GCM's key for forgery. It was not kept.
 Smaller blocks would give more shares, but a server of 0.4.0 would then count differently from its partner.
 
+Two more ways were argued, and not built. A standby that never played has used no index, so its share could be given again. But an owner cannot tell it from one that played unheard, to a player that lost those packets.
+A server that stops in good order could say how far it got, and hand its share back. That is safe, and would lift the limit for deploys, but not for kills, which are what the test has.
+
 A player whose two servers are both down cannot be served by a third. WHEP has no way to name it another address, and a NAT that filters by address lets nothing in from one that the player has not sent to.
 
 **Still open.** A player is lost with both of its servers, and each may come back six times. Firefox and real NATs were not tried.

@@ -4,6 +4,16 @@
 
 **Cause.** It takes the seats. We had blamed the turns in the queue, but with 50,000 seats every honest join takes under 200 ms in the same flood.
 
-**Why it is open.** A server cannot tell that host from a carrier's NAT with 500 listeners behind it. Limiting a host's joins that are not yet taken up would refuse such a crowd the last seats, and a flooder need only take its joins up. It was not built.
+**Why it is open.** A host that runs the SDK 500 times, with 500 participants' tokens, sends just what a stadium's NAT does with 500 listeners behind it. When the other newcomer comes, every seat has been given out.
+To seat it, a server must have kept a seat from that address, or must take one back. Either would befall the stadium too.
 
-**Test.** `FloodOfHellosTest.othersStillJoinAtOnceIfItHasManyGoodTokens` is expected to fail, and `theyDoIfItCannotFillTheSeats` passes.
+| Option | Why not |
+|---|---|
+| Doors take turns by host | The flood goes straight to the server, whose queue already takes turns. Seats are what is short |
+| One address gets at most a share of the seats | A cell that serves one stadium would refuse listeners while seats stand empty |
+| A newcomer takes a seat from the address that holds most | It ends a listener whose join was acknowledged |
+| Limit an address's joins that are not yet taken up | The test would pass, since its flooder answers no welcome. One ping for each welcome gets round it, and a crowd behind a full uplink is as slow to answer |
+
+These were argued, and not built. Only the backend can tell the two apart, since it decides who gets a token. It can remove those participants, which frees their seats.
+
+**Test.** `FloodOfHellosTest.othersStillJoinAtOnceIfItHasManyGoodTokens` is expected to fail, and `theyDoIfItCannotFillTheSeats` passes. So does `aCrowdBehindOneAddressGetsEverySeat`, which any fix must keep.

@@ -23,6 +23,9 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.KnownIssue;
 import java.net.InetSocketAddress;
@@ -76,6 +79,21 @@ class FloodOfHellosTest {
         startWithSeats(50_000);
         cluster.ok(new Write.CreateRoom("final"));
         assertOthersJoinAtOnce(goodTokens(500), true);
+    }
+
+    @Test
+    void aCrowdBehindOneAddressGetsEverySeat() {
+        cluster.ok(new Write.CreateRoom("final"));
+        Address nat = cluster.freshAddress();
+        List<ListenerMachine> crowd = new ArrayList<>();
+        for (String token : goodTokens(200)) {
+            SimProcess phone = cluster.world().spawn(nat.withPort(20_000 + crowd.size()));
+            crowd.add(phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, _ -> {})));
+        }
+
+        cluster.world().runFor(5 * SECOND);
+
+        assertThat(crowd).allMatch(listener -> listener.state() == ListenerState.LISTENING);
     }
 
     private List<String> goodTokens(int count) {
