@@ -18,4 +18,7 @@ A frame that is healthy in the first case is 100 ms older in the second, so what
 
 **Cost.** Eight bytes in a pong. A broker whose wall clock is slow by about the link's one-way delay loses that credit, so its frames look up to 50 ms older.
 
-**Tests.** `LopsidedRegionsTest`, whose second test is expected to fail. Not run on real processes.
+**Tests.** `LopsidedRegionsTest`. Its second test was expected to fail until [the wall clocks were checked](../../decisions/age-with-wall-clocks.md).
+
+**On real processes.** The brokers' datagrams took 200 ms to a cell and the answers none, and four listeners' downlink grew from 0 to 250 ms. Of 886 frames played, the oldest was 376 ms old.
+With the credit put back to a third of the round trip, up to 50 ms, 125 of 1,109 were over 400 ms old, and the oldest 426.

@@ -16,4 +16,7 @@ Schedule 50011 showed a last one. If the address changed during the handshake, t
 
 **Cost.** One more hello and ping for each round trip, while a standby is needed and has not answered.
 
-**Test.** `SpareTest.aFarPhoneThatHasNotYetReachedItsRestartedStandbyLosesUnder500Ms`, at nine moments. Under other dice, 15 runs of 27 missed before, and none of 180 after. Not run on real processes.
+**Test.** `SpareTest.aFarPhoneThatHasNotYetReachedItsRestartedStandbyLosesUnder500Ms`, at nine moments. Under other dice, 15 runs of 27 missed before, and none of 180 after.
+
+**On real processes.** Twelve listeners with a round trip of 200 ms could not reach their restarted standby, until their server was killed. In four turns, none of the 48 gaps was over 500 ms, and the worst was 380.
+With the repeated hello and its ping taken out of the SDK, 23 were, and the worst was 764. The faults of schedules 947 and 50011 were not tried.

@@ -13,4 +13,7 @@ The spare was on the server's machine. A search found the new standby again, and
 
 **Cost.** One ping, only when a new standby is slow to answer. Released clients keep the bug.
 
-**Test.** `SpareTest.aSpareDoesNotKeepALostStandbyInPlaceOfItsSlowSuccessor`. The fix shifts seed 3's draws again, so that seed was also run with only this one phone mended: the worst gap was then 381 ms. It has not been shown on real processes.
+**Test.** `SpareTest.aSpareDoesNotKeepALostStandbyInPlaceOfItsSlowSuccessor`. The fix shifts seed 3's draws again, so that seed was also run with only this one phone mended: the worst gap was then 381 ms.
+
+**On real processes.** A listener with a round trip of 120 ms had four servers, and a link that lost its hellos as the test's does. Its standby was killed, and 2.5 s later its server.
+In four turns, 0.4.0 gave gaps of 1,694 to 3,385 ms, and the fixed build 79 to 212 ms.
