@@ -18,8 +18,6 @@ Saying it in each subscription would spare the rooms that the far server does no
 **Cost.** One far server lengthens the hand-offs of all its cell's rooms by half of its round trip. A cell whose nodes are side by side pays nothing.
 Bridges still take a far server for absent, so its listeners' standbys may play too.
 
-**Still open.** The shortest round trip never rises, so a route that grows longer later still passes for a backlog. A model-run test of the fix added 160 ms each way to a running cell: p99 was 264 ms, and 164 ms after a restart. It was the same before the fix.
-Taking the shortest of only the recent round trips would hide a true backlog, since pings wait in the same socket. The socket's own time stamps could tell the two apart, which has not been tried.
+A route that grew longer later [still passed for a backlog](longer-route-taken-for-overload.md).
 
 **Tests.** `ClockFaultsTest.aFarPhoneHearsThroughAServerThatIsFarFromItsBridges` and `aHandOffIsFencedThoughALopsidedRouteInsideACellHidesASkew`, and `LeewayTest.aVoiceServerCreditsOnlyWhatTheBridgeHasLeft`.
-`ClockFaultsTest.aRouteInsideACellThatGrowsLongerCostsOnlyItsDelay` is expected to fail.

@@ -288,14 +288,19 @@ public final class SimProcess implements Env {
         if (receiver != null && socket.size() < SOCKET_BUFFER_DATAGRAMS) {
             long cameNs = world.nowNs();
             enter(socket, () -> {
-                arrivedNs = cameNs;
                 core.spend(root.receiveCostNs);
                 long before = root.dearWork.value();
-                receiver.onDatagram(from, new Reader(datagram.clone()));
-                arrivedNs = NONE_AT_HAND;
+                deliver(receiver, from, datagram.clone(), cameNs);
                 core.spend((root.dearWork.value() - before) * root.dearWorkNs);
             });
         }
+    }
+
+    /** Hands a machine a datagram that has waited in a socket since the given time of the world. */
+    public void deliver(Machine receiver, Address from, byte[] datagram, long cameNs) {
+        arrivedNs = cameNs;
+        receiver.onDatagram(from, new Reader(datagram));
+        arrivedNs = NONE_AT_HAND;
     }
 
     private void enter(Runnable input) {

@@ -67,9 +67,14 @@ public final class Absences {
     private static final class Call {
         final Map<String, Long> owedSinceNs = new LinkedHashMap<>();
         final Set<String> missed = new HashSet<>(); // the others who owe frames are gray
-        long firstNs;
+        final long firstNs;
+        final ReadDelay delay;
         long heardNs;
-        long delayNs;
+
+        Call(long firstNs) {
+            this.firstNs = firstNs;
+            delay = new ReadDelay(firstNs);
+        }
     }
 
     /** When the bridges first agreed on it, and last did. */
@@ -123,7 +128,7 @@ public final class Absences {
     public long readDelayNs() {
         long leastNs = calls.size() < 2 ? 0 : Long.MAX_VALUE;
         for (Call call : calls.values()) {
-            leastNs = Math.min(leastNs, call.delayNs);
+            leastNs = Math.min(leastNs, call.delay.ns());
         }
         return leastNs;
     }
@@ -175,10 +180,11 @@ public final class Absences {
         }
         long calledUs = in.varint();
         answer(bridge, calledUs);
-        Call call = calls.computeIfAbsent(bridge, _ -> new Call());
+        Call call = calls.computeIfAbsent(bridge, _ -> new Call(env.nowNs()));
         call.heardNs = env.nowNs();
-        call.firstNs = call.firstNs == 0 ? call.heardNs : call.firstNs;
-        call.delayNs = waitedNs(bridge.clock(), calledUs, call.heardNs);
+        PeerClock clock = bridge.clock();
+        long ageNs = clock.isKnown() ? call.heardNs - clock.earliestLocalNs(calledUs, call.heardNs) : 0;
+        call.delay.onCall(ageNs, env.waitedNs(), clock.bestRttNs(), call.heardNs);
         call.owedSinceNs.clear();
         call.missed.clear();
         while (in.remaining() > 0) {
@@ -195,12 +201,6 @@ public final class Absences {
                 absence.restarted = true;
             }
         }
-    }
-
-    /** A call looks a round trip old as it arrives. The whole milliseconds of the shortest one are distance, and no backlog. */
-    private static long waitedNs(PeerClock bridge, long calledUs, long nowNs) {
-        long distanceNs = bridge.bestRttNs() / Timing.MS * Timing.MS;
-        return bridge.isKnown() ? Math.max(0, nowNs - bridge.earliestLocalNs(calledUs, nowNs) - distanceNs) : 0;
     }
 
     private void answer(Link bridge, long calledUs) {

@@ -280,6 +280,7 @@ public final class RunningNode implements AutoCloseable {
                     health.readyWhen("directory hears no other node", () -> links.value() > 0);
                 }
                 case VOICE -> {
+                    loop.stampArrivals();
                     warmUp(role, loop.counters().get("commits_total"));
                     Started<VoiceServer> voice = run(role, loop, this::voiceServer);
                     watchDrain(role, loop, voice.machine().mesh());

@@ -74,7 +74,6 @@ class ClockFaultsTest {
     }
 
     @Test
-    @KnownIssue("the oldest frame")
     void aRouteInsideACellThatGrowsLongerCostsOnlyItsDelay() {
         layFarServers(0, 0);
         Phone phone = listen(2);

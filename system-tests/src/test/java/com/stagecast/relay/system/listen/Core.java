@@ -4,7 +4,6 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
-import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
@@ -30,7 +29,7 @@ final class Core {
     private long busyNs;
     private boolean stopped;
 
-    private record Arrival(Address from, byte[] datagram, boolean fromListener) {}
+    private record Arrival(Address from, byte[] datagram, boolean fromListener, long cameNs) {}
 
     Core(Show show, SimNode server, long audioCostNs) {
         this.audioCostNs = audioCostNs;
@@ -47,7 +46,7 @@ final class Core {
 
     void onArrival(Address from, byte[] datagram, boolean fromListener) {
         if (socket.size() < SOCKET_DATAGRAMS) {
-            socket.add(new Arrival(from, datagram, fromListener));
+            socket.add(new Arrival(from, datagram, fromListener, world.nowNs()));
         }
         work(0);
     }
@@ -73,7 +72,7 @@ final class Core {
         for (int reads = 0; reads < READS_PER_TURN && !socket.isEmpty(); reads++) {
             Arrival next = socket.remove();
             owedNs += next.fromListener ? audioCostNs * 3 / 2 : 0;
-            machine.onDatagram(next.from, new Reader(next.datagram));
+            process.deliver(machine, next.from, next.datagram, next.cameNs);
         }
         process.resume();
         stopped = false;
