@@ -10,10 +10,12 @@
 
 The first version forgot a server's partners after 1.25 s of silence. A model-run test got drains through while the player's server was cut off, or had just died. Its last word now stands for as long as its lease.
 
+A cell with no directory names no partners, and its drains went through. Any other server of such a cell now counts as a partner, and is usable if it is not drained and a bridge hears it.
+
 **Not built.** A count of the players who have one server left would be simpler, but it lags the catalog. It would let two quick drains through, and refuse one that follows an undrain.
 
-**Cost.** One more question to a cell for each drain, and three bytes in a heartbeat for each partner. Taking several servers away from under stock players now needs `--force`.
+**Cost.** One more question to a cell for each drain, and three bytes in a heartbeat for each partner. Taking several servers away from under stock players now needs `--force`. So does any drain in a cell that has no directory and already lacks a server, even if it has no such player.
 
-**What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. A cell with no directory names no partners. A player that never reached its standby is not counted, or one such player would block every drain.
+**What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. With no directory, a partner that has been removed is not known. A player that never reached its standby is not counted, or one such player would block every drain.
 
-**Test.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…`.
+**Tests.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…` and `alsoWhileItsCellHasNoDirectory`.

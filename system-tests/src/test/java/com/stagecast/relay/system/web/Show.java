@@ -88,8 +88,12 @@ final class Show implements Client {
     }
 
     Show(long seed, Servers servers, String offerLines) throws Exception {
+        this(seed, Scale.of(1, 3, 100).with(servers), offerLines);
+    }
+
+    Show(long seed, Scale scale, String offerLines) throws Exception {
         this.offerLines = offerLines;
-        cluster = SimCluster.start(Scale.of(1, 3, 100).with(servers), seed);
+        cluster = SimCluster.start(scale, seed);
         edges = new SimEdges(cluster);
         cluster.ok(new Write.CreateRoom(ROOM));
         talk("ana");

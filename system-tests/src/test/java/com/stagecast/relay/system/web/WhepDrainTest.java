@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.RealTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +122,24 @@ class WhepDrainTest {
         assertThat(show.cluster.call(new Write.Drain(Write.Target.NODE, show.standby.name(), FAR_MS)))
                 .asString()
                 .contains("CONFLICT", "stock WHEP players");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoWhileItsCellHasNoDirectory(boolean otherDies) throws Exception {
+        Show show = new Show(1, Scale.of(2, 3, 100), "");
+        show.run(1000);
+        show.cluster.layout().nodes(Role.DIRECTORY, show.owner.cell()).forEach(show.cluster.fleet()::kill);
+        if (otherDies) {
+            show.edges.kill(show.standby);
+        } else {
+            show.cluster.ok(new Write.Drain(Write.Target.NODE, show.standby.name(), FAR_MS));
+        }
+        show.run(5000);
+
+        assertThat(show.cluster.call(new Write.Drain(Write.Target.NODE, show.owner.name(), FAR_MS)))
+                .asString()
+                .contains("CONFLICT", "stock WHEP players", show.standby.name());
     }
 
     @Test

@@ -95,9 +95,9 @@ public final class DrainRules {
     /**
      * Throws {@link RefusedException}.
      *
-     * @param partners the servers that share a stock WHEP player with the {@link #loneTarget}
+     * @param partners the servers that share a stock WHEP player with the {@link #loneTarget}, if its directory has named them
      */
-    void check(Write<?> write, @Nullable Headcount count, List<String> partners) {
+    void check(Write<?> write, @Nullable Headcount count, @Nullable List<String> partners) {
         List<Node> targets = targets(catalog, write);
         if (write instanceof Write.RemoveNode && targets.stream().allMatch(reports::isGone)) {
             return; // This is how a host that is gone is struck off, however the rest are doing.
@@ -124,7 +124,26 @@ public final class DrainRules {
         if (count != null) {
             checkSeatsOfAssignedRooms(leaving, remaining, count);
         }
-        checkPartners(leaving.getFirst(), remaining, partners);
+        if (partners != null) {
+            checkPartners(leaving.getFirst(), remaining, partners);
+        } else if (loneTarget(catalog, write) != null && mayPlay(leaving.getFirst())) {
+            checkPossiblePartners(leaving.getFirst());
+        }
+    }
+
+    /** With no word from the directory, any other server of the cell may share a player with it. */
+    private void checkPossiblePartners(Node leaving) {
+        for (Node other : catalog.nodes(Role.VOICE, leaving.cell())) {
+            if (!isOpen(catalog, other) || !mayPlay(other)) {
+                throw conflict("the directory of " + leaving.cell() + " does not answer, and some stock WHEP players"
+                        + " may hear only " + leaving.name() + " and " + other.name()
+                        + ". Repair the directory, or undrain or repair that server, first" + FORCE);
+            }
+        }
+    }
+
+    private boolean mayPlay(Node server) {
+        return reports.isSeen(server) || reports.runsUnseen(server);
     }
 
     /** A stock player knows two servers, and cannot be told of a third. */

@@ -118,7 +118,7 @@ public final class Judge {
     private final class Withdrawal implements Inquiry {
         private final Write<?> write;
         private Map<String, List<String>> groups = Map.of();
-        private List<String> partners = List.of();
+        private @Nullable List<String> partners;
         private @Nullable Verdict verdict;
 
         Withdrawal(Write<?> write) {
@@ -170,7 +170,7 @@ public final class Judge {
             survey.askFurther(
                     Map.<String, Question<List<String>>>of(node.cell(), new Question.Partners(node.name())),
                     replies -> {
-                        partners = replies.byCell().getOrDefault(node.cell(), List.of());
+                        partners = replies.byCell().get(node.cell());
                         then.run();
                     });
         }
