@@ -33,6 +33,7 @@ A ticket seats its holder at once, so it is listed *on trial* until there is a r
 
 - A join beyond its cell's share waits a round trip to the registry. One that needs a recall waits two, and up to 100 ms more. In return a party of 8 fills a room for 8 within a second with no refusal, which it did not before.
 - With the registry away, a room of several cells takes newcomers only within its shares. A cell whose whole directory restarts meanwhile takes none. A fixed least share for each cell would mend that, but a player that cannot change cells would then be refused, with no fault, by a room that has seats.
+  The restarted directory could trust its log on its servers' word that they have had audio throughout. That can exceed the cap: an idle server says so even when it is cut off, and old disks hold shares that were given back since.
 - If the registry changes its leader while a fed cell's directory is silent, no share of that cell's rooms grows until it answers.
 - A full room refuses a listener who changes cells for any other reason, such as `moveTo`, until it has left its old seat.
 - Each directory asks the registry's members every 600 ms. Each new leader on either side costs one empty entry in each log. A claim is a byte longer.
@@ -40,6 +41,9 @@ A ticket seats its holder at once, so it is listed *on trial* until there is a r
 ## What is left
 
 - While a cell has no directory, a ticket cannot be told from a failover, so its holder hears until there is one. So it does while the cell's share is unknown.
+  Servers could turn back every ticket whose seat they saw freed, but they do not know whether the room is full, and would shut listeners out of one that is nearly empty.
+  A directory could end those tickets as the room fills, but a listener whose token has expired could then not return even to a free seat. Neither was built.
 - A cell that is drained with no directory cannot say who its listeners are. Somebody who waits with an old receipt then passes for a mover, and can take a true mover's seat.
+  Only that cell's servers know, and no other cell has a link to them. The registry could remember who was waiting, but would then refuse a mover who had got in just before the directory died.
 - Stock WHEP players stay in a cell that their room was assigned away from. While it has no directory, they are not counted against the cap.
-- The registry's leader alone knows that it took a cell for dead. If it is replaced within 10 s of that cell's return, the room stays over its cap until somebody leaves.
+- A cell with an idle server [does not notice that it was taken for dead](../bugs/joins/idle-cell-keeps-its-share.md).

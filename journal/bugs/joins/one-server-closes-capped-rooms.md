@@ -14,6 +14,7 @@ The same count decides how many seats a cell gives back. Before, a listener who 
 
 **Not built.** Going by the seats that the leader knows would have given away those of listeners who moved to the cut server, and refused their failover later.
 
-**Cost.** Those who leave stay counted while the fault lasts, so a small room with many passing visitors still closes in that cell.
+**Cost.** Those who leave stay counted while the fault lasts, so a small room with many passing visitors still closes in that cell. `CapThroughFaultsTest.visitorsDoNotUseUp…` is expected to fail.
+Any of them may have resumed by ticket on the cut server, so only that server's word can free their seats. Its peers would have to pass its claims on, which was not built.
 
 **Tests.** `CapThroughFaultsTest.aServerThatIsCutFromItsDirectory…`, `norDoesItKeep…` and `theSeatOfOneWhoMoves…`.

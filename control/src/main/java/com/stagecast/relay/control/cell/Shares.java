@@ -50,6 +50,7 @@ final class Shares {
     private long round;
     private boolean hasStatedAll;
     private boolean hasForfeited;
+    private boolean mayOweSeats;
     private long askedNs;
     private long answeredNs;
     private long askAtNs;
@@ -83,6 +84,7 @@ final class Shares {
         this.seating = seating;
         era = directory.era();
         answeredNs = env.nowNs();
+        mayOweSeats = !mayInherit;
         recorded = new RecordedShares(directory, committer, seats, this::state);
         seats.putAll(directory.shares());
         if (!mayInherit) {
@@ -223,6 +225,10 @@ final class Shares {
         askedNs = env.nowNs();
         askAtNs = askedNs + ROUND_NS;
         unansweredSinceNs = Math.min(unansweredSinceNs, askedNs);
+        if (sinceAnswerNs() >= ShareMessage.DEAD_AFTER_NS) {
+            mayOweSeats = true;
+            toState.addAll(seats.keySet());
+        }
         List<ShareMessage.Need> needs = toState.longStream()
                 .limit(MOST_PARTS * ShareMessage.MAX_ROOMS)
                 .mapToObj(this::need)
@@ -232,7 +238,7 @@ final class Shares {
         unansweredParts.clear();
         for (int from = 0; from == 0 || from < needs.size(); from += ShareMessage.MAX_ROOMS) {
             List<ShareMessage.Need> part = needs.subList(from, Math.min(needs.size(), from + ShareMessage.MAX_ROOMS));
-            Writer out = new ShareMessage.Ask(era, session, round, from, hasStatedAll, part).write();
+            Writer out = new ShareMessage.Ask(era, session, round, from, hasStatedAll, mayOweSeats, part).write();
             mesh.links(Role.REGISTRY).forEach(member -> member.send(out));
             unansweredParts.add(from);
         }
@@ -245,6 +251,9 @@ final class Shares {
         for (ShareMessage.Share share : answer.shares()) {
             ShareMessage.Need stated = asked.get(share.room());
             hasNews |= stated != null && take(share, stated);
+        }
+        if (mayOweSeats && toState.isEmpty()) {
+            mayOweSeats = seats.keySet().longStream().anyMatch(room -> seating.seated(room) > of(room));
         }
         if (unansweredParts.isEmpty() && (!hasStatedAll || !toState.isEmpty())) {
             hasStatedAll |= asked.size() < MOST_PARTS * ShareMessage.MAX_ROOMS;

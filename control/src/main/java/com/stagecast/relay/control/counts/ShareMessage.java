@@ -4,6 +4,7 @@ import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
@@ -15,12 +16,17 @@ public sealed interface ShareMessage {
     /** So many rooms with the longest numbers fit a datagram. */
     int MAX_ROOMS = 34;
 
+    /** A silent cell that its listeners must leave keeps its shares for this long, so that they can move before newcomers get their seats. */
+    long DEAD_AFTER_NS = 10 * Timing.SECOND;
+
     /**
      * One part of a round.
      *
      * @param hasStatedAll whether the cell has, in this session, had an answer about every room in which it holds seats
+     * @param mayOweSeats whether it may have been taken for dead, and has yet to get a seat for everybody who sits there
      */
-    record Ask(long era, long session, long round, int part, boolean hasStatedAll, List<Need> needs)
+    record Ask(
+            long era, long session, long round, int part, boolean hasStatedAll, boolean mayOweSeats, List<Need> needs)
             implements ShareMessage {}
 
     /**
@@ -67,6 +73,7 @@ public sealed interface ShareMessage {
             case Ask ask -> {
                 out.u8(1).varint(ask.era).varint(ask.session).varint(ask.round).varint(ask.part);
                 yield out.bool(ask.hasStatedAll)
+                        .bool(ask.mayOweSeats)
                         .list(
                                 ask.needs,
                                 (row, need) -> row.varint(need.room)
@@ -109,6 +116,7 @@ public sealed interface ShareMessage {
                         in.varint(),
                         in.varint(),
                         in.count(),
+                        in.bool(),
                         in.bool(),
                         in.list(row -> new Need(
                                 row.varint(), row.count(), row.count(), row.count(), row.count(), row.count())));

@@ -13,7 +13,6 @@ import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -64,20 +63,22 @@ class SeatGivenAwayTest {
         assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
     }
 
-    @Test
-    @KnownIssue("those who are listed")
-    void alsoIfTheRegistryChangesItsLeaderJustAsThatCellReturns() {
+    @ParameterizedTest
+    @CsvSource({"6, 0, 0", "6, 0, 5", "3, 3, 0", "2, 4, 0"})
+    void alsoIfTheRegistryChangesItsLeaderJustAsThatCellReturns(int newcomers, int kept, int afterSeconds) {
         create(6);
         join(4, ONE);
         cutOff(Set.of(Role.BROKER, Role.REGISTRY));
         run(15);
-        join(6, "cell-2");
-        cluster.fleet()
-                .kill(cluster.node(cluster.ok(new Read.GetCluster()).leader()).node());
+        List<Player> second = join(newcomers, "cell-2");
+        Node leader = cluster.node(cluster.ok(new Read.GetCluster()).leader()).node();
         cutOff(Set.of());
+        run(afterSeconds);
+        cluster.fleet().kill(leader);
         run(25);
 
-        assertThat(listed()).as("those who are listed").hasSize(6);
+        assertThat(listed()).hasSize(newcomers + kept).containsAll(names(second));
+        assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
     }
 
     @Test

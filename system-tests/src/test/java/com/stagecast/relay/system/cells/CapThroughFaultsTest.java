@@ -335,6 +335,52 @@ class CapThroughFaultsTest {
     }
 
     @Test
+    @KnownIssue("those who came back")
+    void aTicketWhoseSeatWasGivenAwayWaitsThoughItsCellHasNoDirectory() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> former = join(4, ONE, 3);
+        former.forEach(fan -> fan.phone.pause());
+        List<Fan> holders = join(4, ONE, 14);
+        kill(show.nodes(Role.DIRECTORY, ONE));
+        former.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(holders)).isEqualTo(holders);
+        assertThat(seated(former)).as("those who came back").isEmpty();
+    }
+
+    /** Its servers have asked for no room, so they never miss their audio. */
+    @Test
+    @KnownIssue("those who hear")
+    void anIdleCellThatWasTakenForDeadDoesNotFillItsOldShareWhenOnlyItsAudioReturns() {
+        create(6);
+        List<Node> everybody = Stream.concat(registry.stream(), show.nodes(Role.BROKER, "").stream())
+                .toList();
+        show.nodes(ONE).forEach(node -> show.cut(node, everybody));
+        List<Fan> fans = new ArrayList<>(join(6, TWO, 20));
+        assertThat(seated(fans)).hasSize(6);
+
+        show.nodes(ONE).forEach(node -> show.cut(node, registry));
+        show.runFor(3 * SECOND);
+        fans.addAll(join(3, ONE, 8));
+
+        assertThat(seated(fans)).as("those who hear").hasSize(6);
+    }
+
+    @Test
+    @KnownIssue("the last visitor")
+    void visitorsDoNotUseUpARoomWhileAServerIsCutFromItsDirectory() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        show.cut(show.serverOf(show.seat(1, ONE).getFirst()), show.nodes(Role.DIRECTORY, ONE));
+        show.runFor(5 * SECOND);
+        List<Fan> visitors = join(4, ONE, 5);
+        assertThat(seated(visitors)).isEqualTo(visitors);
+        visitors.forEach(Fan::leave);
+
+        assertThat(seated(join(1, ONE, 15))).as("the last visitor").hasSize(1);
+    }
+
+    @Test
     @KnownIssue("the newcomer")
     void aCellKeepsItsShareThroughARestartOfItsWholeDirectoryWhileTheRegistryIsAway() {
         create(10);

@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.audience;
 
+import static com.stagecast.relay.control.counts.ShareMessage.DEAD_AFTER_NS;
+
 import com.stagecast.relay.control.counts.ShareMessage;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.watch.Rolls;
@@ -40,8 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class Allotter {
     /** Nobody is kept waiting for a cell that has been silent for this long. It outlasts a directory's election. */
     private static final long SILENT_AFTER_NS = 2 * Timing.SECOND;
-    /** A silent cell that its listeners must leave keeps its shares for this long, so that they can move before newcomers get their seats. */
-    private static final long DEAD_AFTER_NS = 10 * Timing.SECOND;
 
     /** By then a cell that is back has freed the seats of those who left it meanwhile. */
     private static final long SETTLE_AFTER_NS = 10 * Timing.SECOND;
@@ -61,7 +61,7 @@ public final class Allotter {
     /** When the cells were last asked for a room's empty seats, or last answered. */
     private final SequencedMap<Long, Long> recalledNs = new LinkedHashMap<>();
 
-    /** The rooms that were given other cells in the last {@link #DEAD_AFTER_NS}. */
+    /** The rooms that were given other cells in the last {@link ShareMessage#DEAD_AFTER_NS}. */
     private final SequencedMap<Long, Long> assignedNs = new LinkedHashMap<>();
 
     private boolean leads;
@@ -249,6 +249,9 @@ public final class Allotter {
                 account.isDead = false;
                 account.settleAtNs = env.nowNs() + SETTLE_AFTER_NS;
                 account.recalled.addAll(account.holds.keySet());
+            } else if (account.unknownUpTo != 0 && ask.mayOweSeats()) {
+                // An earlier leader may have taken it for dead.
+                account.settleAtNs = Math.min(account.settleAtNs, env.nowNs() + SETTLE_AFTER_NS);
             }
             account.heardNs = env.nowNs();
             account.unknownUpTo = ask.hasStatedAll() ? 0 : account.unknownUpTo;
