@@ -18,6 +18,7 @@ Only the last was built.
 - A cell that needs more asks, and the join waits. The directory rules it *pending*, and the server reports it again, so other rooms' joins do not wait behind it.
 - If too few seats are left, the registry recalls the other cells' empty ones. The room is full once all have answered, or have been silent for 2 s. For 10 s after that, no cell gets spare seats.
 - A mover is somebody who sits in a cell that is drained, unfed or no longer the room's. That cell confirms it by name, through the registry; if its directory is silent, a receipt is enough. A mover goes before newcomers, and gets a second seat. That cell's share is then recalled. The first version left this out, and a cell that got its feed back filled those seats again: 8 in a room for 6.
+- A room of one cell goes ahead without a share if the registry is slow, [unless it is still arriving](../bugs/joins/cap-exceeded-in-a-move.md).
 - A new leader takes each cell to hold all seats of every older room, until that cell has stated its shares. Both sides go through their logs to begin a session, so a replaced leader neither gives nor gives back seats.
 - A cell [keeps its shares in its directory's log](../bugs/joins/share-lost-in-an-election.md), and gives seats back only once that has let go of them. A new leader starts from there, unless it has seen the cell without audio since it last saw a leader.
 - A leader that lacks some server's seats [counts every assignment as a listener](../bugs/joins/one-server-closes-capped-rooms.md).

@@ -35,6 +35,7 @@ final class Caps implements Shares.Seating {
     private final String cell;
     private final Directory directory;
     private final Lookout lookout;
+    private final ArrivingRooms arriving;
     private final CellSeats table;
     private final PossibleSeats possible;
     private final SeatsInDoubt inDoubt = new SeatsInDoubt();
@@ -54,6 +55,7 @@ final class Caps implements Shares.Seating {
             NodeContext context,
             Mesh mesh,
             Lookout lookout,
+            ArrivingRooms arriving,
             Directory directory,
             CellSeats table,
             Committer committer,
@@ -61,6 +63,7 @@ final class Caps implements Shares.Seating {
         this.mesh = mesh;
         this.directory = directory;
         this.lookout = lookout;
+        this.arriving = arriving;
         this.table = table;
         cell = context.self().cell();
         shares = new Shares(context.env(), mesh, directory, committer, this, mayInherit);
@@ -136,8 +139,8 @@ final class Caps implements Shares.Seating {
                     ? shares.request(report, others, true)
                     : movers.awaitsAnswer(seat) ? Ruling.PENDING : ruling;
         }
-        if (report.cap().cells() == 1
-                && (mesh.catalog().cells().size() == 1 || shares.unansweredNs() >= REGISTRY_SLOW_NS)) {
+        boolean mayGoAhead = shares.unansweredNs() >= REGISTRY_SLOW_NS && !arriving.mayHaveSeatsElsewhere(room);
+        if (report.cap().cells() == 1 && (mesh.catalog().cells().size() == 1 || mayGoAhead)) {
             shares.stopWaiting(seat);
             return Ruling.ADMITTED;
         }
@@ -148,6 +151,11 @@ final class Caps implements Shares.Seating {
     @Override
     public int taken(long room) {
         return Math.max(known(room), knowsAllSeats ? 0 : Math.min(possible.count(room), shares.of(room)));
+    }
+
+    @Override
+    public int wantedAnyway(long room) {
+        return arriving.contains(room) ? capOf(room) : 0;
     }
 
     private int known(long room) {
@@ -233,6 +241,7 @@ final class Caps implements Shares.Seating {
         allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
         kept.onRound();
         possible.onRound();
+        arriving.forEach(shares::state);
         shares.onRound();
         movers.onRound();
         if (shares.sinceAnswerNs() >= REGISTRY_AWAY_NS && (!lookout.hearsAFedServer() || lookout.hasMissedAClosure())) {

@@ -48,6 +48,7 @@ final class Era implements CellSeats.Watcher {
             Directory directory,
             Committer committer,
             Lookout lookout,
+            ArrivingRooms arriving,
             Stewardship stewardship,
             boolean mayInheritShares) {
         replaced = new Notices(mesh, new DirectoryMessage.Replaced(List.of()));
@@ -57,7 +58,7 @@ final class Era implements CellSeats.Watcher {
         id = directory.era();
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
-        caps = new Caps(context, mesh, lookout, directory, table, committer, mayInheritShares);
+        caps = new Caps(context, mesh, lookout, arriving, directory, table, committer, mayInheritShares);
         desk = new Desk(
                 context.env(),
                 directory,

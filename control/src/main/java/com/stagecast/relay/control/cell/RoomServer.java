@@ -59,6 +59,7 @@ public final class RoomServer implements Machine, CellRecords {
     private final Committer committer;
     private final Stewardship stewardship;
     private final Lookout lookout;
+    private final ArrivingRooms arriving;
     private long roundAtNs;
     private @Nullable Era era;
     private boolean isBeginningEra;
@@ -79,6 +80,7 @@ public final class RoomServer implements Machine, CellRecords {
         log = opener.open(directory);
         committer = new Committer(env, log);
         lookout = new Lookout(context, mesh, server -> era == null ? null : era.table.lease(server));
+        arriving = new ArrivingRooms(mesh, cell, directory);
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         mesh.on(Topic.DIRECTORY, this::onMessage);
         mesh.on(Topic.COUNTS, this::onCounts);
@@ -114,6 +116,7 @@ public final class RoomServer implements Machine, CellRecords {
             }
 
             lookout.onRound();
+            arriving.onRound();
             boolean isLed = log.isLeader() ? ownEra() != null : isAnother(log.leader());
             mayInheritShares = (mayInheritShares || isLed) && lookout.hearsAFedServer();
             if (era != null) {
@@ -252,7 +255,7 @@ public final class RoomServer implements Machine, CellRecords {
         committer.submitAtOnce(new Command.BeginEra(id), _ -> {
             isBeginningEra = false;
             if (directory.era() == id) {
-                era = new Era(context, mesh, directory, committer, lookout, stewardship, mayInheritShares);
+                era = new Era(context, mesh, directory, committer, lookout, arriving, stewardship, mayInheritShares);
             }
         });
     }

@@ -72,6 +72,9 @@ final class Shares {
         /** How many surely are. */
         int seated(long room);
 
+        /** How many of a room's seats the cell is to ask for, though nobody waits. */
+        int wantedAnyway(long room);
+
         /** Puts out all but so many of those. */
         void keepOnly(long room, int listeners);
     }
@@ -298,7 +301,7 @@ final class Shares {
                 room,
                 seats.get(room),
                 Math.max(filled, Math.max(seats.get(room), recorded.most(room))),
-                withMovers + count(newcomers, room),
+                Math.max(withMovers + count(newcomers, room), seating.wantedAnyway(room)),
                 withMovers,
                 seating.seated(room));
     }

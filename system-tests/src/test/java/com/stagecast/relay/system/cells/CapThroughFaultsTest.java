@@ -3,6 +3,7 @@ package com.stagecast.relay.system.cells;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
@@ -309,6 +310,70 @@ class CapThroughFaultsTest {
 
         assertThat(seated(List.of(mover))).hasSize(1);
         assertThat(seated(others)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thoseWhoWaitDoNotFillTheCellThatAFullRoomMovesToWhileItLacksTheRegistry(boolean isCutBefore) {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> holders = join(4, ONE, 3);
+        List<Fan> waiting = join(8, ONE, 3);
+        holders.forEach(fan -> fan.phone.pause());
+        List<Node> directory = show.nodes(Role.DIRECTORY, TWO);
+        directory.forEach(member -> show.cut(member, isCutBefore ? registry : List.of()));
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        show.runFor(50 * Timing.MS);
+        directory.forEach(member -> show.cut(member, registry));
+        show.runFor(3 * SECOND);
+        holders.forEach(fan -> fan.phone.resume());
+        show.runFor(5 * SECOND);
+        assertThat(seated(waiting)).isEmpty();
+
+        directory.forEach(member -> show.cut(member, List.of()));
+        show.runFor(15 * SECOND);
+        assertThat(seated(waiting)).isEmpty();
+        assertThat(seated(holders))
+                .isEqualTo(holders)
+                .allMatch(fan -> fan.seat().cell().equals(TWO));
+    }
+
+    /** The cell that it leaves is the last to speak to the new leader. */
+    @Test
+    void norWhileTheRegistryElects() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> holders = join(4, ONE, 3);
+        List<Fan> waiting = join(8, ONE, 3);
+        Node leader = cluster.node(cluster.ok(new Read.GetCluster()).leader()).node();
+        holders.forEach(fan -> fan.phone.pause());
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        show.runFor(50 * Timing.MS);
+        List<Node> directory = show.nodes(Role.DIRECTORY, ONE);
+        directory.forEach(member -> show.cut(member, registry));
+        kill(List.of(leader));
+        cluster.ok(new Write.CreateRoom("shows-that-there-is-a-leader"));
+        List<Fan> late = show.join(4, LOUNGE, TWO);
+        show.runFor(800 * Timing.MS);
+        directory.forEach(member -> show.cut(member, List.of()));
+        holders.forEach(fan -> fan.phone.resume());
+        show.runFor(15 * SECOND);
+
+        assertThat(seated(Stream.concat(waiting.stream(), late.stream()).toList()))
+                .isEmpty();
+        assertThat(seated(holders))
+                .isEqualTo(holders)
+                .allMatch(fan -> fan.seat().cell().equals(TWO));
+    }
+
+    @Test
+    void butOnceItHasMovedItNeedsNoRegistry() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 6));
+        List<Fan> fans = new ArrayList<>(join(2, ONE, 3));
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        show.runFor(8 * SECOND);
+        kill(registry);
+        fans.addAll(join(6, TWO, 8));
+
+        assertThat(seated(fans)).hasSize(6);
     }
 
     @Test

@@ -103,8 +103,9 @@ public final class Allotter {
             return isUnknown(room) ? room.options().maxListeners() : holds.get(room.id());
         }
 
+        /** A room may only just have left the cell. But one that is silent holds up no room that it does not have. */
         boolean isUnknown(Room room) {
-            return room.id() <= unknownUpTo && room.allows(cell);
+            return room.id() <= unknownUpTo && (room.allows(cell) || !isSilent());
         }
 
         boolean isAwaited(Room room) {
