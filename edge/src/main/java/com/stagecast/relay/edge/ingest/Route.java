@@ -65,6 +65,12 @@ final class Route {
         forgivenNs += lagNs;
     }
 
+    /** The sender has restarted, so its reports' clock may have too. The route is as slow as it was. */
+    void onRestart() {
+        last = null;
+        unjudged = null;
+    }
+
     /** {@code lagNs} is that of the packets which came with the answer. */
     void onRoundTrip(long roundTripNs, long lagNs) {
         leastRoundTripNs = Math.min(leastRoundTripNs, roundTripNs);
@@ -79,7 +85,7 @@ final class Route {
         }
         Report report = new Report(arrivalNs, arrivalNs - sentWallNs);
         if (last == null) {
-            quickTransitNs = report.transitNs;
+            quickTransitNs = report.transitNs - delayNs;
         } else {
             long grownNs = report.transitNs - quickTransitNs;
             quickTransitNs += Math.min(grownNs, driftNs(arrivalNs - last.arrivalNs, grownNs));

@@ -140,6 +140,9 @@ final class RtpStream {
                 count += WRAP; // well clear of the other, should that one come back
             }
         }
+        if (count > highest && stampsAnew(packet)) {
+            route.onRestart();
+        }
         long captureNs = clock.date(packet, route.delayNs());
         long olderNs = route.onPacket(packet.arrivalNs() - captureNs, clock.driftNs());
         clock.setBack(olderNs);
@@ -231,6 +234,12 @@ final class RtpStream {
 
     private static long mediaUsOf(RtpPacket packet) {
         return Opus.microsecondsOf(Integer.toUnsignedLong(packet.header().timestamp()));
+    }
+
+    /** No route makes the timestamps of later packets run back. */
+    private boolean stampsAnew(RtpPacket packet) {
+        return lastTimestamp != null
+                && Opus.microsecondsOf(packet.header().timestamp() - lastTimestamp) < -TWINS_APART_US;
     }
 
     private boolean reusesNumber(RtpPacket packet, long count) {

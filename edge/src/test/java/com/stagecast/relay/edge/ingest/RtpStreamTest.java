@@ -168,6 +168,18 @@ class RtpStreamTest {
                 .isEqualTo(sent);
     }
 
+    /** Its lag grows by 3%, in steps that jitter hides, as it does behind a link that carries 97%. */
+    @Test
+    @KnownIssue("packets in time")
+    void manyTinyBreaksCostNoAudio() {
+        Random random = new Random(1);
+        send(0, 3000, i -> 20L * i + 10L * (i / 15) + random.nextInt(8));
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct().count())
+                .as("packets in time")
+                .isEqualTo(3000);
+    }
+
     /** Its timestamps stand still between its phrases. One that is shorter than a watch may be lost. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -323,6 +335,40 @@ class RtpStreamTest {
         }
 
         assertThat(fresh().stream().map(RtpStreamTest::number).distinct()).hasSize(1000);
+    }
+
+    /** It is away for 5 s, and comes back with its numbers ahead and its timestamps hours behind. */
+    @ParameterizedTest
+    @ValueSource(longs = {2000, 3_600_000})
+    void aRebootedEncoderWhoseClockIsBehindIsHeard(long behindMs) {
+        reboot(behindMs, _ -> 0);
+
+        assertThat(fresh().stream().map(RtpStream.Place::count).distinct().count())
+                .isEqualTo(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 750})
+    void aRouteThatSlowsBeforeOrAfterARebootIsStillSeen(int from) {
+        reboot(2000, i -> i < from ? 0 : 1000);
+
+        assertThat(fresh())
+                .filteredOn(place -> place.packet().header().sequence() >= 19_000 + 850)
+                .isEmpty();
+    }
+
+    private void reboot(long clockBehindMs, IntToLongFunction routeMs) {
+        for (int i = 0; i < 1500; i++) {
+            boolean isBack = i >= 500;
+            int stamp = isBack ? i - 1_000_000 : i;
+            long sentMs = 20L * i + (isBack ? 5000 : 0);
+            long arrivalMs = sentMs + routeMs.applyAsLong(i);
+            if (i % 100 == 30) {
+                report(stamp, sentMs - (isBack ? clockBehindMs : 0), arrivalMs);
+            }
+            RtpHeader header = new RtpHeader(false, false, 111, isBack ? 19_000 + i : i, stamp * 960, 7);
+            stream.offer(new RtpPacket(header, new byte[0], arrivalMs * MS), null, 0, places::add);
+        }
     }
 
     @Test

@@ -1,0 +1,17 @@
+# A rebooted RTP encoder was late for good
+
+**Found by** a model-run test of the clients on real processes. [The fix for slow routes](slow-route-taken-for-a-pause.md) caused it.
+
+**How it showed.** A plain RTP encoder with a fixed source port rebooted, and the clock in its reports came back behind: an uptime, or a wall clock that had lost 2 s. It was heard until its first report, and was then `late`.
+Its new timestamps had to lie behind the old ones and its new numbers ahead, as in one restart of four.
+
+**Cause.** Only a new address or reused numbers counted as a restart. The hours by which the timestamps had run back passed for a lag, so the report could put any step of its clock down to the route.
+
+**Fix.** Timestamps that run back by over a second while the numbers rise are a restart, since no route does that. The next report begins a new baseline. A delay that the route was known to have is kept.
+
+**Not built.** Leaving only the jump out of the lag. The 5 s of the reboot are a lag too, and would still cover a clock that had lost 2 s.
+
+**Cost.** A delay that the route gains between the last report before such a restart and the first one after it is not seen, as with any new stream.
+
+**Tests.** `RtpStreamTest.aRebootedEncoderWhoseClockIsBehindIsHeard`, and `aRouteThatSlowsBeforeOrAfterARebootIsStillSeen` for what must not change.
+On real processes, both encoders were then heard for 999 of their last 1,000 frames.

@@ -1,0 +1,11 @@
+# Many tiny breaks in capture pass for a queue (open)
+
+**Found by** a model-run test of the clients on real processes. WHIP and RTP streams whose capture lost 10 to 20 ms at a time, for 3 to 4% of the time, went silent for 12 s or more.
+
+**Cause.** Their timestamps stand still in each break, so the lag grows by more than the 1% that a slow clock is allowed. Steps under 15 ms, or under the jitter, do not count as breaks.
+The stream never keeps real time through a watch, so it is taken to wait in a growing queue, and is dropped once it looks 400 ms old.
+
+**Why it is open.** By its packets it is just like a stream behind a link that carries 97% of it, whose audio is old. Counting smaller steps would play more of those late: jitter already feigns breaks now and then.
+A check's round trip or a sender's report could clear the route. That has not been tried.
+
+**Test.** `RtpStreamTest.manyTinyBreaksCostNoAudio` is expected to fail.
