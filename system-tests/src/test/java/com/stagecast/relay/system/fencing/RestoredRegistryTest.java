@@ -6,6 +6,7 @@ import static com.stagecast.relay.system.fencing.Stage.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.FirstCatalog;
@@ -18,6 +19,7 @@ import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -108,6 +110,28 @@ class RestoredRegistryTest {
         stage.world.runFor(5 * SECOND);
 
         assertThat(stage.longestGapNs(Layout.cellName(0), sinceNs)).isLessThan(100 * MS);
+    }
+
+    @Test
+    @KnownIssue("the cell's listeners after the restore")
+    void listenersStaySeatedThoughTheBackupHasADrainThatWasCalledOff() throws IOException {
+        stage = new Stage(2, 1);
+        String cell = Layout.cellName(0);
+        stage.cluster.ok(new Write.Drain(Write.Target.CELL, cell, 3000, true));
+        byte[] backup = backUp();
+        stage.cluster.ok(new Write.CancelDrain(Write.Target.CELL, cell));
+        stage.world.runFor(3 * SECOND);
+        stage.listen("newcomer", cell);
+        stage.world.runFor(2 * SECOND);
+        List<Read.CellCount> before = stage.cluster.ok(new Read.GetCounts(ROOM)).cells();
+        assertThat(before).anyMatch(count -> count.cell().equals(cell) && count.listeners() > 0);
+
+        restore(backup);
+        stage.world.runFor(5 * SECOND);
+
+        assertThat(stage.cluster.ok(new Read.GetCounts(ROOM)).cells())
+                .as("the cell's listeners after the restore")
+                .isEqualTo(before);
     }
 
     /** The cells have heard of no restore, so they still vote for the catalog that the replaced registry serves. */
