@@ -30,3 +30,4 @@ We first took the two failing tests for luck, but they failed on many seeds, for
 
 `network-overload` failed 2 of 50 seeds afterwards, with gaps of 568 and 851 ms. Earlier commits failed 0 to 2, with up to 599 ms, so the worst case may have grown.
 In seed 11 both servers forgot the overrun after 12 s, and stepped down quickly while a queue of 20 ms stood. Remembering it for as long as the queue passes 30 ms left gaps of 577 and 720 ms, and was dropped.
+Those gaps have no test that is expected to fail. They show in two seeds of 50, and which ones shifts with other changes, so one seed would soon pass by chance and fail the build.
