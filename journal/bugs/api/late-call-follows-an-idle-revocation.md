@@ -12,4 +12,7 @@
 
 **Cost.** A floor call that changes nothing takes a catalog version. At first its answer waited for that version to reach the cells, which `KeyBudgetTest` caught. It now waits only for the last real change. The registry keeps one more number for each room that has had a floor call.
 
+Release 0.4.0 says that such a call "changes nothing". That holds for all that it documents: the grant and the other fields stay, there is no event, and so `empty_timeout_s` runs on. Its `ApiClient` ignores the new field, and a retry under one key still gets the same answer.
+Only a program that compares the whole answers of two different calls sees them differ.
+
 **Tests.** `LateWritesTest.nobodyGoesOnAirAfterARevocationThatFoundTheFloorFree` and `nothingLateUndoesAGrantToTheHolder`.

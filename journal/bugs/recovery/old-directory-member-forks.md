@@ -14,7 +14,6 @@ A lone member does not start while another in its file is at work in a group wit
 
 **Cost.** Founding waits for the first member by name to be in the catalog and reach the registry, where any member did. Each founder restarts its log once more, and the first keeps an empty folder in `set-aside`. Not measured.
 
-**Left.** Members that `keys issue` has not marked as newcomers ask nobody, and found history 0. That is so if they take the removed nodes' names, or if those nodes' folders were deleted from `keys/`.
-An old member that then runs with its old cluster file is heard as soon as the catalog lists it. This follows from the code, and was not run on real processes. Having every new directory ask the registry would change how each cluster starts, and was not tried.
+**Since then.** This left out members that were not marked as newcomers. The registry now numbers every new directory's history, and only a development cluster may have a group of one.
 
-**Tests.** `SecondGroupTest`, of which `aSuccessorOfNoNewcomers…` is expected to fail. On real processes nothing was missed with groups of one or three, nor with the old cluster file, where `records status` and `set-members` failed and said why.
+**Tests.** `SecondGroupTest`. On real processes nothing was missed with groups of one or three, nor with the old cluster file, where `records status` and `set-members` failed and said why.
