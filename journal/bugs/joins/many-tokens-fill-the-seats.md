@@ -16,4 +16,6 @@ To seat it, a server must have kept a seat from that address, or must take one b
 
 These were argued, and not built. Only the backend can tell the two apart, since it decides who gets a token. It can remove those participants, which frees their seats.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `FloodOfHellosTest.othersStillJoinAtOnceIfItHasManyGoodTokens` is expected to fail, and `theyDoIfItCannotFillTheSeats` passes. So does `aCrowdBehindOneAddressGetsEverySeat`, which any fix must keep.

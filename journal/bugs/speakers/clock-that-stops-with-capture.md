@@ -32,4 +32,6 @@ Any rule sees the same input in both cases, so it plays both or neither. The aud
 
 **What brings it back.** A restart, or its clock being put right, by a step or a slew. Failing that, [the allowance for a slow clock](route-delay-forgotten.md) makes up 1 ms a second.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `RtpStreamTest.anEncoderWhoseClockStopped…` is expected to fail. `soIsOneWhoseClockIsThenPutRight` passes.

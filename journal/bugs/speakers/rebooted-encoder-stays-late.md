@@ -7,7 +7,10 @@ Its new timestamps had to lie behind the old ones and its new numbers ahead, as 
 
 **Cause.** Only a new address or reused numbers counted as a restart. The hours by which the timestamps had run back passed for a lag, so the report could put any step of its clock down to the route.
 
-**Fix.** Timestamps that run back by over a second while the numbers rise are a restart, since no route does that. The next report begins a new baseline. A delay that the route was known to have is kept.
+**Fix.** Timestamps that run back by over a second while the numbers rise are a restart, since no route does that. If the next report shows more delay than the route was known to have, it begins a new baseline, which keeps that delay.
+
+**What failed.** At first that report always began one. A model-run test found that a slow route which became quick during the restart then counted as slow for good (`soIsOneThatBecomesQuickAgain…`).
+That is still so if the clock also comes back behind, since that hides the gain.
 
 **Not built.** Leaving only the jump out of the lag. The 5 s of the reboot are a lag too, and would still cover a clock that had lost 2 s.
 

@@ -11,4 +11,6 @@ The stream never keeps real time through a watch, so it is taken to wait in a gr
 **Why it is open.** By its packets it is just like a stream behind a link that carries 97% of it, whose audio is old. Counting smaller steps would play more of those late: jitter already feigns breaks now and then.
 A check's round trip or a sender's report could clear the route. That has not been tried.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `RtpStreamTest.manyTinyBreaksCostNoAudio` is expected to fail.

@@ -19,6 +19,7 @@ final class Route {
     /** That of a report on the route at its quickest. */
     private long quickTransitNs;
 
+    private boolean restarted;
     private @Nullable Report last;
     private @Nullable Report unjudged;
 
@@ -65,9 +66,9 @@ final class Route {
         forgivenNs += lagNs;
     }
 
-    /** The sender has restarted, so its reports' clock may have too. The route is as slow as it was. */
+    /** The sender has restarted, so more delay in its next report is put down to its clock. Less is still believed. */
     void onRestart() {
-        last = null;
+        restarted = true;
         unjudged = null;
     }
 
@@ -84,7 +85,9 @@ final class Route {
             return;
         }
         Report report = new Report(arrivalNs, arrivalNs - sentWallNs);
-        if (last == null) {
+        boolean hasNewClock = restarted && report.transitNs - quickTransitNs > delayNs + JITTER_NS;
+        restarted = false;
+        if (last == null || hasNewClock) {
             quickTransitNs = report.transitNs - delayNs;
         } else {
             long grownNs = report.transitNs - quickTransitNs;

@@ -357,6 +357,14 @@ class RtpStreamTest {
                 .isEmpty();
     }
 
+    @Test
+    void soIsOneThatBecomesQuickAgainDuringIt() {
+        reboot(0, i -> i >= 150 && i < 500 ? 1000 : 0);
+
+        assertThat(fresh().stream().filter(place -> place.packet().header().sequence() >= 19_000 + 1200))
+                .hasSize(300);
+    }
+
     private void reboot(long clockBehindMs, IntToLongFunction routeMs) {
         for (int i = 0; i < 1500; i++) {
             boolean isBack = i >= 500;
