@@ -14,4 +14,6 @@
 | A restore ends every drain | A cell that was drained for a fault would take listeners again |
 | A voice server ignores a deadline that it saw called off | Doors and the registry would still take the cell for drained, and a server that has restarted since remembers nothing |
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `RestoredRegistryTest.listenersStaySeatedThoughTheBackupHasADrainThatWasCalledOff` is expected to fail.
