@@ -10,7 +10,9 @@ Its new timestamps had to lie behind the old ones and its new numbers ahead, as 
 **Fix.** Timestamps that run back by over a second while the numbers rise are a restart, since no route does that. If the next report shows more delay than the route was known to have, it begins a new baseline, which keeps that delay.
 
 **What failed.** At first that report always began one. A model-run test found that a slow route which became quick during the restart then counted as slow for good (`soIsOneThatBecomesQuickAgain…`).
-That is still so if the clock also comes back behind, since that hides the gain.
+
+**Still open,** each with a test that is expected to fail. If the clock also comes back behind, that hides the route's gain, and the encoder stays `late` (`evenIfItsClockComesBackBehind`).
+A restart that reuses numbers begins a new route, so on one that is still slow it is played late (`aRestartThatReusesNumbers…`). The same real run showed that, for 1,497 frames.
 
 **Not built.** Leaving only the jump out of the lag. The 5 s of the reboot are a lag too, and would still cover a clock that had lost 2 s.
 

@@ -365,7 +365,33 @@ class RtpStreamTest {
                 .hasSize(300);
     }
 
+    /** The step of its clock hides what the route has gained. */
+    @Test
+    @KnownIssue("packets in time")
+    void evenIfItsClockComesBackBehind() {
+        reboot(2000, i -> i >= 150 && i < 500 ? 1000 : 0);
+
+        assertThat(fresh().stream().filter(place -> place.packet().header().sequence() >= 19_000 + 1200))
+                .as("packets in time")
+                .hasSize(300);
+    }
+
+    @Test
+    @KnownIssue("played late")
+    void aRestartThatReusesNumbersOnASlowRouteIsNotPlayed() {
+        reboot(0, -500, i -> i < 150 ? 0 : 1000);
+
+        assertThat(fresh())
+                .filteredOn(place -> place.packet().arrivalNs() > 25_000 * MS)
+                .as("played late")
+                .isEmpty();
+    }
+
     private void reboot(long clockBehindMs, IntToLongFunction routeMs) {
+        reboot(clockBehindMs, 19_000, routeMs);
+    }
+
+    private void reboot(long clockBehindMs, int numbersAhead, IntToLongFunction routeMs) {
         for (int i = 0; i < 1500; i++) {
             boolean isBack = i >= 500;
             int stamp = isBack ? i - 1_000_000 : i;
@@ -374,7 +400,7 @@ class RtpStreamTest {
             if (i % 100 == 30) {
                 report(stamp, sentMs - (isBack ? clockBehindMs : 0), arrivalMs);
             }
-            RtpHeader header = new RtpHeader(false, false, 111, isBack ? 19_000 + i : i, stamp * 960, 7);
+            RtpHeader header = new RtpHeader(false, false, 111, isBack ? numbersAhead + i : i, stamp * 960, 7);
             stream.offer(new RtpPacket(header, new byte[0], arrivalMs * MS), null, 0, places::add);
         }
     }
