@@ -75,13 +75,14 @@ export class Doors {
     return this.#named;
   }
 
-  /** Begins a round at this URL, if the application has given it or the client is in there. */
+  /** Begins a round at this URL, if the application has given it or the client last got in there. */
   beginAt(url: string | undefined): void {
     this.#rotate(this.#given.indexOf(url ?? ""));
     this.#tried.clear();
     this.#isLongShotDue = false;
-    this.#answered = this.working.find((each) => each === url && !this.#given.includes(each));
-    this.#entered = this.#doubt = undefined;
+    const staysAtNamed = url === this.#entered && !this.#given.includes(url ?? "");
+    this.#entered = this.#answered = staysAtNamed ? url : undefined;
+    this.#doubt = undefined;
   }
 
   /** A client that `isPlaying` has time to find out whether a server that failed is back. */

@@ -248,6 +248,13 @@ test("a listener whose only URL is dead changes rooms at the server that it has 
     await scene.run(300);
     assert.equal(scene.client.status?.server, TWO);
   }
+
+  scene.servers[TWO] = "room_ended";
+  await scene.run(300);
+  scene.servers[TWO] = "up";
+  for (const token of ["fourth", "fifth"]) scene.client.changeRoom(token, {});
+  await scene.run(300);
+  assert.equal(scene.client.status?.server, TWO);
 });
 
 test("and goes back to that URL if the server is lost just then", async (t) => {

@@ -6,7 +6,7 @@
 
 **Cause.** A change of room began at the present server only if the application had given its URL.
 
-**Fix.** It begins at the present server in either case, unless that has failed. A restored listener still dials only what the application has given.
+**Fix.** It begins at the present server in either case. A first fix forgot that server after a room's end and in a second quick change, as another such test showed. A restored listener still dials only what the application has given.
 
 **Cost.** Such a listener does not go back to its own URL when it changes rooms, until its server fails.
 
