@@ -3,6 +3,7 @@ package com.stagecast.relay.cli.audio;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether a speaker is being heard, told on the speaker's thread and waited for on another. */
 final class Floor implements SpeakerEvents {
+    private static final long TAKE_IN_EVERY_NS = 100_000_000;
+
     private boolean granted;
     private boolean connected;
     private @Nullable Reason ended;
@@ -36,13 +39,15 @@ final class Floor implements SpeakerEvents {
         return granted && connected && ended == null;
     }
 
-    synchronized void await(Duration patience, PrintWriter progress) throws InterruptedException {
+    /** Takes in a live input meanwhile. */
+    synchronized void await(Duration patience, PrintWriter progress, @Nullable ReadAhead live)
+            throws InterruptedException, IOException {
         Duration quietly = Duration.ofSeconds(1);
-        if (awaitFor(quietly)) {
+        if (awaitFor(quietly, live)) {
             return;
         }
         progress.println(connected ? "Waiting to be granted the floor..." : "Connecting...");
-        if (!awaitFor(patience.minus(quietly))) {
+        if (!awaitFor(patience.minus(quietly), live)) {
             throw new Failure(
                     connected
                             ? "this speaker does not have the floor; 'stagecast floor grant' gives it"
@@ -50,10 +55,14 @@ final class Floor implements SpeakerEvents {
         }
     }
 
-    private synchronized boolean awaitFor(Duration limit) throws InterruptedException {
+    private synchronized boolean awaitFor(Duration limit, @Nullable ReadAhead live)
+            throws InterruptedException, IOException {
         long endNs = System.nanoTime() + limit.toNanos();
         while (!isHeld() && ended == null && endNs - System.nanoTime() > 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, endNs - System.nanoTime());
+            if (live != null) {
+                live.takeIn();
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, Math.min(TAKE_IN_EVERY_NS, endNs - System.nanoTime()));
         }
         if (ended != null) {
             throw new Failure(Causes.explain(ended));

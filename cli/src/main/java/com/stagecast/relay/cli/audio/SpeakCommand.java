@@ -6,9 +6,7 @@ import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.recorder.ogg.BadAudioException;
 import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.Speaker;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +65,7 @@ public final class SpeakCommand implements Callable<Integer> {
         if (live && !piped) {
             throw new IllegalArgumentException("--live is for a pipe: give - in place of the file");
         }
-        try (InputStream in = piped ? System.in : Files.newInputStream(Path.of(file))) {
+        try (ReadAhead in = new ReadAhead(piped ? System.in : Files.newInputStream(Path.of(file)))) {
             if (!piped && Files.isRegularFile(Path.of(file))) {
                 check(Path.of(file));
             }
@@ -83,7 +81,7 @@ public final class SpeakCommand implements Callable<Integer> {
 
     /** So that a room hears all of a file or none of it. */
     private static void check(Path path) throws IOException {
-        try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
+        try (ReadAhead in = new ReadAhead(Files.newInputStream(path))) {
             OpusReader reader = new OpusReader(in);
             while (reader.next() != null) {
                 // Reading is the check.
@@ -91,7 +89,7 @@ public final class SpeakCommand implements Callable<Integer> {
         }
     }
 
-    private void speak(InputStream in) throws IOException, InterruptedException {
+    private void speak(ReadAhead in) throws IOException, InterruptedException {
         PrintWriter progress = spec.commandLine().getErr();
         Duration patience = join.patience();
         OpusReader reader = new OpusReader(in);
@@ -105,7 +103,7 @@ public final class SpeakCommand implements Callable<Integer> {
                 readUs += packet.durationUs();
                 List<Pacing.Dated> due = pacing.await(packet);
                 if (!due.isEmpty() && !floor.isHeld()) {
-                    floor.await(patience, progress);
+                    floor.await(patience, progress, live ? in : null);
                     pacing.onResumed();
                     due = pacing.await(packet);
                 }
