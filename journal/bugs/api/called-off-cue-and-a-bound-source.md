@@ -7,7 +7,7 @@ Release 0.4.0 did the same, although its manual said that a grant to the holder 
 
 **Cause.** A cue has already given the guest a grant, and grants only rise, so the floor can only return under a new one.
 
-**Fix.** Every broker sees each change of a floor. It remembers a holder's grant from the first cue on, and forgets it as soon as the room has no cue and another speaker, or none (`CalledOffCues`).
+**Fix.** Every broker sees each change of a floor. It remembers a holder's grant from the first cue on, and forgets it as soon as the floor is another's, or nobody's, by anything but a cue that has yet to be scheduled (`CalledOffCues`).
 It names that grant in the statuses of a voice server's sources, and a binding to it then covers the later ones (`Binding`). A source that connects anew with the old number is told too. `boundTo` keeps that number, since browser clients stop sending if it differs.
 Who is admitted, and under which grant, is as it was, so fencing is untouched.
 
@@ -20,7 +20,10 @@ Who is admitted, and under which grant, is as it was, so fencing is untouched.
 - Keeping the first grant in the catalog. That would outlast restarts, but changes the records and what old logs replay to.
 
 **Cost.** One table entry at each broker for a room that has had a cue, and a few bytes in those sources' statuses. Applications' statuses are unchanged.
-A cue counts as called off for as long as the floor is pending, so also in the moment after the guest has begun and before the barrier has passed.
 If both of a room's brokers have restarted or taken a whole copy of the catalog since the cue, a source that then connects anew with the old number is not heard, as before.
+
+**Still open.** A cue that is called off in its last second silences the source. The first fix covered that, by counting a cue as called off while the floor was pending.
+A model-run test then killed the registry's leader just before the cue's time. The guest spoke for 1.6 s, and the old source was heard after the next grant.
+Asking each broker whether it had admitted the guest would cover both, but one that has no lease cannot say. Silence is the safer fault. `alsoIfACueIsCalledOffInItsLastSecond` is an expected failure.
 
 **Test.** `DeclaredSourceTest.aSourceForOneGrantStaysOnAirWhenCuesAreCalledOff`, `soDoesOneThatComesBackElsewhere…` and `butNotIfTheFloorHasLeft…`, and `cue.test.ts` in a browser.

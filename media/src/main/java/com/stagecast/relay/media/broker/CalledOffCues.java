@@ -42,8 +42,9 @@ final class CalledOffCues {
         }
     }
 
+    /** Once a cue is scheduled, brokers may admit its speaker with no further word from the registry. */
     private void onRoom(Room room, @Nullable Room before) {
-        if (room.notice().isCued()) {
+        if (room.notice().isCued() && !room.notice().isScheduled()) {
             if (before != null && before.floor().isHeldBy(before.floor().speaker())) {
                 firstByRoom.putIfAbsent(room.id(), before.floor());
             }
