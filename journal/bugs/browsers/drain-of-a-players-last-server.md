@@ -18,4 +18,4 @@ A cell with no directory names no partners, and its drains went through. Any oth
 
 **What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. With no directory, a partner that has been removed is not known. A player that never reached its standby is not counted, or one such player would block every drain.
 
-**Tests.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…` and `alsoWhileItsCellHasNoDirectory`.
+**Tests.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…` and `alsoWhileItsCellHasNoDirectory`. Real processes with no directory accept the first drain and refuse the second.

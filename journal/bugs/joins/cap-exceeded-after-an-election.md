@@ -13,4 +13,6 @@ And on real processes a healthy cell gave them up in a stall of 2 s, and then pu
 
 **Cost.** A byte in each question to the registry. If the registry itself was away for 10 s, any cell may be the one that puts out the surplus.
 
-**Test.** `SeatGivenAwayTest.alsoIfTheRegistryChanges…`. Its three cases with a surplus fail without the fix.
+**What is left.** A new leader that hears the returning cell first leaves it its share, and the cell then stops saying so. A second election within 10 s loses the settlement. `SeatGivenAwayTest.alsoIfItDoesSoTwice` is expected to fail.
+
+**Test.** `SeatGivenAwayTest.alsoIfTheRegistryChanges…`. Its three cases with a surplus fail without the fix. In a model-run test on real processes, two rooms of two came back to their caps after one election, and neither did after two.

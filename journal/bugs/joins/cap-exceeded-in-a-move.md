@@ -12,6 +12,7 @@ A new leader waits to hear from every cell about every older room, unless the ce
 
 **Cost.** A room that is assigned to a cell which cannot reach the registry takes nobody there beyond its share until it can. While a room arrives, its cell asks four times a second. After an election, a share can take up to 2 s longer to grow.
 
-**What is left.** A directory knows nothing of a move if all its members have restarted since, or if the room was both made and moved while it was cut from the registry. Nor does a new leader count a former cell that stays silent for 2 s.
+**What is left.** A directory knows nothing of a move if all its members have restarted since, or if it was cut from the registry while the room was made and moved, or left and came back. A model-run test showed the last on real processes, where 20d58d71 fails too. Nor does a new leader count a former cell that stays silent for 2 s.
 
-**Tests.** `CapThroughFaultsTest.thoseWhoWaitDoNotFill…` and `norWhileTheRegistryElects` fail without the fix. `butOnceItHasMoved…` guards the other side.
+**Tests.** `CapThroughFaultsTest.thoseWhoWaitDoNotFill…` and `norWhileTheRegistryElects` fail without the fix. `butOnceItHasMoved…` guards the other side, and the two `norIfThatCellWasCutOff…` are expected to fail.
+On real processes, with the registry's leader paused, three rooms of three held their cap and all their listeners moved.

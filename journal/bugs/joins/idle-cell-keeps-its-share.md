@@ -8,4 +8,6 @@
 
 **Fix.** None has been tried. Counting only servers that have a room would cost every idle cell its shares whenever the registry is away. The bridges know whether they hear a broker, and would have to tell the directory.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `CapThroughFaultsTest.anIdleCellThatWasTakenForDead…` is expected to fail.

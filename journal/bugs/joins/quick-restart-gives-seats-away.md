@@ -16,4 +16,6 @@ A model's reading found another flaw. In a capped room, those who were back firs
 
 **Cost.** After a restart, newcomers to a sold-out cell or a full room wait up to 3 s longer for the seats of listeners who do not return. The leader holds one entry for each seat meanwhile.
 
-**Tests.** `OverbookingTest.norThoughTheServerIsBackBeforeItsListenersHaveMoved` and `CapThroughFaultsTest.aFullRoomKeepsItsListenersThroughAQuickRestartOfTheirServer`. All six cases fail without the fix. It has not been shown on real processes, where a restart takes about a second, which only far listeners outlast.
+**Tests.** `OverbookingTest.norThoughTheServerIsBackBeforeItsListenersHaveMoved` and `CapThroughFaultsTest.aFullRoomKeepsItsListenersThroughAQuickRestartOfTheirServer`. All six cases fail without the fix. `alsoOneWhoHadOnlyJustMoved…` covers a seat that another server lists at the restart.
+
+**On real processes**, a full room for 12 had 100 waiting. Its server was killed, a successor that had been started beforehand was plugged in, and the listeners were stopped until 0.8 s after that. All 12 kept their seats. In a build that kept none, newcomers took 8. Each was run once.

@@ -23,3 +23,6 @@ In three runs each of `bench directory`, in turns on 32 idle cores, 200,000 firs
 
 **Tests.** `GivenUpJoinTest.norOneWhoseAssignmentIsForgotten…` and `DirectoryTest.takesAJoinForOnlyABid…`. On real processes, all 16 phones hear again.
 `DirectoryTest.keepsAnUnclaimedAssignment…` wanted a snapshot of its empty size after seven sweeps. It now wants the name gone then, and the empty size 60 sweeps later.
+
+**Today.** The bits, their tag in the log and the tests above went when the directory began to commit only assignments. No join ends a session before it is taken up (`GivenUpJoinTest.aRefusedJoinDoesNotBarATicket…`).
+On real processes, 8 phones were offline for over 90 s, and the directory had forgotten them. Their laptops' 8 joins timed out while it had no majority, and were committed afterwards. All 8 phones heard again, in one run.

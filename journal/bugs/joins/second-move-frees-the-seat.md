@@ -14,4 +14,4 @@ That guess led to a plan to keep every freed seat for a second, which was not bu
 
 **Cost.** A listener who had just moved away from that server, and then leaves, has its seat kept for up to 3 s too.
 
-**Tests.** `CapThroughFaultsTest.alsoOneWhoHadOnlyJustMovedToThatServer`, whose two cases fail without the fix, and the seed in `FailoverScenariosTest.aListenerWhoMovesTwice…`.
+**Tests.** `CapThroughFaultsTest.alsoOneWhoHadOnlyJustMovedToThatServer`, whose two cases fail without the fix, and the seed in `FailoverScenariosTest.aListenerWhoMovesTwice…`. In one run on real processes, a listener whose new server was killed just after a move kept the one seat of a room for which 100 waited.

@@ -13,6 +13,7 @@ import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -71,7 +72,7 @@ class SeatGivenAwayTest {
         cutOff(Set.of(Role.BROKER, Role.REGISTRY));
         run(15);
         List<Player> second = join(newcomers, "cell-2");
-        Node leader = cluster.node(cluster.ok(new Read.GetCluster()).leader()).node();
+        Node leader = registrysLeader();
         cutOff(Set.of());
         run(afterSeconds);
         cluster.fleet().kill(leader);
@@ -79,6 +80,29 @@ class SeatGivenAwayTest {
 
         assertThat(listed()).hasSize(newcomers + kept).containsAll(names(second));
         assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
+    }
+
+    /** The other cell is the last to speak to the first new leader, which so leaves the returning one its share. */
+    @Test
+    @KnownIssue("those who are listed")
+    void alsoIfItDoesSoTwice() {
+        create(6);
+        join(4, ONE);
+        cutOff(Set.of(Role.BROKER, Role.REGISTRY));
+        run(15);
+        join(6, "cell-2");
+        Node first = registrysLeader();
+        cutOff("cell-2", Set.of(Role.REGISTRY));
+        cluster.fleet().kill(first);
+        cutOff(Set.of());
+        run(4);
+        cutOff("cell-2", Set.of());
+        cluster.fleet().start(first);
+        run(4);
+        cluster.fleet().kill(registrysLeader());
+        run(25);
+
+        assertThat(listed()).as("those who are listed").hasSize(6);
     }
 
     @Test
@@ -117,15 +141,23 @@ class SeatGivenAwayTest {
 
     /** Cuts the first cell from the nodes of these roles, in place of any earlier cut. */
     private void cutOff(Set<Role> roles) {
+        cutOff(ONE, roles);
+    }
+
+    private void cutOff(String cell, Set<Role> roles) {
         Set<String> names = roles.stream()
                 .flatMap(role -> cluster.nodes(role).stream())
                 .map(each -> each.node().name())
                 .collect(Collectors.toSet());
         for (Node node : cluster.fleet().nodes()) {
-            if (node.cell().equals(ONE)) {
+            if (node.cell().equals(cell)) {
                 cluster.fleet().impose(node, new Conditions(0, 0, 0, false, false, false, names, 0, 0));
             }
         }
+    }
+
+    private Node registrysLeader() {
+        return cluster.node(cluster.ok(new Read.GetCluster()).leader()).node();
     }
 
     private List<String> listed() {

@@ -365,6 +365,49 @@ class CapThroughFaultsTest {
     }
 
     @Test
+    @KnownIssue("those who hear")
+    void norIfThatCellWasCutOffBeforeTheRoomWasMade() {
+        show.nodes(Role.DIRECTORY, TWO).forEach(member -> show.cut(member, registry));
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> fans = new ArrayList<>(join(4, ONE, 3));
+        fans.forEach(fan -> fan.phone.pause());
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        fans.addAll(join(4, TWO, 2));
+        fans.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(fans)).as("those who hear").hasSize(4);
+    }
+
+    @Test
+    @KnownIssue("those who hear")
+    void norIfThatCellWasCutOffWhileTheRoomLeftItAndCameBack() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> fans = new ArrayList<>(join(4, ONE, 3));
+        show.nodes(Role.DIRECTORY, ONE).forEach(member -> show.cut(member, registry));
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        show.runFor(15 * SECOND);
+        assertThat(fans).allMatch(fan -> fan.seat().cell().equals(TWO));
+        fans.forEach(fan -> fan.phone.pause());
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(ONE)));
+        fans.addAll(join(4, ONE, 2));
+        fans.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(fans)).as("those who hear").hasSize(4);
+    }
+
+    @Test
+    @KnownIssue("those who prefer the cut cell")
+    void newcomersWhomACutOffCellRefusesTakeFreeSeatsInAnother() {
+        create(4);
+        show.nodes(Role.DIRECTORY, TWO).forEach(member -> show.cut(member, registry));
+        List<Fan> fans = join(4, TWO, 15);
+
+        assertThat(seated(fans)).as("those who prefer the cut cell").hasSize(4);
+    }
+
+    @Test
     void butOnceItHasMovedItNeedsNoRegistry() {
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 6));
         List<Fan> fans = new ArrayList<>(join(2, ONE, 3));
