@@ -46,3 +46,10 @@ Without wall clocks, a listener knows a deadline only to within the round trips 
 So 500 ms is out of reach in the second row, and with the brokers side by side it is still 460 ms. A failover then made it 490 ms, and a burst of loss besides passes the limit. Both have expected failures in `HandoffSilenceTest`.
 
 A planned move still goes by way of the registry, which costs its round trip. If the deposed broker gave its word to its successor, as the two lanes now do, that would go. It needs a link between brokers of one lane, and has not been tried.
+
+Two more bounds follow from the same round trips. These are sums, and nothing was built for them.
+
+- **A failover in a hand-off.** With the brokers side by side, the hand-off leaves 40 ms of the 500. A server that fails unseen then costs the listener at least the 200 ms round trip to its standby, unless the standby sends unasked.
+  [Two frames unasked](silence-in-a-hand-off.md) cover that. A burst of 150 ms takes both, and to outlast it takes eight or more for every far listener in every hand-off. Two already broke the standbys' 1%.
+- **A lost broker, with the registry 200 ms away.** The survivor needs a member's word on the lost lane. The wait goes to the voters and their reports come back, in up to 200 ms, and the word takes 100 more.
+  The member adds 420 ms for a holdover that may have just begun. Only the lost broker's own word could spare that wait. [A later first deadline](../measurements/finals-night.md#asking-for-the-holdover-earlier) was tried, and gave 535 ms.

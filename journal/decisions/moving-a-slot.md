@@ -32,6 +32,28 @@ We guessed that a dial takes two round trips. It takes three, so no moment for l
 
 A listener 200 ms away has 420 ms in the second column and 650 in the third, which is still over the limit. Little of the deposed broker's reaches it, and the barrier's round trip comes on top.
 
+## Why connecting first would not help
+
+The gap is a loop of messages, since nobody trusts another's clock. For the listener 200 ms away and the lane 150 ms away:
+
+| Part | ms |
+|---|---|
+| The listener stops early by its way up, and hears the successor late by its way down | 200 |
+| The same for the hop between the bridge and the brokers | 150 |
+| The deposed broker's word goes to the registry, and the barrier's end comes back | 150 |
+| The barrier's margin, the listener's, and a frame | 60 |
+
+That is 560 ms before any [leeway](leeway.md), which is up to 75 ms here. We took parts of the delay out of the simulated network, to see the most that a fix for each could gain:
+
+| Made instant | Worst of four moments |
+|---|---|
+| Nothing | 650 ms |
+| The speaker's dial to the successor, as if it had connected before the deposal | 650 ms |
+| Every trip to and from the registry, as if the brokers told each other | 590 ms |
+| Both | 530 ms |
+
+So the dial is hidden behind the barrier, and both changes together still miss 500 ms. Neither was built.
+
 ## A mistake on the way
 
 Slots used to stand vacant for a moment after their barrier, and a waiting hand-off finished in that moment. With a nominee there is none. The hand-off saw a broker that had come too late for its notice, and gave notice again. If that

@@ -9,6 +9,8 @@ A member answers only once a new leader has told it that the wait is committed, 
 
 **Fix.** The word is taken on either link, and one that comes early waits for its notice. With only the first of those, 22 more tries on real processes had gaps of at most 80 ms. The second was found by reading, and shown in the simulation.
 
+**Cost.** No message is added. A word that comes early takes one of the 4,096 places of a broker's waiting queries until its notice arrives, and is dropped if they are full.
+
 **What is left.** The word is one datagram, repeated every 25 ms. If it is lost just as its host is, the gap is as before.
 
 **Tests.** `HoldoverTest.needsNoMemberToSpeakForABrokerOnTheLeadersMachine` and `staysUnder200MsWhenTheLeadersWholeMachineIsLostAndTheOtherBrokerGotTheNoticeLate`.

@@ -10,6 +10,8 @@
 
 **Still open.** If the remaining room servers restart together with every voter of the cell, nobody remembers such a report.
 They then look the same as new room servers, of which the old ones have yet to hear behind a cut. Only a record that outlives them all could tell the two apart, such as the version at which each node was added, and the catalog has none.
+So a fix that keeps fencing is possible. The registry would commit, for each cell, the last list that most of its room servers were seen to have, and a voter would trust that. It needs a new command, a stored field, rules for restores and upgrades, and a model of a changing list. None of that was built.
+Meanwhile no other speaker is let in, the call answers `barrier_pending`, and it ends when most of the directory is up.
 
 **Cost.** One more small message to a voter whose reports lag.
 

@@ -16,6 +16,8 @@ In the simulation, with a round trip of 100 ms between the regions:
 | With the first rule | 541 to 561 ms | 401 to 421 ms |
 | With both | 481 to 501 ms | 401 to 421 ms |
 
+In one run on real processes, with a round trip of 80 ms and both rules, a voice missed 413 ms and listeners 365.
+
 **Still open.** The news of the deafness must cross to the other region, and the new mix is a round trip older than the old one. At 200 ms a voice misses 700 ms.
 A mixer could stop sending to voices while it has no sound, so that they drop nothing as a repeat. That would put holes into every pause of their streams, and was not built.
 

@@ -9,7 +9,7 @@ To the slow host, the good mix had expired, and its own mixer's was timely and l
 
 **Fix.** A broker whose voters' last lease took over 250 ms to come is itself the slow one. It counts no mix with fewer voices as the better one. Its lane then carries nothing, and its host's listeners move to their standbys.
 
-At first that held only against the other broker's word. The seeds passed, but real processes still lost a voice for 1.5 and 3.1 s, probably because that word comes by the slow link too. With the wider rule they lost 260 ms.
+At first that held only against the other broker's word. The seeds passed, but real processes still lost a voice for 1.5 and 3.1 s, probably because that word comes by the slow link too. With the wider rule they lost 260 and 83 ms.
 
 Forbidding that to every broker was not tried. If the live mixer's host sends slowly and has a voice's only source, the other mixer would then never be heard.
 
