@@ -25,4 +25,6 @@ so it could then grant a holdover beside the successor. That trades silence afte
 
 With every member lost, the lane's voters could speak for it through their room servers. But the registry counts their reports under rules for restarts and changes of voters that rest on its own records. That was not built.
 
+**Cost.** None, since nothing was changed.
+
 **Tests.** `HoldoverTest.staysUnder500MsWhenABrokerIsLostWithEveryMemberAsTheWaitComes` and `staysUnder500MsWhenABrokerIsLostWithMostOfItsVotersAfterItsPromise` are expected to fail.

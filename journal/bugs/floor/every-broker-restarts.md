@@ -19,4 +19,6 @@ It sees what it sees in this bug: no registry, no other broker, and voters who a
 
 A fix would have to trust that a broker's disk is current, or make a restore wait for the cells, which [has been a bug](../recovery/restore-brings-back-voters.md) itself. Fencing comes before silence, so neither was done.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `VotersTest.carriesOnWhenEveryBrokerRestartsWithTheRegistryDown` is expected to fail.

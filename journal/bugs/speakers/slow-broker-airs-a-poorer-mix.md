@@ -11,9 +11,12 @@ To the slow host, the good mix had expired, and its own mixer's was timely and l
 
 At first that held only against the other broker's word. The seeds passed, but real processes still lost a voice for 1.5 and 3.1 s, probably because that word comes by the slow link too. With the wider rule they lost 260 and 83 ms.
 
+A model-run test on real processes then had the delay set in at once, and lost a voice in 12 trials of 19. The first late mix came before the first late lease. So a request that has gone unanswered for 250 ms counts too. No trial of 19 then lost a voice.
+
 Forbidding that to every broker was not tried. If the live mixer's host sends slowly and has a voice's only source, the other mixer would then never be heard.
 
 **Cost.** A listener who can reach only the slow host hears nothing, where it had heard some of the voices. A lone voter on the broker's own host shows no slowness, so such a cluster has the bug still.
+A broker whose voters cannot give it a lease, as when one of two is dead, counts as slow too.
 A mixer that the slow broker does not hear at all for 150 ms still loses the air there.
 
-**Test.** `RandomSchedulesTest.aSlowHostsBrokerTakesNoVoiceOffTheAir`.
+**Tests.** `RandomSchedulesTest.aSlowHostsBrokerTakesNoVoiceOffTheAir` and `StageLinksTest.aHostThatTurnsSlowAtOnceTakesNoVoiceOffTheAir`.

@@ -46,6 +46,7 @@ final class Lease {
     private long reckonedVersion;
     private long byCellsUntilNs;
     private long renewalTookNs;
+    private long unansweredSinceNs = Long.MAX_VALUE;
 
     /** One grantor's latest grant in force, and those that wait for the catalog. A nonce is the time of asking. */
     private static final class Grantor {
@@ -84,9 +85,9 @@ final class Lease {
                 .anyMatch(link -> link.clock().isKnown() && link.clock().bestRttNs() > FAR_NS);
     }
 
-    /** Whether the voters' latest lease came late. One other host cannot cause that, so this broker's own is the slow one. */
+    /** Whether the voters' last lease came late, or the next is overdue. Most often this broker's host is why. */
     boolean isSlow() {
-        return renewalTookNs > Lateness.IN_TIME_NS;
+        return renewalTookNs > Lateness.IN_TIME_NS || unansweredSinceNs < env.nowNs() - Lateness.IN_TIME_NS;
     }
 
     /** How long most of the bridges take to answer. */
@@ -102,7 +103,7 @@ final class Lease {
     void renewSince(long ns) {
         long now = env.nowNs();
         if (lastAskedNs < ns && ns <= now && now - lastAskedNs >= ASK_INTERVAL_NS / 10) {
-            lastAskedNs = now;
+            onAsked(now);
             new FenceMessage.LeaseRequest(now).write(out);
             mesh.links(Role.BRIDGE).forEach(link -> link.send(out));
         }
@@ -199,13 +200,18 @@ final class Lease {
         if (now >= askAtNs) {
             // Brokers whose clocks agree ask together, and so share one entry of the registry's log.
             askAtNs = now + ASK_INTERVAL_NS - Math.floorMod(env.wallMs(), ASK_INTERVAL_NS / Timing.MS) * Timing.MS;
-            lastAskedNs = now;
+            onAsked(now);
             env.counters().get("leased").set(isHeld(now) ? 1 : 0);
             new FenceMessage.LeaseRequest(now).write(out);
             mesh.links(Role.REGISTRY).forEach(link -> link.send(out));
             mesh.links(Role.BRIDGE).forEach(link -> link.send(out));
         }
         return askAtNs;
+    }
+
+    private void onAsked(long nowNs) {
+        lastAskedNs = nowNs;
+        unansweredSinceNs = Math.min(unansweredSinceNs, nowNs);
     }
 
     private void reckon() {
@@ -219,7 +225,9 @@ final class Lease {
         long byCells = Electorate.isSeconded(voters) ? Electorate.granted(voters, this::voteUntilNs) : byMajority;
         if (byCells > byCellsUntilNs) {
             byCellsUntilNs = byCells;
-            renewalTookNs = env.nowNs() - (byCells - Timing.BROKER_LEASE_NS);
+            long grantedAskNs = byCells - Timing.BROKER_LEASE_NS;
+            renewalTookNs = env.nowNs() - grantedAskNs;
+            unansweredSinceNs = lastAskedNs > grantedAskNs ? lastAskedNs : Long.MAX_VALUE;
         }
         long byRegistry = registry.untilNs(reckonedVersion);
         // A lone voter may have missed a fence that passed on this broker's word before it restarted.

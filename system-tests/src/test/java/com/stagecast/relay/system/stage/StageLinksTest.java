@@ -74,6 +74,23 @@ class StageLinksTest {
         assertHeardOnceWithoutALongGap(sinceNs);
     }
 
+    /** Only bo's audio still reaches the waiting mixer in time. Where in the round of leases the delay begins matters. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 70, 140})
+    void aHostThatTurnsSlowAtOnceTakesNoVoiceOffTheAir(int afterMs) throws OpusException {
+        Address near = booth.new Caster("bo", BO).device.address();
+        booth.run(2000 + afterMs);
+        Set<Address> host = addressesOf(booth.waitingMixer());
+        long sinceNs = booth.now();
+        booth.cluster.world().setNetwork((from, to, _, arrive) -> {
+            boolean isSlow = host.contains(to) && !host.contains(from) && !from.equals(near);
+            arrive.accept(isSlow ? 450 * MS : MS / 4);
+        });
+        booth.run(3000);
+
+        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs)).isLessThan(500);
+    }
+
     @Test
     void voicesHearEachOtherWithin500MsWhenADeafMixersSuccessorIsInAnotherRegion() throws OpusException {
         assertHeardThroughADeafMixer(80 * MS);
