@@ -16,6 +16,7 @@ With a real snapshot of 88 MiB, loaded twice in one process, what is live in the
 With the fix, three real members of 548 MiB came through a restore and a recovery of that registry.
 
 **Left.** 324 MiB and a copy of 88 still fit in 548. So this is not shown to be what killed that member, and the death stays in the known issues.
+After the fix, one paused member with 100,000 answers had not caught up 60 s after it woke, on cores that other clusters shared. Its log was not kept, so that is unexplained too.
 
 **Rejected.** Making the load wait for the member's own snapshot: Ratis has emptied the log by then, and a slow disk would keep the member between two states. Reading the snapshot twice, to check it first: the node stops either way.
 
