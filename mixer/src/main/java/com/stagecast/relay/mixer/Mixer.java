@@ -142,8 +142,10 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
             speaker().skipSilence();
             return;
         }
-        Frame sent = speaker()
-                .send(++count, (dueNs - startedNs) / 1000, block.packet(), Encoder.PACKET_US, block.captureNs());
+        // Listeners take a source that goes on with the same timeline for the same source, so the lanes' timelines
+        // never meet.
+        long mediaUs = (dueNs - startedNs) / 1000 + self.lane().ordinal();
+        Frame sent = speaker().send(++count, mediaUs, block.packet(), Encoder.PACKET_US, block.captureNs());
         if (sent != null) {
             mixed.increment();
             leadInLeft = Math.max(0, leadInLeft - 1);

@@ -53,6 +53,12 @@ class RandomSchedulesTest {
         assertHeld(RandomSources.run(seed));
     }
 
+    /** Two mixers that began together have counted the same time, and the one that takes over has an older voice. */
+    @Test
+    void aMixerThatTakesOverIsNotTakenForTheSameOneNumberedAnew() {
+        assertHeld(RandomSources.run(920_642));
+    }
+
     /** A host's links grow slow, and its broker airs another source than the other broker does. */
     @ParameterizedTest
     @ValueSource(longs = {700_012, 700_182, 700_235, 700_366, 901_747})
