@@ -83,6 +83,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A browser that heard nothing waited 5 s for a server that never answered](browsers/dialled-a-server-that-never-answers.md)
 - [A drain that was not forced cut off stock WHEP players](browsers/drain-of-a-players-last-server.md)
 - [In a real drain most WebRTC listeners skipped or repeated audio](browsers/drain-skips-the-changeover.md)
+- [Each change of room dialled a dead server first](browsers/change-of-room-dials-a-lost-server.md)
 
 ## The floor and fencing
 
@@ -118,6 +119,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A broker that is lost in a hand-off with every member, or most of its voters, silences the room (open)](floor/broker-lost-with-its-witnesses.md)
 - [Rooms stay silent if every broker restarts while the registry is down (open)](floor/every-broker-restarts.md)
 - [A voter that restarted while half of its directory was down confirmed no hand-off](floor/restarted-voter-confirms-nothing.md)
+- [A bridge called its lane alive after its subscription had run out](floor/bridge-vouches-for-a-lapsed-feed.md)
 
 ## Joins, lists and presence
 
@@ -182,7 +184,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [One deaf server closed every capped room of its cell](joins/one-server-closes-capped-rooms.md)
 - [A directory's new leader had no share of a capped room](joins/share-lost-in-an-election.md)
 - [A server that restarted quickly lost its listeners' seats to newcomers](joins/quick-restart-gives-seats-away.md)
-- [A listener who moves twice can lose its seat in a sold-out cell (open)](joins/second-move-frees-the-seat.md)
+- [A listener who had just moved to a server that restarted lost its seat](joins/second-move-frees-the-seat.md)
+- [A room stayed over its cap if the registry elected as a dead cell returned](joins/cap-exceeded-after-an-election.md)
+- [A full room that moved to one other cell got twice its cap](joins/cap-exceeded-in-a-move.md)
+- [A cell that was taken for dead can fill its old share (open)](joins/idle-cell-keeps-its-share.md)
+- [Newcomers wait at a cut-off cell while another has free seats (open)](joins/waiting-at-a-cut-off-cell.md)
 
 ## Keys and tokens
 
@@ -272,6 +278,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A thread that returned to AF_XDP threw, and sent audio to the wrong neighbour](listening/xdp-return-uses-old-hops.md)
 - [A voice server far from its bridges lost audio](listening/server-far-from-its-bridges.md)
 - [A listener kept a lost standby, and hung up on its successor](listening/spare-pushes-out-the-successor.md)
+- [A route that grew longer inside a cell was taken for overload](listening/longer-route-taken-for-overload.md)
 
 ## Operations
 
@@ -321,6 +328,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [`cluster check` called a cell on one lane safe to upgrade](operations/check-passes-a-cell-on-one-lane.md)
 - [The manual said that a drained recorder exits](operations/drained-recorder-stays.md)
 - [A role threw as its node stopped](operations/role-outlives-its-threads.md)
+- [`cluster check` passed while another cell was on one lane](operations/check-passes-beside-a-cell-on-one-lane.md)
 
 ## The room page and the console
 
@@ -400,6 +408,8 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A full registry could not restore its own backup](recovery/restore-runs-out-of-heap.md)
 - [A wiped cluster of one cell was founded anew](recovery/wiped-cluster-of-one-cell.md)
 - [A full registry ran out of heap at every start after a recovery](recovery/recovery-runs-out-of-heap.md)
+- [A catch-up by snapshot filled a full member's heap](recovery/catch-up-fills-the-heap.md)
+- [A restored drain cuts off a cell's listeners at once (open)](recovery/restored-drain-unseats-listeners.md)
 
 ## Speakers and encoders
 
@@ -479,6 +489,15 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A deaf mixer cost a stage's voices over 500 ms across two regions](speakers/deaf-mixer-across-regions.md)
 - [A source that came late shut out one that was in time](speakers/late-source-shuts-out-a-timely-one.md)
 - [An RTP route's delay was forgotten, and a slow clock was taken for one](speakers/route-delay-forgotten.md)
+- [Far listeners missed a far speaker that had no UDP](speakers/far-speaker-without-udp.md)
+- [A live source that was too late kept its backup off the air](speakers/late-live-source-keeps-backup-off.md)
+- [A late mix shut out a timely one in a voice's monitor](speakers/late-mix-shuts-out-a-timely-one.md)
+- [A mixer that took over repeated a voice's last words](speakers/mixers-share-a-timeline.md)
+- [A rebooted RTP encoder was late for good](speakers/rebooted-encoder-stays-late.md)
+- [A slow host's broker took a voice off the air for everybody](speakers/slow-broker-airs-a-poorer-mix.md)
+- [A slow host's broker numbered its late mix above the timely one](speakers/slow-broker-renumbers-a-late-mix.md)
+- [`speak --live` stalled its own source while it waited for the floor](speakers/speak-stalls-its-live-source.md)
+- [Many tiny breaks in capture pass for a queue (open)](speakers/tiny-breaks-pass-for-a-queue.md)
 
 ## Raft and storage
 
@@ -562,3 +581,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Two tests of the records raced their own set-up](testing/two-races-in-set-up.md)
 - [The watch for crashes failed a suite over its own test](testing/watcher-reads-its-own-test.md)
 - [No test noticed a broker that forwards a speaker without the floor](testing/mutant-of-the-floor-survived.md)
+- [Safety rules could be switched off, and their tests still passed](testing/mutants-that-survived.md)
