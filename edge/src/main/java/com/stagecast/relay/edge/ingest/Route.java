@@ -66,7 +66,7 @@ final class Route {
         forgivenNs += lagNs;
     }
 
-    /** The sender has restarted, so more delay in its next report is put down to its clock. Less is still believed. */
+    /** The sender has restarted, so its next report is believed only if it shows a delay that the route has had. Any other is put down to its clock. */
     void onRestart() {
         restarted = true;
         unjudged = null;
@@ -85,12 +85,12 @@ final class Route {
             return;
         }
         Report report = new Report(arrivalNs, arrivalNs - sentWallNs);
-        boolean hasNewClock = restarted && report.transitNs - quickTransitNs > delayNs + JITTER_NS;
+        long grownNs = report.transitNs - quickTransitNs;
+        boolean hasNewClock = restarted && (grownNs < -JITTER_NS || grownNs > delayNs + JITTER_NS);
         restarted = false;
         if (last == null || hasNewClock) {
             quickTransitNs = report.transitNs - delayNs;
         } else {
-            long grownNs = report.transitNs - quickTransitNs;
             quickTransitNs += Math.min(grownNs, driftNs(arrivalNs - last.arrivalNs, grownNs));
         }
         last = report;

@@ -365,6 +365,15 @@ class RtpStreamTest {
                 .hasSize(300);
     }
 
+    @Test
+    void aClockThatComesBackFarAheadHidesNoSlowRoute() {
+        reboot(-2000, i -> i < 150 ? 0 : 1000);
+
+        assertThat(fresh())
+                .filteredOn(place -> place.packet().header().sequence() >= 19_000 + 850)
+                .isEmpty();
+    }
+
     /** The step of its clock hides what the route has gained. */
     @Test
     @KnownIssue("packets in time")
