@@ -1,4 +1,4 @@
-# What the first fixes of 0.5.0 cost
+# What the fixes of 0.5.0 cost
 
 20d58d71 and 5b05398a took turns, three times each, on a rented machine with 32 virtual cores of an AMD EPYC. The four benchmarks ran side by side, on 10, 10, 6 and 6 cores.
 The host was busy: the cores waited for it for 123, 72 and 34 s in the old build's runs, and 108, 133 and 2 s in the new one's. So only a large cost would show, and none does.
@@ -52,3 +52,22 @@ The cores waited for the host for 15, 37 and 9 s in the old build's runs, and 34
 
 Deliveries and joins cost what they did. Hand-offs take about 5 ms longer, with one worse run, and brokers use 4% more CPU. A rejoin with a killed leader was slower in two pairs of three.
 The bridges used 30 to 85% more in the plain fan-out, which is under 0.05 of a core, and no more in the run with a crowd. The cause was not looked for.
+
+## With all the fixes but one
+
+The same method and commands as in the last section, with 213388ca. Only a rule for an RTP encoder's restart changed afterwards.
+The cores waited for the host for 7, 2 and 1 s in the old build's runs, and 2, 1 and 1 s in the new one's. Runs in brackets did not hold.
+
+| `./stagecast bench` | Figure | 20d58d71 | 213388ca |
+|---|---|---|---|
+| `fanout --crowd` | CPU for a delivery, µs | (0.84), (0.79), 0.80 | (0.84), (0.83), (0.79) |
+| | Frames in a datagram | 3.67, 3.09, 3.00 | 3.64, 3.24, 3.30 |
+| `handoffs` | Median, ms | 448, 446, 449 | 450, 454, 446 |
+| | p99, ms | 484, 505, 497 | 506, 511, 504 |
+| `directory` | 200,000 rejoin while the leader is killed, s | 5.16, 5.18, 4.54 | 5.25, 5.58, 4.27 |
+| | They rejoin by receipt, s | 3.18, 2.74, 3.14 | 3.75, 3.57, 2.56 |
+| `fanout` | CPU for a delivery, µs | 5.47, 5.71, 5.55 | 5.49, 6.28, 5.72 |
+| `joins` | CPU for a join in the last step, µs | 353, 393, 383 | 434, 435, 358 |
+
+At the median, a plain delivery costs 3% more, a join 13% more, and a hand-off 9 ms more at p99. Rejoins and joins were worse in two pairs of three, and better in the third.
+The run with a crowd held once on the old build and never on the new one. In the last section it was the other way round.

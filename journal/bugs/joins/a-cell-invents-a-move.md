@@ -15,4 +15,6 @@ The liar must know when the device first joined, to a tenth of a millisecond. Ce
 
 **What would fix it.** Only the device can tell the two cases apart. The new cell would have to show the registry the receipt that the old cell gave for that very seat. Today neither a voice server's reports nor a directory carry receipts, and a failover would have to keep them.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `CellSurveyTest.aCellThatInventsADevicesMoveHidesNoTrueSeat` is expected to fail.

@@ -7,6 +7,6 @@
 **Cause.** Not found. The same steps on four cores gave 22 s with no break in either voice, and so does the mixer alone in virtual time, with trips of 5 to 45 ms.
 Such a burst's first frame is already 93 ms old, so a further 60 ms of starvation makes it too late for a mix. That is the likely cause.
 
-**Fix.** None.
+**Fix.** None, so there is no cost.
 
 **Test.** `MixTest.aVoiceWhosePacketsComeInBursts…` guards the case. It has never failed.

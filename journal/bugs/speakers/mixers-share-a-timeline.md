@@ -7,7 +7,7 @@
 **Cause.** [`Overlap`](backup-repeats-the-main.md) drops such sound, unless the new numbers go on with the same timeline, which it takes for one source that was numbered anew.
 Both mixers count their time from 0 in blocks of 20 ms, and they start together. So the successor's first frame began exactly where its predecessor's last had ended.
 
-**Fix.** The timeline of lane B's mixer lies 1 µs later, so the two never meet.
+**Fix.** The timeline of lane B's mixer lies 1 µs later, so the two do not meet. A mixer that has stood still leaves that grid, and could then match the other only to the microsecond, by chance.
 
 **Cost.** A successor with an older voice now loses that difference at its start, as any other source does.
 

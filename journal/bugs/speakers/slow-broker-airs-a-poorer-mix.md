@@ -17,6 +17,6 @@ Forbidding that to every broker was not tried. If the live mixer's host sends sl
 
 **Cost.** A listener who can reach only the slow host hears nothing, where it had heard some of the voices. A lone voter on the broker's own host shows no slowness, so such a cluster has the bug still.
 A broker whose voters cannot give it a lease, as when one of two is dead, counts as slow too.
-A mixer that the slow broker does not hear at all for 150 ms still loses the air there.
+A mixer that the slow broker does not hear at all for 150 ms still loses the air there: `StageLinksTest.norDoesOneThatThenLosesTheLiveMixer` is expected to fail.
 
 **Tests.** `RandomSchedulesTest.aSlowHostsBrokerTakesNoVoiceOffTheAir` and `StageLinksTest.aHostThatTurnsSlowAtOnceTakesNoVoiceOffTheAir`.

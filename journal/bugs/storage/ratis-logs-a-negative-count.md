@@ -6,6 +6,6 @@
 
 **Harm.** None beyond the line in the log. The entry has been handed to the state by then, Ratis catches the exception and goes on, and a caller learns its outcome from the entry itself and not from Ratis's reply.
 
-**Fix.** None here. The race is inside Ratis.
+**Fix.** None here, so there is no cost. The race is inside Ratis.
 
 **Test.** None.

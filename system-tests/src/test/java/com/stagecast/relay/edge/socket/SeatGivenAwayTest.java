@@ -12,6 +12,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
@@ -80,6 +81,28 @@ class SeatGivenAwayTest {
 
         assertThat(listed()).hasSize(newcomers + kept).containsAll(names(second));
         assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
+    }
+
+    @Test
+    @KnownIssue("those who are listed")
+    void alsoIfThatCellsDirectoryChangesItsLeaderToo() {
+        create(6);
+        join(4, ONE);
+        cutOff(Set.of(Role.BROKER, Role.REGISTRY));
+        run(15);
+        join(6, "cell-2");
+        cutOff(Set.of());
+        run(5);
+        cluster.fleet().kill(registrysLeader());
+        cluster.nodes(Role.DIRECTORY).stream()
+                .filter(member -> member.node().cell().equals(ONE)
+                        && member.machine(RoomServer.class).isLeader())
+                .map(SimNode::node)
+                .toList()
+                .forEach(cluster.fleet()::kill);
+        run(25);
+
+        assertThat(listed()).as("those who are listed").hasSize(6);
     }
 
     /** The other cell is the last to speak to the first new leader, which so leaves the returning one its share. */

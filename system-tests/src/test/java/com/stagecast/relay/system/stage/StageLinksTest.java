@@ -78,17 +78,33 @@ class StageLinksTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 70, 140})
     void aHostThatTurnsSlowAtOnceTakesNoVoiceOffTheAir(int afterMs) throws OpusException {
+        assertHeardBesideASlowHost(afterMs, 0);
+    }
+
+    @Test
+    @KnownIssue("the longest time without a voice")
+    void norDoesOneThatThenLosesTheLiveMixer() throws OpusException {
+        assertHeardBesideASlowHost(0, 1000);
+    }
+
+    private void assertHeardBesideASlowHost(int afterMs, int lostMs) throws OpusException {
         Address near = booth.new Caster("bo", BO).device.address();
         booth.run(2000 + afterMs);
         Set<Address> host = addressesOf(booth.waitingMixer());
+        Set<Address> live = addressesOf(booth.liveMixer());
         long sinceNs = booth.now();
         booth.cluster.world().setNetwork((from, to, _, arrive) -> {
             boolean isSlow = host.contains(to) && !host.contains(from) && !from.equals(near);
-            arrive.accept(isSlow ? 450 * MS : MS / 4);
+            long lostForNs = booth.now() - sinceNs - 1000 * MS;
+            if (!(isSlow && live.contains(from) && lostForNs >= 0 && lostForNs < lostMs * MS)) {
+                arrive.accept(isSlow ? 450 * MS : MS / 4);
+            }
         });
         booth.run(3000);
 
-        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs)).isLessThan(500);
+        assertThat(booth.heard.longestWithoutMs(ANN, sinceNs))
+                .as("the longest time without a voice")
+                .isLessThan(500);
     }
 
     @Test
