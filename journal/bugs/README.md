@@ -582,4 +582,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The watch for crashes failed a suite over its own test](testing/watcher-reads-its-own-test.md)
 - [No test noticed a broker that forwards a speaker without the floor](testing/mutant-of-the-floor-survived.md)
 - [Safety rules could be switched off, and their tests still passed](testing/mutants-that-survived.md)
-- [Three browser tests failed on a starved host](testing/browser-tests-on-a-starved-host.md)
+- [Browser tests fail on a starved host (open)](testing/browser-tests-on-a-starved-host.md)

@@ -34,19 +34,14 @@ async function show(t: TestContext) {
   return { room, ann, bo, grant: await granter(t, room) };
 }
 
-/** The floor and the stage are changed by HTTP, since a command may take longer than a cue. */
-async function putter(t: TestContext, room: string) {
+/** The floor is changed by HTTP, since a command may take longer than a cue. */
+async function granter(t: TestContext, room: string) {
   const context = await studio.browser.newContext({ ignoreHTTPSErrors: true });
   t.after(() => context.close());
-  const url = `https://127.0.0.1:${(await cluster.port("core-1")) + 2}/v1/rooms/${room}`;
+  const url = `https://127.0.0.1:${(await cluster.port("core-1")) + 2}/v1/rooms/${room}/floor`;
   const headers = { Authorization: `Bearer ${admin}` };
-  return (path: string, data: object) =>
-    context.request.put(`${url}/${path}`, { headers, data, failOnStatusCode: true });
-}
-
-async function granter(t: TestContext, room: string) {
-  const put = await putter(t, room);
-  return (speaker: string, cue_ms = 0) => put("floor", { speaker, cue_ms });
+  return (speaker: string, cue_ms = 0) =>
+    context.request.put(url, { headers, data: { speaker, cue_ms }, failOnStatusCode: true });
 }
 
 test("a holder whose cue is called off stays on air", async (t) => {
@@ -115,11 +110,10 @@ test("a stage that follows a cue shows the holder as talking, and no voice of an
   await eventually("ana to be talking", () => page.evaluate(() => probe.talkers.includes("ana")));
   await cluster.run("floor", "grant", room, "ben");
   hum.kill("SIGKILL");
-  const put = await putter(t, room);
-  await put("floor", { speaker: "ana", cue_ms: 5000 });
+  await cluster.run("floor", "grant", room, "ana", "--cue-ms=5000");
   await page.evaluate(() => probe.talkers.splice(0));
 
-  await put("stage", { voices: [{ participant: "ana" }, { participant: "ben" }] });
+  await cluster.run("stage", room, "ana", "ben");
 
   await eventually("ben to be talking", () => page.evaluate(() => probe.talkers.includes("ben")));
   assert.equal(await page.evaluate(() => probe.talkers[0]), "ben");
