@@ -498,6 +498,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A slow host's broker numbered its late mix above the timely one](speakers/slow-broker-renumbers-a-late-mix.md)
 - [`speak --live` stalled its own source while it waited for the floor](speakers/speak-stalls-its-live-source.md)
 - [Many tiny breaks in capture pass for a queue (open)](speakers/tiny-breaks-pass-for-a-queue.md)
+- [A check of the last build heard 20 ms twice (open)](speakers/last-check-repeats-a-frame.md)
 
 ## Raft and storage
 
