@@ -105,8 +105,11 @@ public final class LiveClock<T> {
         }
 
         /** For how long it must gain nothing. The less even it has been, the more of a backlog could hide in that. */
-        long proofNs() {
-            return followsRush ? STEADY_AFTER_RUSH_NS : STEADY_NS * Math.min(mostNs - leastNs, JITTER_NS) / JITTER_NS;
+        long proofNs(boolean isFar) {
+            if (followsRush) {
+                return STEADY_AFTER_RUSH_NS;
+            }
+            return isFar ? STEADY_NS * Math.min(mostNs - leastNs, JITTER_NS) / JITTER_NS : STEADY_NS;
         }
 
         boolean showsBacklogOver(long lengthNs) {
@@ -139,10 +142,7 @@ public final class LiveClock<T> {
         wasFar = isFar;
         held.removeIf(each -> startNs - each.startNs >= Timing.MAX_AGE_NS);
         held.add(next);
-        if (lag != null
-                && lag.waits >= 2
-                && nowNs - lag.gainedNs >= (isFar ? lag.proofNs() : STEADY_NS)
-                && !lag.trend.isGrowing()) {
+        if (lag != null && lag.waits >= 2 && nowNs - lag.gainedNs >= lag.proofNs(isFar) && !lag.trend.isGrowing()) {
             long lastOldNs = lag.showsBacklogOver(NEAR_NS) ? lag.gainer.startNs - 1 : NONE;
             return startTimeline(lag, mayHavePaused ? lastOldNs : lag.gainer.startNs, nowNs);
         }
@@ -175,8 +175,11 @@ public final class LiveClock<T> {
 
     /** Keeps to the source's crystal. Says whether the source has rushed ahead, which shows that its timeline was wrong. */
     private boolean follow(long delayNs, long stepNs) {
-        originNs = Math.min(originNs + stepNs / SLOW_BY, delayNs);
-        firstOriginNs = Math.min(firstOriginNs + stepNs / SLOW_BY, delayNs);
+        // A backlog says nothing of the crystal. A timeline that slipped all through a long one would be outrun at its
+        // end.
+        long slipNs = lag != null && lag.showsBacklogOver(Timing.MAX_AGE_NS) ? 0 : stepNs / SLOW_BY;
+        originNs = Math.min(originNs + slipNs, delayNs);
+        firstOriginNs = Math.min(firstOriginNs + slipNs, delayNs);
         pacedOriginNs = Math.max(pacedOriginNs - stepNs / FAST_BY, originNs);
         boolean rushes = pacedOriginNs - originNs > RUSH_NS;
         if (rushes) {

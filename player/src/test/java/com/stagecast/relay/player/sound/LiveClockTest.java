@@ -4,6 +4,7 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.testing.KnownIssue;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,30 @@ class LiveClockTest {
 
             assertThat(clock.isLate()).as("block %d", i).isFalse();
         }
+    }
+
+    /** It takes the air back from its backup as its backlog ends, so any break after that is silence in the room. */
+    @ParameterizedTest
+    @CsvSource({"1000, 19", "2000, 19", "5000, 19", "20000, 19", "5000, 18", "20000, 15"})
+    void aSourceThatCatchesUpSlowlyIsThenSentWithoutABreak(int stallMs, int everyMs) {
+        LiveClock<Integer> clock = new LiveClock<>();
+        boolean wasLate = false;
+        boolean isBack = false;
+        for (int i = 0; i < 500 + stallMs / (20 - everyMs); i++) {
+            long readMs = i < 100 ? 20L * i : Math.max(20L * i, 2000 + stallMs + (long) everyMs * (i - 100));
+
+            List<LiveClock.Dated<Integer>> due = clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, true);
+
+            wasLate |= clock.isLate();
+            isBack |= wasLate && !due.isEmpty();
+            if (isBack) {
+                assertThat(due).as("block %d", i).isNotEmpty();
+                assertThat(due.get(due.size() - 1).captureNs() / MS - 20L * i)
+                        .as("block %d", i)
+                        .isBetween(0L, 20L);
+            }
+        }
+        assertThat(isBack).isTrue();
     }
 
     /** Returns how many blocks are sent, none of which may be dated later than it was captured. */
