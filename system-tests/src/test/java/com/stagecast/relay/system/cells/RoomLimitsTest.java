@@ -24,6 +24,7 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -218,6 +219,26 @@ class RoomLimitsTest {
         second.forEach(Show.Fan::leave);
         show.runFor(15 * SECOND);
         assertThat(seated(first)).isEqualTo(first);
+    }
+
+    @Test
+    @KnownIssue("those who hear")
+    void aTicketWhoseSeatWasGivenAwayPlaysNoFrameBeforeTheDirectoryRules() {
+        createInOneCell(4);
+        show.startCasterIn(LOUNGE);
+        List<Show.Fan> first = show.join(4, LOUNGE, "");
+        show.runFor(3 * SECOND);
+        List<Show.Fan> second = show.join(4, LOUNGE, "");
+        first.forEach(fan -> fan.phone.pause());
+        show.runFor(14 * SECOND);
+        assertThat(second).allMatch(Show.Fan::hears);
+
+        first.forEach(fan -> fan.phone.resume());
+
+        for (int i = 0; i < 100; i++) {
+            show.runFor(50 * MS);
+            assertThat(first).as("those who hear").noneMatch(Show.Fan::hears);
+        }
     }
 
     @ParameterizedTest

@@ -55,14 +55,18 @@ final class Show {
         rig = new SimRig(scale, seed);
         cluster = rig.cluster();
         cluster.ok(new Write.CreateRoom(ROOM));
-        cluster.ok(new Write.GrantFloor(ROOM, "caster"));
+        startCasterIn(ROOM);
+        runFor(SECOND);
+    }
+
+    void startCasterIn(String room) {
+        cluster.ok(new Write.GrantFloor(room, "caster"));
         SimProcess desk = cluster.client();
-        String token = cluster.token("caster", ROOM, Claims.Access.SPEAKER);
+        String token = cluster.token("caster", room, Claims.Access.SPEAKER);
         talk(
                 desk,
                 desk.run(new SpeakerMachine(
                         desk, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {})));
-        runFor(SECOND);
     }
 
     /** One listener's device. */

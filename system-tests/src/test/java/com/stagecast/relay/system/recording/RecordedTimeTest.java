@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -179,7 +180,33 @@ class RecordedTimeTest {
         assertThat(info.file().whole()).as("%s", taping.indexOf(info)).isTrue();
     }
 
-    private long startWhileTheRecordersAreToldTheTimeLate() {
+    @Test
+    @KnownIssue("the last frame")
+    void norDoTheyRecordPastTheStopIfTheyAreToldItLateThen() throws IOException {
+        long startNs = taping.cluster.world().nowNs();
+        taping.open();
+        taping.run(5 * SECOND);
+        tellTheRecordersTheTimeLate();
+
+        assertThatItStopsInTime(startNs);
+    }
+
+    @Test
+    @KnownIssue("the furthest that a frame is from its place")
+    void norDoTheyMoveSpeechIfTheyAreToldItLateForLonger() throws IOException {
+        tellTheRecordersTheTimeLate();
+        long startNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.CreateRoom(ROOM).withRecording(true));
+        taping.run(5 * SECOND);
+        taping.cluster.world().setNetwork((_, _, _, arrive) -> arrive.accept(MS / 10));
+        taping.run(2 * SECOND);
+        taping.giveFloor(ROOM, "ann");
+        taping.run(4 * SECOND);
+
+        assertThatItStopsInTime(startNs);
+    }
+
+    private void tellTheRecordersTheTimeLate() {
         List<Address> recorders = taping.recorders.stream()
                 .map(each -> each.addressOf(Role.RECORDER))
                 .toList();
@@ -187,6 +214,10 @@ class RecordedTimeTest {
                 .world()
                 .setNetwork((_, to, _, arrive) -> arrive.accept(recorders.contains(to) ? 100 * MS : MS / 10));
         taping.run(2 * SECOND);
+    }
+
+    private long startWhileTheRecordersAreToldTheTimeLate() {
+        tellTheRecordersTheTimeLate();
         long startNs = taping.cluster.world().nowNs();
         taping.cluster.ok(new Write.CreateRoom(ROOM).withRecording(true));
         taping.run(SECOND / 2);
@@ -286,13 +317,14 @@ class RecordedTimeTest {
 
         RecordingInfo info = taping.await(State.FINISHED);
 
-        assertThat(taping.captures(info).getLast()).isCloseTo(stopNs, within(25 * MS));
-        assertThat(info.file().durationMs()).isCloseTo((stopNs - startNs) / MS, within(25L));
+        assertThat(taping.captures(info).getLast()).as("the last frame").isCloseTo(stopNs, within(25 * MS));
         assertThat(taping.framesOf(info).stream()
                         .mapToLong(frame -> Math.abs(startNs + 1000 * frame.startUs() - frame.capturedNs()))
                         .max()
                         .orElseThrow())
+                .as("the furthest that a frame is from its place")
                 .isLessThan(25 * MS);
+        assertThat(info.file().durationMs()).isCloseTo((stopNs - startNs) / MS, within(25L));
         assertThat(info.file().whole()).as("%s", taping.indexOf(info)).isTrue();
     }
 }
