@@ -20,7 +20,7 @@ Who is admitted, and under which grant, is as it was, so fencing is untouched.
 - Keeping the first grant in the catalog. That would outlast restarts, but changes the records and what old logs replay to.
 
 **Cost.** One table entry at each broker for a room that has had a cue, and a few bytes in those sources' statuses. Applications' statuses are unchanged.
-If both of a room's brokers have restarted or taken a whole copy of the catalog since the cue, a source that then connects anew with the old number is not heard, as before.
+If both of a room's brokers have restarted or taken a whole copy of the catalog since the cue, a source that then connects anew with the old number is not heard, as before. `andOneThatComesBackAfterBothBrokersHaveRestarted` is expected to fail, and passes without the restart.
 
 **Still open.** A cue that is called off in its last second silences the source. The first fix covered that, by counting a cue as called off while the floor was pending.
 A model-run test then killed the registry's leader just before the cue's time. The guest spoke for 1.6 s, and the old source was heard after the next grant.

@@ -16,6 +16,6 @@ A cell with no directory names no partners, and its drains went through. Any oth
 
 **Cost.** One more question to a cell for each drain, and three bytes in a heartbeat for each partner. Taking several servers away from under stock players now needs `--force`. So does any drain in a cell that has no directory and already lacks a server, even if it has no such player.
 
-**What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. With no directory, a partner that has been removed is not known. A player that never reached its standby is not counted, or one such player would block every drain.
+**What is left.** A stock player cannot change cells, so a cell's drain cuts it off. So does SIGTERM to its last server, which nobody can refuse. With no directory, a partner that has been removed is not known, and one that has died counts for about 2 s more: a drain was accepted 1.5 s after the kill, and refused after 2.5 s. A player that never reached its standby is not counted, or one such player would block every drain.
 
-**Tests.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…` and `alsoWhileItsCellHasNoDirectory`. Real processes with no directory accept the first drain and refuse the second.
+**Tests.** `WhepDrainTest.soTheDrainOfItsLastServerIsRefused…` and `alsoWhileItsCellHasNoDirectory`. Real processes with no directory accept the first drain and refuse the second. `evenIfTheOtherHasJustDiedOrHasBeenRemoved` is expected to fail.

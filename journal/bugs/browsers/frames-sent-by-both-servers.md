@@ -30,6 +30,20 @@ These were argued, and not built.
 
 **What can still come twice.** The one packet that the owner sends between its mark and the padding. It has the same timestamp. An owner that has been shut out also goes on sending, for players that never reached the standby, and the others refuse those packets.
 
+**Still open.** That count holds only if both servers are equally near the player. The standby reckons from when its padding left, but the owner is shut out only when it arrives.
+A model-run test in the simulation, with packets of 20 ms, slowed the standby's route to the player. It has not been tried on real processes.
+
+| The standby's route is slower by | Frames that came twice in a drain | After the owner's pause of 100 ms |
+|---|---|---|
+| 0 | 0 | 0 |
+| 10 or 20 ms | 1 | |
+| 30 ms | 2 | 0 |
+| 100 ms | 5 | 4 |
+| 200 ms | 10 | |
+
+Each repeat had its first copy's timestamp. `WhepRepeatsTest.norIfItsStandbysRouteIsTheSlowerOne` checks that, and is expected to fail on the repeats.
+Two fixes were argued, and not built. The standby could skip a further round trip to its farthest player, but every drain would then lose frames for the whole cohort. A draining owner could stop first and say where, as a standby does when it hands back, but that changes the takeover's protocol and does nothing for a paused owner.
+
 **Cost.** A killed or paused server now costs its WebRTC players the two or three frames that came while the roll call missed it, and those of a packet that was not full. They used to come up to 55 ms late. In one run Chromium concealed 61 ms, where earlier runs had 0 to 42.
 A standby plays for up to 200 ms longer after a false alarm. `MARKS` carries the owner's clock, and `REPORT` says whether the standby plays.
 

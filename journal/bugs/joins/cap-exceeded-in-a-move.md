@@ -15,4 +15,5 @@ A new leader waits to hear from every cell about every older room, unless the ce
 **What is left.** A directory knows nothing of a move if all its members have restarted since, or if it was cut from the registry while the room was made and moved, or left and came back. A model-run test showed the last on real processes, where 20d58d71 fails too. Nor does a new leader count a former cell that stays silent for 2 s.
 
 **Tests.** `CapThroughFaultsTest.thoseWhoWaitDoNotFill…` and `norWhileTheRegistryElects` fail without the fix. `butOnceItHasMoved…` guards the other side, and the two `norIfThatCellWasCutOff…` are expected to fail.
+So are `norIfThatCellsWholeDirectoryRestarts…` and `norIfANewLeader…`, in which 8 hear in a room for 4. The first holds its cap without either the restart or the cut from the registry, and the second without the election.
 On real processes, with the registry's leader paused, three rooms of three held their cap and all their listeners moved.

@@ -20,4 +20,4 @@ The test that found it uses the JVM's hosts file, which answers only to the true
 
 **Cost.** A failed search lists the device's interfaces. Such a name service is still up to 10 s late if the device had IPv6 when it was last asked in vain. DNS is not.
 
-**Test.** `UncachedNamesTest.andTellsOfANewNetworksNat64ThoughItWasAskedBetweenNetworks`.
+**Test.** `UncachedNamesTest.andTellsOfANewNetworksNat64ThoughItWasAskedBetweenNetworks`. `alsoIfTheDeviceHadIpv6WhenItWasAsked` shows what is left, with a stand-in for the JVM's cache, and is expected to fail.

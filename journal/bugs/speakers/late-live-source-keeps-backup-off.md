@@ -10,5 +10,6 @@
 Sending the old sound itself would have put it on the wire for nothing. Saying so at once would have let a backlog that drains in a moment give the air away.
 
 **Cost.** Those packets use up numbers, so a recording shows the loss. With no backup the room is still silent until the source has caught up, since its sound is too old to play.
+That breaks no promise: P3 forbids playing such sound, and P4 and P6 leave out the speaker's own side. So it has no test that is expected to fail, which could only ask for late audio.
 
 **Test.** `LiveClockTest.aSourceIsLateWhileItsBacklogDrainsSlowly` and `butNotAfterPausesOrABacklogThatComesAtOnce`.

@@ -10,7 +10,7 @@ Its new timestamps had to lie behind the old ones and its new numbers ahead, as 
 **Fix.** Timestamps that run back by over a second while the numbers rise are a restart, since no route does that. If the next report shows more delay than the route was known to have, or less than none, it begins a new baseline, which keeps that delay.
 
 **What failed.** At first that report always began one. A model-run test found that a slow route which became quick during the restart then counted as slow for good (`soIsOneThatBecomesQuickAgain…`).
-Then any smaller delay was believed. A model's reading found that a clock which came back ahead so hid a slow route, whose audio was played late (`aClockThatComesBackFarAhead…`, shown only in that test). A clock that is ahead by less than the route's delay still does. By reading, the price is that an encoder whose clock comes back ahead just as its route heals stays `late`. Neither has a test.
+Then any smaller delay was believed. A model's reading found that a clock which came back ahead so hid a slow route, whose audio was played late (`aClockThatComesBackFarAhead…`, shown only in that test). A clock that is ahead by less than the route's delay still does. The price is that an encoder whose clock comes back ahead just as its route heals stays `late`. Each sends just what an encoder does that needs the opposite verdict. `norDoesOneThatIsAhead…` and `aRouteThatHealsAs…` are expected to fail.
 
 **Still open,** each with a test that is expected to fail. If the clock also comes back behind, that hides the route's gain, and the encoder stays `late` (`evenIfItsClockComesBackBehind`).
 A restart that reuses numbers begins a new route, so on one that is still slow it is played late (`aRestartThatReusesNumbers…`). The same real run showed that, for 1,497 frames.

@@ -15,7 +15,7 @@ A model-run test on real processes then had the delay set in at once, and lost a
 
 Forbidding that to every broker was not tried. If the live mixer's host sends slowly and has a voice's only source, the other mixer would then never be heard.
 
-**Cost.** A listener who can reach only the slow host hears nothing, where it had heard some of the voices. A lone voter on the broker's own host shows no slowness, so such a cluster has the bug still.
+**Cost.** A listener who can reach only the slow host hears nothing, where it had heard some of the voices. A lone voter on the broker's own host shows no slowness, so such a cluster has the bug still: `StageLinksTest.evenIfThatIsTheLanesOnlyVoter` loses a voice for 2.8 s of 3, and is expected to fail. With seconds, in `norOneThatHasItsLanesBridge`, it passes.
 A broker whose voters cannot give it a lease, as when one of two is dead, counts as slow too.
 A mixer that the slow broker does not hear at all for 150 ms still loses the air there: `StageLinksTest.norDoesOneThatThenLosesTheLiveMixer` is expected to fail.
 

@@ -1,8 +1,10 @@
 package com.stagecast.relay.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.testing.KnownIssue;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
@@ -47,22 +49,34 @@ class UncachedNamesTest {
     }
 
     @Test
-    void andTellsOfANewNetworksNat64ThoughItWasAskedBetweenNetworks() throws UnknownHostException {
-        AtomicBoolean hasIpv6 = new AtomicBoolean();
+    void andTellsOfANewNetworksNat64ThoughItWasAskedBetweenNetworks() {
+        assertFindsANat64AfterAFailure(false);
+    }
+
+    @Test
+    @KnownIssue("the search on the new network")
+    void alsoIfTheDeviceHadIpv6WhenItWasAsked() {
+        assertFindsANat64AfterAFailure(true);
+    }
+
+    private static void assertFindsANat64AfterAFailure(boolean hadIpv6) {
+        AtomicBoolean hasNat64 = new AtomicBoolean();
         Set<String> keptFailures = new HashSet<>();
         UncachedNames names = new UncachedNames(
                 host -> {
-                    if (keptFailures.contains(host) || !hasIpv6.get() || !host.equals("ipv4only.arpa")) {
+                    if (keptFailures.contains(host) || !hasNat64.get() || !host.equals("ipv4only.arpa")) {
                         keptFailures.add(host);
                         throw new UnknownHostException(host);
                     }
                     return FOUND;
                 },
-                hasIpv6::get);
+                () -> hadIpv6 || hasNat64.get());
         assertThatThrownBy(() -> names.addressesOf("ipv4only.arpa")).isInstanceOf(UnknownHostException.class);
 
-        hasIpv6.set(true);
+        hasNat64.set(true);
 
-        assertThat(names.addressesOf("ipv4only.arpa")).isEqualTo(FOUND);
+        assertThatCode(() -> assertThat(names.addressesOf("ipv4only.arpa")).isEqualTo(FOUND))
+                .as("the search on the new network")
+                .doesNotThrowAnyException();
     }
 }

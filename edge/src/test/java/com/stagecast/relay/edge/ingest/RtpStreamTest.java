@@ -374,6 +374,30 @@ class RtpStreamTest {
                 .isEmpty();
     }
 
+    /** It sends just what one does whose clock is right, and whose route has become 800 ms quicker. */
+    @Test
+    @KnownIssue("played late")
+    void norDoesOneThatIsAheadByLessThanTheRoutesDelay() {
+        reboot(-800, i -> i < 150 ? 0 : 1000);
+
+        assertThat(fresh())
+                .filteredOn(place -> place.packet().header().sequence() >= 19_000 + 850)
+                .size()
+                .as("played late")
+                .isZero();
+    }
+
+    /** It sends just what one does whose clock is 3 s ahead, and whose route is still slow. */
+    @Test
+    @KnownIssue("packets in time")
+    void aRouteThatHealsAsTheClockComesBackAheadIsHeardAgain() {
+        reboot(-2000, i -> i >= 150 && i < 500 ? 1000 : 0);
+
+        assertThat(fresh().stream().filter(place -> place.packet().header().sequence() >= 19_000 + 1200))
+                .as("packets in time")
+                .hasSize(300);
+    }
+
     /** The step of its clock hides what the route has gained. */
     @Test
     @KnownIssue("packets in time")

@@ -398,6 +398,46 @@ class CapThroughFaultsTest {
     }
 
     @Test
+    @KnownIssue("those who hear")
+    void norIfThatCellsWholeDirectoryRestartsInTheMoveAndThenLacksTheRegistry() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> fans = new ArrayList<>(join(4, ONE, 3));
+        fans.forEach(fan -> fan.phone.pause());
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        show.runFor(50 * Timing.MS);
+        List<Node> directory = show.nodes(Role.DIRECTORY, TWO);
+        kill(directory);
+        directory.forEach(cluster.fleet()::start);
+        directory.forEach(member -> show.cut(member, registry));
+        fans.addAll(join(4, TWO, 4));
+        fans.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(fans)).as("those who hear").hasSize(4);
+    }
+
+    @Test
+    @KnownIssue("those who hear")
+    void norIfANewLeaderDoesNotHearTheFormerCellForSeconds() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> fans = new ArrayList<>(join(4, ONE, 3));
+        Node leader = cluster.node(cluster.ok(new Read.GetCluster()).leader()).node();
+        fans.forEach(fan -> fan.phone.pause());
+        cluster.ok(new Write.AssignCells(LOUNGE, List.of(TWO)));
+        show.runFor(50 * Timing.MS);
+        List<Node> directory = show.nodes(Role.DIRECTORY, ONE);
+        directory.forEach(member -> show.cut(member, registry));
+        kill(List.of(leader));
+        cluster.ok(new Write.CreateRoom("shows-that-there-is-a-leader"));
+        fans.addAll(join(4, TWO, 4));
+        directory.forEach(member -> show.cut(member, List.of()));
+        fans.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(fans)).as("those who hear").hasSize(4);
+    }
+
+    @Test
     @KnownIssue("those who prefer the cut cell")
     void newcomersWhomACutOffCellRefusesTakeFreeSeatsInAnother() {
         create(4);

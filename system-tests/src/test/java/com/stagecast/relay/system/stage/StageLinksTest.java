@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.testing.KnownIssue;
 import io.github.jaredmdobson.concentus.OpusException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -78,19 +79,45 @@ class StageLinksTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 70, 140})
     void aHostThatTurnsSlowAtOnceTakesNoVoiceOffTheAir(int afterMs) throws OpusException {
-        assertHeardBesideASlowHost(afterMs, 0);
+        assertHeardBesideASlowHost(booth, afterMs, 0, false);
     }
 
     @Test
     @KnownIssue("the longest time without a voice")
     void norDoesOneThatThenLosesTheLiveMixer() throws OpusException {
-        assertHeardBesideASlowHost(0, 1000);
+        assertHeardBesideASlowHost(booth, 0, 1000, false);
     }
 
-    private void assertHeardBesideASlowHost(int afterMs, int lostMs) throws OpusException {
+    @Test
+    void norOneThatHasItsLanesBridge() throws OpusException {
+        assertHeardBesideASlowHostWithABridge(3);
+    }
+
+    /** With one voice server the bridge votes alone, so the broker's leases come in time and show no slowness. */
+    @Test
+    @KnownIssue("the longest time without a voice")
+    void evenIfThatIsTheLanesOnlyVoter() throws OpusException {
+        assertHeardBesideASlowHostWithABridge(1);
+    }
+
+    private static void assertHeardBesideASlowHostWithABridge(int voiceServers) throws OpusException {
+        Booth other = new Booth(Scale.of(1, voiceServers, 100), 1);
+        other.new Caster("ann", ANN);
+        other.stage("ann", "bo");
+        other.run(3000);
+        assertHeardBesideASlowHost(other, 0, 0, true);
+    }
+
+    private static void assertHeardBesideASlowHost(Booth booth, int afterMs, int lostMs, boolean hasBridge)
+            throws OpusException {
         Address near = booth.new Caster("bo", BO).device.address();
         booth.run(2000 + afterMs);
-        Set<Address> host = addressesOf(booth.waitingMixer());
+        SimNode waiting = booth.waitingMixer();
+        Set<Address> host = new HashSet<>(addressesOf(waiting));
+        booth.cluster.nodes(Role.BRIDGE).stream()
+                .map(SimNode::node)
+                .filter(bridge -> hasBridge && bridge.lane() == waiting.node().lane())
+                .forEach(bridge -> host.add(bridge.addressOf(Role.BRIDGE)));
         Set<Address> live = addressesOf(booth.liveMixer());
         long sinceNs = booth.now();
         booth.cluster.world().setNetwork((from, to, _, arrive) -> {

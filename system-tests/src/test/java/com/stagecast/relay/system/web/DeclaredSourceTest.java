@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.edge.ingest.Declaration;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
@@ -91,6 +92,23 @@ class DeclaredSourceTest {
         studio.run(1000);
 
         assertThat(studio.sourcesSince(0)).isEqualTo("A");
+    }
+
+    @Test
+    @KnownIssue("the sources that are heard")
+    void andOneThatComesBackAfterBothBrokersHaveRestarted() {
+        long grant =
+                studio.cluster.ok(new Write.GrantFloor("final", "cy")).floor().grant();
+        cueAGuest();
+        studio.cluster.ok(new Write.GrantFloor("final", "cy"));
+        studio.run(1000);
+        studio.restart(studio.nodes(Role.BROKER));
+        studio.run(5000);
+
+        studio.new Page('A', 1, new Declaration(0, false, grant));
+        studio.run(3000);
+
+        assertThat(studio.sourcesSince(0)).as("the sources that are heard").isEqualTo("A");
     }
 
     enum Break {

@@ -6,6 +6,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,29 @@ class WhepDrainTest {
         assertThat(show.cluster.call(new Write.Drain(Write.Target.NODE, show.owner.name(), FAR_MS)))
                 .asString()
                 .contains("CONFLICT", "stock WHEP players", show.standby.name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @KnownIssue("the answer to the drain")
+    void evenIfTheOtherHasJustDiedOrHasBeenRemoved(boolean isRemoved) throws Exception {
+        Show show = new Show(1, Scale.of(2, 3, 100), "");
+        show.run(1000);
+        show.cluster.layout().nodes(Role.DIRECTORY, show.owner.cell()).forEach(show.cluster.fleet()::kill);
+        show.run(5000);
+        show.edges.kill(show.standby);
+        show.run(1000);
+        if (isRemoved) {
+            show.run(4000);
+            show.cluster.ok(new Write.RemoveNode(show.standby.name()));
+            show.run(5000);
+        }
+        assertThat(show.gapMs()).isLessThan(500);
+
+        assertThat(show.cluster.call(new Write.Drain(Write.Target.NODE, show.owner.name(), FAR_MS)))
+                .asString()
+                .as("the answer to the drain")
+                .contains("CONFLICT", "stock WHEP players");
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -81,6 +82,33 @@ class WhepRepeatsTest {
         show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), 10_000));
         show.run(4000);
 
+        assertEachFrameOnce(show);
+    }
+
+    /** Its server's packets get through until the one that shuts that server out has come by the slower route. */
+    @ParameterizedTest
+    @CsvSource({"30, true", "100, true", "100, false"})
+    @KnownIssue("frames that came twice")
+    void norIfItsStandbysRouteIsTheSlowerOne(long slowerMs, boolean isDrain) throws Exception {
+        Show show = new Show(1);
+        Address far = Show.portOf(show.standby);
+        show.cluster
+                .world()
+                .setNetwork(
+                        (from, _, _, arrive) -> arrive.accept(HOP_NS + (from.equals(far) ? slowerMs * Timing.MS : 0)));
+        if (isDrain) {
+            show.cluster.ok(new Write.Drain(Write.Target.NODE, show.owner.name(), 10_000));
+        } else {
+            show.edges.pause(show.owner, 100 * Timing.MS);
+        }
+        show.run(4000);
+
+        assertThat(show.packets.stream()
+                        .filter(Packet::accepted)
+                        .map(Packet::timestamp)
+                        .distinct())
+                .as("timestamps, of which a jitter buffer plays each once")
+                .hasSameSizeAs(show.played());
         assertEachFrameOnce(show);
     }
 
