@@ -15,4 +15,4 @@ The first version trusted the monotonic clock, which stands still while a machin
 
 In the simulation every frame, and the end, stay within 25 ms of the truth through steps of -1 h, -2 s and +10 s, with and without restarts.
 
-A step while no recorder runs is seen by nobody. One forward then becomes unwatched silence. One back shows in frames, or a stop, that are dated seconds before the end of an earlier tape.
+A step while no recorder runs is seen by nobody. One forward then becomes unwatched silence. One back shows in frames, or a stop, that are dated seconds before the end of an earlier tape. A stop shows it only if [that tape was in touch](../bugs/storage/missed-stop-taken-for-a-step.md).

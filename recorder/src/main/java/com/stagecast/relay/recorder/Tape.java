@@ -1,5 +1,6 @@
 package com.stagecast.relay.recorder;
 
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
@@ -20,6 +21,7 @@ final class Tape {
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
     private final Spool spool;
+    private final Catalog catalog;
     private final Writer note = new Writer();
     private final Writer clockNote = new Writer();
     private final StuckMark stuck = new StuckMark();
@@ -46,8 +48,9 @@ final class Tape {
     private long grant;
     private long highest;
 
-    Tape(Spool spool, TapeClock clock, Recording recording, Room room) {
+    Tape(Spool spool, Catalog catalog, TapeClock clock, Recording recording, Room room) {
         this.spool = spool;
+        this.catalog = catalog;
         this.clock = clock;
         this.recording = recording;
         this.room = room;
@@ -162,7 +165,8 @@ final class Tape {
 
     private void noteClock() {
         long nowMs = clock.nowMs();
-        if (spool.add(recording, Note.writeClock(clockNote.clear(), clock.id, nowMs, clock.aheadMs()))) {
+        boolean isRunning = !recording.isStopped() && catalog.isUpToDate();
+        if (spool.add(recording, Note.writeClock(clockNote.clear(), clock.id, nowMs, clock.aheadMs(), isRunning))) {
             clockNotedIn = spool.head();
             clockNotedAtMs = nowMs;
         }

@@ -58,7 +58,7 @@ final class Tapes implements FrameSink, Testimony {
         if (byRoom.putIfAbsent(room.id(), new ArrayList<>()) == null) {
             feed.want(room.id());
         }
-        Tape tape = new Tape(spool, new TapeClock(env, mesh.clock()), recording, room);
+        Tape tape = new Tape(spool, mesh.catalog(), new TapeClock(env, mesh.clock()), recording, room);
         tapesOf(room.id()).add(tape);
         return tape;
     }

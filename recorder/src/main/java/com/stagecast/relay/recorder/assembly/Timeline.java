@@ -51,7 +51,7 @@ final class Timeline {
 
     private static final class Tape {
         final Map<Note.Watched, Spans> watched = new LinkedHashMap<>();
-        Note.Clock clock = new Note.Clock(0, 0, 0);
+        Note.Clock clock = new Note.Clock(0, 0, 0, false);
         /** What is added to its times. */
         long shiftNs;
         /** Whether common frames link it to the first tape. Until then its shift is a guess. */
@@ -64,9 +64,17 @@ final class Timeline {
         long slowMs;
 
         long beganMs = Long.MAX_VALUE;
+        /** When it last knew the recording to be running. */
+        long runningMs;
+
+        /** The end of the time that a note of its clock covers, on the file's clock. */
+        long endAfter(long notedMs) {
+            return notedMs + Note.Clock.EVERY_MS + shiftNs / Timing.MS;
+        }
 
         void onClock(Note.Clock note) {
             clock = note.atMs() >= clock.atMs() ? note : clock;
+            runningMs = note.wasRunning() ? Math.max(runningMs, note.atMs()) : runningMs;
             slowMs = note.atMs() < beganMs - SETTLES_MS ? 0 : slowMs;
             beganMs = Math.min(beganMs, note.atMs());
             if (note.atMs() <= beganMs + SETTLES_MS && note.aheadMs() <= STEP_MS) {
@@ -140,13 +148,12 @@ final class Timeline {
                 .orElseGet(this::stopByCatalogMs);
     }
 
-    /** If a tape ran on long after it, the clock has since gone back while no recorder was there to see it. */
+    /** If a tape knew the recording to be running long after it, the clock has since gone back while no recorder was there to see it. */
     private long stopByCatalogMs() {
         long stopMs = recording.stoppedAtMs() + shiftOfClusterNs() / Timing.MS;
         return placed.stream()
-                .filter(tape -> !tape.hasStopped)
-                .mapToLong(tape -> tape.clock.atMs() + Note.Clock.EVERY_MS + tape.shiftNs / Timing.MS)
-                .filter(endMs -> endMs > stopMs + STOP_IS_HEARD_MS)
+                .filter(tape -> !tape.hasStopped && tape.endAfter(tape.runningMs) > stopMs + STOP_IS_HEARD_MS)
+                .mapToLong(tape -> tape.endAfter(tape.clock.atMs()))
                 .max()
                 .orElse(stopMs);
     }

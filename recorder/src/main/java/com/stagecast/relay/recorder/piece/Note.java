@@ -50,8 +50,9 @@ public sealed interface Note {
      * Names the tape of the notes around it. A tape's clock is set by the cluster's as it starts, and never steps.
      *
      * @param aheadMs by how much the cluster's clock has since got ahead of it
+     * @param wasRunning whether the recording was known to be running. A recorder that is out of touch goes on past a stop
      */
-    record Clock(long tape, long atMs, long aheadMs) implements Note {
+    record Clock(long tape, long atMs, long aheadMs, boolean wasRunning) implements Note {
         /** No other note comes later than this after its tape's last. */
         public static final long EVERY_MS = 1000;
     }
@@ -84,8 +85,8 @@ public sealed interface Note {
         return out.varint(fromMs).varint(toMs);
     }
 
-    static Writer writeClock(Writer out, long tape, long atMs, long aheadMs) {
-        return out.u8(6).u64(tape).varint(atMs).varint(atMs + aheadMs);
+    static Writer writeClock(Writer out, long tape, long atMs, long aheadMs, boolean wasRunning) {
+        return out.u8(6).u64(tape).varint(atMs).varint(atMs + aheadMs).bool(wasRunning);
     }
 
     static Writer writeStop(Writer out, long stoppedAtMs, long atMs) {
@@ -112,7 +113,7 @@ public sealed interface Note {
             case 6 -> {
                 long tape = in.u64();
                 long atMs = in.varint();
-                yield new Clock(tape, atMs, in.varint() - atMs);
+                yield new Clock(tape, atMs, in.varint() - atMs, in.bool());
             }
             case 7 -> new Stop(in.varint(), in.varint());
             case 8 -> new Watch(new Bridge(in.choice(Lane.values()), in.text(), in.count()), in.varint(), in.varint());

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -19,6 +20,8 @@ import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,6 +245,55 @@ class RecordedTimeTest {
         taping.cluster.ok(new Write.StopRecording(ROOM));
 
         assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
+    }
+
+    @Test
+    void recordersThatHearOfTheStopLateAndAreKilledAtOnceKeepNothingFromAfterIt() throws IOException {
+        taping.open();
+        taping.run(4 * SECOND);
+        cutOff(taping.recorders);
+        taping.run(SECOND);
+        long stopNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+        taping.run(8 * SECOND);
+        heal(taping.recorders);
+        taping.run(1300 * MS);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+
+        assertThat(taping.captures(taping.await(State.FINISHED)).getLast()).isBetween(stopNs - 1100 * MS, stopNs);
+    }
+
+    @Test
+    void norDoThoseThatAreKilledBeforeACutOffRegistryCanTellThem() throws IOException {
+        Taping.Caster ann = taping.open();
+        taping.run(4 * SECOND);
+        List<Node> registry = taping.cluster.layout().nodes(Role.REGISTRY, "");
+        long stopNs = taping.cluster.world().nowNs();
+        taping.cluster.call("stop", new Write.StopRecording(ROOM), _ -> {});
+        cutOff(registry);
+        taping.run(8 * SECOND);
+        ann.talking = false;
+        taping.run(SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        heal(registry);
+        taping.run(2 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+
+        assertThat(taping.captures(taping.await(State.FINISHED)).getLast()).isCloseTo(stopNs, within(25 * MS));
+    }
+
+    private void cutOff(List<Node> some) {
+        Set<String> others = taping.cluster.layout().nodes().stream()
+                .filter(node -> !some.contains(node))
+                .map(Node::name)
+                .collect(Collectors.toSet());
+        some.forEach(node ->
+                taping.cluster.fleet().impose(node, new Conditions(0, 0, 0, false, false, false, others, 0, 0)));
+    }
+
+    private void heal(List<Node> some) {
+        some.forEach(node -> taping.cluster.fleet().impose(node, Conditions.NONE));
     }
 
     @ParameterizedTest
