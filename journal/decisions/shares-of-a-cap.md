@@ -28,7 +28,7 @@ A model-run test of the first version found two faults. A new leader answered a 
 
 ## Tickets
 
-A ticket seats its holder at once, so it is listed *on trial* until there is a ruling. Each claim says whether a leader has admitted it, or its listener had kept a standby there, or it is new. The first two kinds are never refused, unless this leader saw a standby's seat freed. A new one waits until those are in. It puts nobody out for the sake of seats that are only in doubt. The same rule keeps a cell within its seats.
+A ticket seats its holder at once, so it is listed *on trial* until there is a ruling. Each claim says whether a leader has admitted it, or its listener had kept a standby there, or it is new. The first two kinds are not refused, unless this leader saw a standby's seat freed, or [has had every report and holds no such seat](../bugs/joins/split-server-doubles-a-cap.md). A new one waits until those are in. It puts nobody out for the sake of seats that are only in doubt. The same rule keeps a cell within its seats.
 
 ## Cost
 

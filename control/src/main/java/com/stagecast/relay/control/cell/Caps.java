@@ -82,6 +82,8 @@ final class Caps implements Shares.Seating {
         if (!hasKeptItsSeat(report) && !kept.contains(seat)) {
             ruling = byCell(report);
             ruling = ruling == Ruling.ADMITTED && isCapped ? byRoom(report) : ruling;
+        } else if (isCapped && mayBeGivenAway(seat)) {
+            ruling = byRoom(report);
         } else if (isCapped) {
             shares.state(seat.room());
         }
@@ -105,6 +107,14 @@ final class Caps implements Shares.Seating {
             case STOOD_BY -> !table.hasLapsed(report.seat()) && !isOnTrial(report.seat());
             case NEW -> false;
         };
+    }
+
+    /**
+     * Once a leader has had every report, it holds no seat of a capped room that it neither lists nor has set aside. A server that
+     * was taken for dead does not know that, so its word for such a seat is not enough.
+     */
+    private boolean mayBeGivenAway(Seat seat) {
+        return hasBeenCurrent && !inDoubt.contains(seat) && !kept.contains(seat);
     }
 
     private Ruling byCell(Seat.Report report) {

@@ -24,6 +24,10 @@ final class SeatsInDoubt {
         }
     }
 
+    boolean contains(Seat seat) {
+        return all.contains(seat);
+    }
+
     int unlisted(long room) {
         return unlistedByRoom.getOrDefault(room, Set.of()).size();
     }

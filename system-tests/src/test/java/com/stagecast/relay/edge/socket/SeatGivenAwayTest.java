@@ -37,8 +37,8 @@ class SeatGivenAwayTest {
         final SimSockets.Line line;
         String ticket = "";
 
-        Player(String cell) {
-            line = sockets.listen(server(cell, 0), cluster.token(name, ROOM, Claims.Access.LISTENER), this);
+        Player(String server) {
+            line = sockets.listen(server, cluster.token(name, ROOM, Claims.Access.LISTENER), this);
         }
 
         @Override
@@ -94,12 +94,7 @@ class SeatGivenAwayTest {
         cutOff(Set.of());
         run(5);
         cluster.fleet().kill(registrysLeader());
-        cluster.nodes(Role.DIRECTORY).stream()
-                .filter(member -> member.node().cell().equals(ONE)
-                        && member.machine(RoomServer.class).isLeader())
-                .map(SimNode::node)
-                .toList()
-                .forEach(cluster.fleet()::kill);
+        killDirectorysLeader();
         run(25);
 
         assertThat(listed()).as("those who are listed").hasSize(6);
@@ -138,15 +133,77 @@ class SeatGivenAwayTest {
         run(1);
         List<Player> second = join(1, ONE);
 
-        cluster.nodes(Role.DIRECTORY).stream()
-                .filter(member -> member.node().cell().equals(ONE)
-                        && member.machine(RoomServer.class).isLeader())
-                .forEach(leader -> cluster.fleet().kill(leader.node()));
+        killDirectorysLeader();
         standby.say("!take");
         run(5);
 
         assertThat(listed()).isEqualTo(names(second));
         assertThat(listenersOn(server(ONE, 1))).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cell-1, 0, 4, 15, false",
+        "cell-1, 2, 4, 15, false",
+        "cell-1, 3, 3, 15, false",
+        "cell-1, 6, 0, 15, false",
+        "cell-1, 6, 0, 100, false",
+        "cell-1, 2, 4, 15, true",
+        "cell-1, 6, 0, 15, true",
+        "cell-2, 2, 4, 15, false",
+        "cell-2, 3, 3, 15, false",
+        "cell-2, 6, 0, 15, false",
+        "cell-2, 6, 0, 15, true"
+    })
+    void aServerThatWasTakenForDeadKeepsOnlyTheSeatsThatNobodyElseTook(
+            String newcomersCell, int newcomers, int kept, int seconds, boolean leaderDies) {
+        create(6);
+        join(4, ONE);
+        isolate(server(ONE, 0), true);
+        if (leaderDies) {
+            killDirectorysLeader();
+        }
+        run(seconds);
+        List<Player> second = joinAt(newcomers, server(newcomersCell, 1));
+        isolate(server(ONE, 0), false);
+        run(5);
+
+        assertThat(listed()).hasSize(newcomers + kept).containsAll(names(second));
+        assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0"})
+    void alsoOfThoseWhoMovedToItMeanwhile(int newcomers, int kept) {
+        create(1);
+        Player first = joinAt(1, server(ONE, 1)).getFirst();
+        SimSockets.Line standby = sockets.standBy(server(ONE, 0), first.ticket, first);
+        run(3);
+        isolate(server(ONE, 0), true);
+        standby.say("!take");
+        first.line.close();
+        run(100);
+        List<Player> second = joinAt(newcomers, server(ONE, 1));
+        isolate(server(ONE, 0), false);
+        run(5);
+
+        assertThat(listed()).hasSize(1).containsAll(names(second));
+        assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
+    }
+
+    @Test
+    @KnownIssue("those who are listed")
+    void alsoIfTheDirectoryChangesItsLeaderJustAsThatServerReturns() {
+        create(6);
+        join(4, ONE);
+        isolate(server(ONE, 0), true);
+        run(15);
+        joinAt(6, server(ONE, 1));
+        killDirectorysLeader();
+        isolate(server(ONE, 0), false);
+        run(25);
+
+        assertThat(listed()).as("those who are listed").hasSize(6);
     }
 
     private void create(int maxListeners) {
@@ -155,8 +212,12 @@ class SeatGivenAwayTest {
     }
 
     private List<Player> join(int count, String cell) {
+        return joinAt(count, server(cell, 0));
+    }
+
+    private List<Player> joinAt(int count, String server) {
         List<Player> players =
-                IntStream.range(0, count).mapToObj(_ -> new Player(cell)).toList();
+                IntStream.range(0, count).mapToObj(_ -> new Player(server)).toList();
         run(2);
         assertThat(listed()).containsAll(names(players));
         return players;
@@ -177,6 +238,24 @@ class SeatGivenAwayTest {
                 cluster.fleet().impose(node, new Conditions(0, 0, 0, false, false, false, names, 0, 0));
             }
         }
+    }
+
+    /** Cuts a server from every other node, but not from its players. */
+    private void isolate(String server, boolean isCut) {
+        Set<String> names = cluster.fleet().nodes().stream()
+                .map(Node::name)
+                .filter(name -> isCut && !name.equals(server))
+                .collect(Collectors.toSet());
+        cluster.fleet().impose(cluster.node(server).node(), new Conditions(0, 0, 0, false, false, false, names, 0, 0));
+    }
+
+    private void killDirectorysLeader() {
+        cluster.nodes(Role.DIRECTORY).stream()
+                .filter(member -> member.node().cell().equals(ONE)
+                        && member.machine(RoomServer.class).isLeader())
+                .map(SimNode::node)
+                .toList()
+                .forEach(cluster.fleet()::kill);
     }
 
     private Node registrysLeader() {
