@@ -21,3 +21,5 @@
 **What is left.** If the directory changes its leader just as the server returns, the new leader takes both lots on their servers' word, and the room stays over its cap until enough have left. `SeatGivenAwayTest.alsoIfTheDirectoryChangesItsLeaderJustAsThatServerReturns` shows it.
 
 **Tests.** `SeatGivenAwayTest.aServerThatWasTakenForDead…` and `alsoOfThoseWhoMovedToItMeanwhile`. The eight cases with too few free seats fail without the fix. The other five guard those who come back to a free one.
+
+**On real processes** 6 now hear after the heal, where 12 did. That was run once with a host for each node, and once on the three hosts of `init`.

@@ -497,6 +497,22 @@ class CapThroughFaultsTest {
         assertThat(seated(former)).as("those who came back").isEmpty();
     }
 
+    @Test
+    @KnownIssue("those who came back")
+    void aTicketWhoseSeatWasGivenAwayWaitsThoughItsServerIsCutFromTheDirectory() {
+        cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
+        List<Fan> former = join(4, ONE, 3);
+        Node server = show.serverOf(former.getFirst());
+        former.forEach(fan -> fan.phone.pause());
+        List<Fan> holders = join(4, ONE, 14);
+        show.cut(server, show.nodes(Role.DIRECTORY, ONE));
+        former.forEach(fan -> fan.phone.resume());
+        show.runFor(8 * SECOND);
+
+        assertThat(seated(holders)).isEqualTo(holders);
+        assertThat(seated(former)).as("those who came back").isEmpty();
+    }
+
     /** Its servers have asked for no room, so they never miss their audio. */
     @Test
     @KnownIssue("those who hear")
