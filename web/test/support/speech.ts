@@ -64,7 +64,8 @@ export class Speech {
 
   #send(bitrate: string, ...output: string[]): ChildProcess {
     // Read 20 ms at a time, as from a microphone. In bursts, the player would build a deep buffer that hides gaps.
-    const live = ["-re", "-readrate_initial_burst", "0.001", "-max_size", "1920"];
+    // ffmpeg would also make up for its handshake by running 5% fast, and the player would shorten the speech to keep up.
+    const live = ["-re", "-readrate_initial_burst", "0.001", "-readrate_catchup", "1", "-max_size", "1920"];
     const input = ["-v", "error", ...live, "-stream_loop", "-1", "-i", this.file, "-t", "300"];
     const encoder = ["-c:a", "libopus", "-ac", "2", "-b:a", bitrate];
     return spawn(FFMPEG, [...input, ...encoder, ...output], { stdio: ["ignore", "ignore", "inherit"] });
