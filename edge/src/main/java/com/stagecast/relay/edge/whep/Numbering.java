@@ -107,11 +107,14 @@ final class Numbering {
         borrowedUpTo = Math.max(borrowedUpTo, lent);
     }
 
-    /** Moves past the block to which the other server goes when it takes a report of this index. */
+    /**
+     * Shuts out the other server, wherever it has gone on a report of this index. The start of the next block would be only a
+     * replay window ahead of its first packet, and leave the later ones in. The middle leaves it half a block to have sent.
+     */
     void passAnswerTo(long reportedUsed) {
         long block = (reportedUsed + LEAD + 1) / BLOCK;
         block += Math.floorMod(others - block, SHARES);
-        passed = Math.max(passed, (block + 1) * BLOCK - 1);
+        passed = Math.max(passed, (block + 1) * BLOCK + BLOCK / 2);
     }
 
     private boolean mayTake(long index) {

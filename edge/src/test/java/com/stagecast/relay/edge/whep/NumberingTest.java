@@ -71,6 +71,28 @@ class NumberingTest {
         }
     }
 
+    @Test
+    void aStandbyShutsOutAnOwnerThatHasPlayedOnItsReport() {
+        for (int at = 1; at < 30_000; at += 7) {
+            Numbering owner = Numbering.ofOwner();
+            Numbering standby = Numbering.ofStandby();
+            for (int restarts = at % 7; restarts >= 0; restarts--) {
+                owner.grant();
+            }
+            standby.onGranted(owner.othersShare(), owner.ownShare());
+            standby.overtake(owner.take(at));
+            long reported = standby.take(1);
+            owner.onReport(reported, standby.passed());
+            long answer = owner.take(1);
+
+            standby.passAnswerTo(reported);
+
+            long leap = standby.take(1);
+            assertThat(leap - (answer + 100)).as("beyond a replay window").isGreaterThan(1024);
+            assertThat(leap - reported).isLessThan(1 << 15);
+        }
+    }
+
     private static Run standbyOf(Run owner) {
         Run standby = new Run(Numbering.ofStandby());
         standby.numbering.onGranted(owner.numbering.othersShare(), owner.numbering.ownShare());
