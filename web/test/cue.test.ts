@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { after, before, type TestContext, test } from "node:test";
 import { type Cluster, eventually } from "./support/cluster.js";
 import { Ear } from "./support/ear.js";
@@ -34,14 +35,25 @@ async function show(t: TestContext) {
   return { room, ann, bo, grant: await granter(t, room) };
 }
 
-/** The floor is changed by HTTP, since a command may take longer than a cue. */
-async function granter(t: TestContext, room: string) {
+/** The floor and the stage are changed by HTTP, since a command may take longer than a cue. */
+async function putter(t: TestContext, room: string) {
   const context = await studio.browser.newContext({ ignoreHTTPSErrors: true });
   t.after(() => context.close());
-  const url = `https://127.0.0.1:${(await cluster.port("core-1")) + 2}/v1/rooms/${room}/floor`;
-  const headers = { Authorization: `Bearer ${admin}` };
-  return (speaker: string, cue_ms = 0) =>
-    context.request.put(url, { headers, data: { speaker, cue_ms }, failOnStatusCode: true });
+  const url = `https://127.0.0.1:${(await cluster.port("core-1")) + 2}/v1/rooms/${room}`;
+  return async (path: string, data: object) => {
+    // As the API asks of a backend, a call that gets 503 is sent again under its key.
+    const headers = { Authorization: `Bearer ${admin}`, "Idempotency-Key": randomUUID() };
+    const answer = await eventually(`a change of the ${path}`, async () => {
+      const response = await context.request.put(`${url}/${path}`, { headers, data });
+      return response.status() === 503 ? undefined : response;
+    });
+    assert.ok(answer.ok(), await answer.text());
+  };
+}
+
+async function granter(t: TestContext, room: string) {
+  const put = await putter(t, room);
+  return (speaker: string, cue_ms = 0) => put("floor", { speaker, cue_ms });
 }
 
 test("a holder whose cue is called off stays on air", async (t) => {
@@ -110,10 +122,11 @@ test("a stage that follows a cue shows the holder as talking, and no voice of an
   await eventually("ana to be talking", () => page.evaluate(() => probe.talkers.includes("ana")));
   await cluster.run("floor", "grant", room, "ben");
   hum.kill("SIGKILL");
-  await cluster.run("floor", "grant", room, "ana", "--cue-ms=5000");
+  const put = await putter(t, room);
+  await put("floor", { speaker: "ana", cue_ms: 5000 });
   await page.evaluate(() => probe.talkers.splice(0));
 
-  await cluster.run("stage", room, "ana", "ben");
+  await put("stage", { voices: [{ participant: "ana" }, { participant: "ben" }] });
 
   await eventually("ben to be talking", () => page.evaluate(() => probe.talkers.includes("ben")));
   assert.equal(await page.evaluate(() => probe.talkers[0]), "ben");

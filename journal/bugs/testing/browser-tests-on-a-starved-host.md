@@ -1,19 +1,15 @@
 # Browser tests fail on a starved host (open)
 
-**Found by** a full run of CI on 213388ca, on a machine whose host withheld up to a third of its cores' time. The browser suite took 18 minutes, and one start of a cluster over a minute.
+**Found by** two full runs of CI, on a machine whose host withheld up to a third of its cores' time. The browser suite took 18 minutes, and one start of a cluster over a minute.
 
 | Test | How it failed | Cause |
 |---|---|---|
-| A stage that follows a cue | The first status of the stage had nobody talking | By reading: it gave a cue of 5 s and then set the stage by two commands, each with a JVM to start. Once the cue has passed, the holder is rightly not talking |
-| ffmpeg's speech through a hand-off | The RTP sequence had steps of 1,024 and 2 | Not found. A stall makes a standby take over, which the test allows only as a leap of over 1,024 |
-| A listener and a speaker outlive their tokens, on WebSocket | No speech was recognised in 20 s, before any fault | Not found. Its tokens last 10 s, and it compares sound that a starved browser chops up |
+| A stage that follows a cue | The first status of the stage had nobody talking | It gave a cue of 5 s and then set the stage by two commands, each with a JVM to start. Once the cue has passed, the holder is rightly not talking |
+| ffmpeg's speech through a hand-off | The RTP sequence had steps of 1,024 and 2 | The first was [a bug in the takeover](../browsers/owner-not-shut-out-after-a-hand-back.md). The second is not traced |
+| A listener and a speaker outlive their tokens, on WebSocket | No speech was recognised in 20 s, before any fault | Probably the host. With Chromium's renderer stopped for 30 ms in each 130, the speech scores 0.6 of the 0.8 needed, and 0.95 as soon as that ends |
+| A caster in a browser and one on an encoder | No member of the registry answered a command in 8 s | Not traced |
+| The page behind nginx, on WebSocket | It showed no level for 20 s | Not traced. Stopping Chromium's processes in turns did not silence a WebSocket |
 
-In further runs, meant to show their causes, none of the three failed.
-
-A second full run, on 7fb1ff15, took as long. Two other tests failed in it, and neither was traced: in one no member of the registry answered a command, and the page behind nginx showed no level for 20 s.
-
-**What failed.** The first test was made to call by HTTP. It passed twice, but in that second run the call for the stage got 503 `barrier_pending`, which a command would have retried. Whether the host or the cue held it up is not known. The change was undone.
-
-**Fix.** None.
+**Fix.** The first test calls by HTTP, and sends a call that gets 503 again under its key, as the API asks. A first version did not, and failed on `barrier_pending`.
 
 **Cost.** None in the product.
