@@ -6,7 +6,7 @@
 
 **Cause.** The node ends a session after 8 s of silence, and sent `close_notify`. [Any record after its handshake stops ffmpeg](whip-repeat-stops-ffmpeg.md).
 
-**Fix.** An encoder whose offer says `a=setup:passive`, as ffmpeg's does, is sent no goodbye. ffmpeg exits when its checks have gone unanswered for 30 s.
+**Fix.** An encoder whose offer says `a=setup:passive`, as ffmpeg's does, is sent no goodbye. [Nor is an active one](goodbye-hangs-an-active-ffmpeg.md). ffmpeg exits when its checks have gone unanswered for 30 s.
 
 **Cost.** Any other encoder with such an offer also learns of its end only from its checks. Browsers offer `actpass`.
 

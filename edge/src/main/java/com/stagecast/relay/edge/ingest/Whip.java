@@ -53,8 +53,9 @@ public final class Whip implements Connection.Events {
     public static void accept(
             Source source, WebRtcPort port, Node self, Description offer, Counters counters, Client client) {
         Connection connection = new Whip(source, port, offer, counters).connection;
-        // A goodbye hangs ffmpeg for good. Without one, it exits when its checks have gone unanswered.
-        boolean takesGoodbye = !offer.isPassive();
+        // A goodbye hangs ffmpeg, which picks its own role, for good. Without one, it exits when its checks go
+        // unanswered.
+        boolean takesGoodbye = offer.takesEitherRole();
         source.whenEnded(() -> connection.close(takesGoodbye));
         client.onOpened(source, port.answer(offer, connection, List.of(self), OptionalInt.empty()));
     }

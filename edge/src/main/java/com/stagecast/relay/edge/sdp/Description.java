@@ -103,6 +103,11 @@ public final class Description {
         return transport.value("setup").orElse("").equals("passive");
     }
 
+    /** Whether it leaves the choice of DTLS roles to the answer, as every browser does. */
+    public boolean takesEitherRole() {
+        return transport.value("setup").orElse("").equals("actpass");
+    }
+
     public boolean sendsAudio() {
         return audio.sends();
     }

@@ -48,16 +48,16 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
     private Reports reports;
 
     Encoder(Show show, String participant) throws SdpException {
-        this(show, participant, false);
+        this(show, participant, "actpass");
     }
 
-    /** A passive one insists on being the DTLS server, as ffmpeg does. */
-    Encoder(Show show, String participant, boolean passive) throws SdpException {
-        this.passive = passive;
+    /** A "passive" one insists on being the DTLS server, as ffmpeg does by default. */
+    Encoder(Show show, String participant, String setup) throws SdpException {
+        passive = setup.equals("passive");
         // The longest user fragment, which the server's checks must repeat.
         String offer = WhepPlayer.offer(IDENTITY, 1)
                 .replace("recvonly", "sendonly")
-                .replace("actpass", passive ? "passive" : "actpass")
+                .replace("actpass", setup)
                 .replaceAll("(?<=ice-ufrag:).*", "u".repeat(256));
         String token = show.cluster.token(participant, Show.ROOM, Claims.Access.SPEAKER);
         show.edges.on(show.owner).publish(token, new Description(offer), Declaration.NONE, this);

@@ -11,7 +11,7 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.RealTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an encoder is told when its packets stop coming, or its session ends. */
 @RealTime
@@ -142,10 +142,10 @@ class SilentEncoderTest {
 
     /** A goodbye hangs ffmpeg, which otherwise finds that its checks go unanswered, and exits. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void isSentAGoodbyeAtItsSessionsEndUnlessItIsPassive(boolean passive) throws Exception {
+    @CsvSource({"actpass, true", "passive, false", "active, false"})
+    void isSentAGoodbyeAtItsSessionsEndUnlessItPicksItsOwnRole(String setup, boolean isSentOne) throws Exception {
         Show show = new Show(1);
-        Encoder encoder = new Encoder(show, "cy", passive);
+        Encoder encoder = new Encoder(show, "cy", setup);
         shakeHands(show, encoder);
         byte[] filler = new byte[1200]; // it has proved no address, so it is sent only as much as it sends
         filler[0] = 23;
@@ -155,7 +155,7 @@ class SilentEncoderTest {
         encoder.session.close();
         show.run(100);
 
-        assertThat(encoder.isSecured()).isEqualTo(passive);
+        assertThat(encoder.isSecured()).isEqualTo(!isSentOne);
     }
 
     private static void shakeHands(Show show, Encoder encoder) throws Exception {
