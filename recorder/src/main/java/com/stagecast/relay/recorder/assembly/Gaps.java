@@ -62,14 +62,25 @@ final class Gaps {
         // A recording that is started later may begin in the middle of a take.
         if (followsLoss && (last != null || recording.fromCreation())) {
             long fromMs = last == null ? 0 : timeOf(last) + last.durationUs() / 1000;
-            long skipped = last != null && last.grant() == frame.grant() && frame.sequence() > last.sequence() + 1
-                    ? frame.sequence() - last.sequence() - 1
-                    : Long.MAX_VALUE;
+            long skipped = mostLostBefore(frame);
             long toMs = Math.min(atMs, lengthMs);
             long frames = Math.clamp(Math.ceilDiv(1000 * (toMs - fromMs), frame.durationUs()), 1, skipped);
             losses.add(new Loss(fromMs, toMs, frames, skipped != Long.MAX_VALUE));
         }
         last = frame;
+    }
+
+    /** {@code Long.MAX_VALUE} if the numbers do not say. */
+    private long mostLostBefore(Frame frame) {
+        if (last == null || last.grant() != frame.grant() || frame.sequence() <= last.sequence() + 1) {
+            return Long.MAX_VALUE;
+        }
+        // Each source has numbers of its own. One that follows a pause has lost no more than its timeline has room for.
+        boolean followsPause =
+                !Takeovers.isSameSource(last, frame) && timeOf(frame) - timeOf(last) >= LONGEST_TAKEOVER_MS;
+        return followsPause
+                ? Math.max(1, frame.mediaUs() / frame.durationUs())
+                : frame.sequence() - last.sequence() - 1;
     }
 
     /** The frame is not Opus, so the file lacks it. */

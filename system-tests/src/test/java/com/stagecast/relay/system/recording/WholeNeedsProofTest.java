@@ -23,6 +23,7 @@ import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -270,6 +271,52 @@ class WholeNeedsProofTest {
 
         assertThat(info.file().missingFrames())
                 .isCloseTo(taping.sent.size() - taping.captures(info).size(), within(25L));
+    }
+
+    @Test
+    void theTimeThatTheHolderWasAwayIsNotCountedWithItsLostFirstWords() throws IOException {
+        Taping.Caster back = leaveAndComeBack();
+        cut((from, _) -> from.equals(back.device.address()));
+        taping.run(600 * MS);
+        cut((_, _) -> false);
+
+        assertThatTheLossIsCounted(back);
+    }
+
+    @Test
+    @KnownIssue("missing frames")
+    void aReturningHoldersFirstWordsAreCountedIfItDropsThemItself() throws IOException {
+        Taping.Caster back = leaveAndComeBack();
+        back.isStalled = true;
+        taping.run(600 * MS);
+        back.isStalled = false;
+
+        assertThatTheLossIsCounted(back);
+    }
+
+    private Taping.Caster leaveAndComeBack() {
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        ann.talking = false;
+        taping.run(SECOND);
+        ann.device.kill();
+        taping.run(25 * SECOND);
+        Taping.Caster back = taping.new Caster(ROOM, "ann");
+        back.talking = false;
+        taping.run(2 * SECOND);
+        back.talking = true;
+        return back;
+    }
+
+    private void assertThatTheLossIsCounted(Taping.Caster caster) throws IOException {
+        taping.run(2 * SECOND);
+        taping.end(caster);
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().whole()).isFalse();
+        assertThat(info.file().missingFrames())
+                .as("missing frames")
+                .isEqualTo(taping.sent.size() - taping.captures(info).size());
     }
 
     private void cut(BiPredicate<Address, Address> isLost) {
