@@ -84,6 +84,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A drain that was not forced cut off stock WHEP players](browsers/drain-of-a-players-last-server.md)
 - [In a real drain most WebRTC listeners skipped or repeated audio](browsers/drain-skips-the-changeover.md)
 - [Each change of room dialled a dead server first](browsers/change-of-room-dials-a-lost-server.md)
+- [A standby that took a stock player back did not shut its server out](browsers/owner-not-shut-out-after-a-hand-back.md)
 
 ## The floor and fencing
 
@@ -189,6 +190,9 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A full room that moved to one other cell got twice its cap](joins/cap-exceeded-in-a-move.md)
 - [A cell that was taken for dead can fill its old share (open)](joins/idle-cell-keeps-its-share.md)
 - [Newcomers wait at a cut-off cell while another has free seats (open)](joins/waiting-at-a-cut-off-cell.md)
+- [A server that is cut from its directory lets old tickets past a cap](joins/cut-off-server-takes-old-tickets.md)
+- [A listener whose seat was given away hears a moment of a full room (open)](joins/returning-ticket-hears-a-moment.md)
+- [A server that was split off with its listeners doubled a capped room](joins/split-server-doubles-a-cap.md)
 
 ## Keys and tokens
 
@@ -498,7 +502,11 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A slow host's broker numbered its late mix above the timely one](speakers/slow-broker-renumbers-a-late-mix.md)
 - [`speak --live` stalled its own source while it waited for the floor](speakers/speak-stalls-its-live-source.md)
 - [Many tiny breaks in capture pass for a queue (open)](speakers/tiny-breaks-pass-for-a-queue.md)
-- [A check of the last build heard 20 ms twice (open)](speakers/last-check-repeats-a-frame.md)
+- [A check seemed to hear 20 ms of a stage twice (the checker's mistake)](speakers/last-check-repeats-a-frame.md)
+- [The goodbye still hung ffmpeg with `dtls_active`](speakers/goodbye-hangs-an-active-ffmpeg.md)
+- [`speak --live` drops the first words of push-to-talk phrases (open)](speakers/sawtooth-delay-drops-first-words.md)
+- [A live source fell silent for a second as it took the air back](speakers/silence-as-a-live-source-returns.md)
+- [ffmpeg's timestamps overshoot after a pause, and its fresh audio is dropped (open)](speakers/timestamps-overshoot-after-a-pause.md)
 
 ## Raft and storage
 
@@ -561,6 +569,9 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A lost assembler left a second file in the store](storage/second-file-of-a-lost-assembler.md)
 - [`listen --out` mixed stereo down if a mono speaker came first](storage/stereo-written-as-mono.md)
 - [A file was too short if a recorder was told the time late](storage/tape-set-by-a-late-clock.md)
+- [A file held speech from long after its stop](storage/missed-stop-taken-for-a-step.md)
+- [A recorder that is told the time late misplaces a file's start or stop (open)](storage/recorder-told-the-time-late.md)
+- [The time that a holder was away was counted as missing frames](storage/silence-counted-as-missing.md)
 
 ## Tests and drills
 
@@ -584,3 +595,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [No test noticed a broker that forwards a speaker without the floor](testing/mutant-of-the-floor-survived.md)
 - [Safety rules could be switched off, and their tests still passed](testing/mutants-that-survived.md)
 - [Browser tests fail on a starved host (open)](testing/browser-tests-on-a-starved-host.md)
+- [The browser tests' encoder ran 5% fast, and its speech was not recognised](testing/test-encoder-ran-fast.md)

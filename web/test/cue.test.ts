@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, before, type TestContext, test } from "node:test";
-import { type Cluster, eventually } from "./support/cluster.js";
+import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Ear } from "./support/ear.js";
 import { Studio } from "./support/studio.js";
 import { Visitor } from "./support/visitor.js";
@@ -122,6 +122,7 @@ test("a stage that follows a cue shows the holder as talking, and no voice of an
   await eventually("ana to be talking", () => page.evaluate(() => probe.talkers.includes("ana")));
   await cluster.run("floor", "grant", room, "ben");
   hum.kill("SIGKILL");
+  await sleep(1000); // until the last of the hum is too old to be mixed
   const put = await putter(t, room);
   await put("floor", { speaker: "ana", cue_ms: 5000 });
   await page.evaluate(() => probe.talkers.splice(0));

@@ -14,4 +14,4 @@
 
 **Rejected.** Comparing at several speeds would also pass a relay that plays at the wrong speed.
 
-**Cost.** None in the product. No browser test now has a source that catches up; `RtpStreamTest` has backlogs.
+**Cost.** None in the product. No browser test now has a source that catches up, so `RtpStreamTest.anEncoderThatRunsFivePercent…` has one.

@@ -180,6 +180,32 @@ class RtpStreamTest {
                 .isEqualTo(3000);
     }
 
+    /** So does {@code ffmpeg -re}, until it has made up for its handshake. */
+    @Test
+    void anEncoderThatRunsFivePercentFastLosesNothing() {
+        send(0, 2000, i -> Math.max(19L * i, 20L * i - 1000));
+
+        assertThat(fresh().stream().map(RtpStreamTest::number)).hasSize(2000).doesNotHaveDuplicates();
+    }
+
+    /** As ffmpeg's do when its sound device has paused for 3 s: they leap too far, and then nearly stand still. */
+    @Test
+    @KnownIssue("packets in time")
+    void timestampsThatOvershootAfterAPauseCostUnder100Ms() {
+        Random random = new Random(1);
+        for (int i = 0; i < 500; i++) {
+            int capturedMs = 20 * i + (i < 100 ? 0 : 3000);
+            int aheadMs = i < 100 ? 0 : Math.max(0, 550 - 18 * (i - 100));
+            RtpHeader header = new RtpHeader(false, false, 111, i, 48 * (capturedMs + aheadMs), 7);
+            stream.offer(
+                    new RtpPacket(header, new byte[0], (capturedMs + random.nextInt(8)) * MS), null, 0, places::add);
+        }
+
+        assertThat(fresh().stream().map(RtpStream.Place::count).distinct().count())
+                .as("packets in time")
+                .isGreaterThan(495);
+    }
+
     /** Its timestamps stand still between its phrases. One that is shorter than a watch may be lost. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -64,6 +64,22 @@ class LiveClockTest {
         assertThat(sent).isGreaterThan(600);
     }
 
+    /** A capture gives phrases of 2.5 s in blocks of 100 ms, and ffmpeg cuts those anew, so the delay is a sawtooth. */
+    @Test
+    @KnownIssue("blocks sent")
+    void phrasesThatComeThroughTwoSizesOfBlockLoseNoWords() {
+        LiveClock<Integer> clock = new LiveClock<>();
+        int sent = 0;
+        for (int i = 0; i < BLOCKS; i++) {
+            long samplesRead = (960L * (i + 1) + 4095) / 4096 * 4096;
+            long captured = (samplesRead + 4799) / 4800;
+            long readMs = 100 * captured + 1000 * ((captured - 1) / 25);
+            sent += clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, true).size();
+        }
+
+        assertThat(sent).as("blocks sent").isGreaterThan(BLOCKS - 5 * 8); // less than 100 ms of each phrase is lost
+    }
+
     /** What is held until the next burst comes is as much older by then, and listeners drop it. */
     @ParameterizedTest
     @CsvSource({"10, 140", "10, 180", "6, 110"})

@@ -27,8 +27,11 @@ class WhepHandBackTest {
                         arrive.accept(from.equals(owner) && to.equals(standby) ? lateMs * Timing.MS : HOP_NS));
         show.run(300);
 
-        show.edges.pause(show.owner, 100 * Timing.MS);
-        show.run(4000);
+        // Each pause begins at another moment between two frames.
+        for (int i = 0; i < 20; i++) {
+            show.edges.pause(show.owner, 100 * Timing.MS);
+            show.run(4001);
+        }
 
         assertThat(show.counter(show.standby, "whep_takeovers_total")).isPositive();
         assertThat(show.packets.stream().filter(Packet::accepted).map(Packet::captureNs))
