@@ -6,7 +6,7 @@
 
 **Cause.** `RecentWrites` cleared its map when it loaded a snapshot, but not its queue. The queue is what it saves, so the replaced answers came back at the next start.
 
-**Fix.** Loading builds a fresh object. `StaleAnswers` mends what 0.4.0 saved, where the stale answers always come first. It drops everything up to the last answer that names a version which a restore leapt over, everything before the last copy of the cluster's first answer, and the earlier copies of any key. Forgetting every answer from before the last restore would be simpler, but would take their first answers from keys in the backup. A few stale answers that name no version can remain, if the cluster had taken over 200,000 writes and its backup had not. Comparing the members finds any difference that they make.
+**Fix.** Loading builds a fresh object. `StaleAnswers` mends what 0.4.0 saved, where the stale answers always come first. It drops everything up to the last answer that names a version which a restore leapt over, everything before the last copy of the cluster's first answer ([where that is known](upgrade-splits-members-that-caught-up.md)), and the earlier copies of any key. Forgetting every answer from before the last restore would be simpler, but would take their first answers from keys in the backup. A few stale answers that name no version can remain, if the cluster had taken over 200,000 writes and its backup had not. Comparing the members finds any difference that they make.
 
 **Cost.** Loading a snapshot parses each answer twice.
 

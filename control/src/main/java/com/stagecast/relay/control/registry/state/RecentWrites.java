@@ -41,7 +41,7 @@ final class RecentWrites {
             byId.put(done.id, done);
             oldestFirst.add(done);
             bytes += done.result.length;
-            while (byId.size() > KEPT || bytes > KEPT_BYTES) {
+            while (!fit(byId.size(), bytes)) {
                 Done oldest = oldestFirst.remove();
                 byId.remove(oldest.id);
                 bytes -= oldest.result.length;
@@ -63,6 +63,11 @@ final class RecentWrites {
             this.checksum = checksum;
             this.result = out.toBytes();
         }
+    }
+
+    /** Whether a member keeps that many answers without evicting any. */
+    static boolean fit(int count, long bytes) {
+        return count <= KEPT && bytes <= KEPT_BYTES;
     }
 
     boolean has(UUID requestId) {
@@ -99,7 +104,7 @@ final class RecentWrites {
     }
 
     /** It must be restored after the spent keys and the lost versions. */
-    Table<?> table(LostVersions lost) {
+    Table<Done> table(LostVersions lost) {
         return table((out, done) -> writeId(out, done).varint(done.checksum).raw(done.result), lost);
     }
 
@@ -112,7 +117,7 @@ final class RecentWrites {
         return out.u64(done.id.getMostSignificantBits()).u64(done.id.getLeastSignificantBits());
     }
 
-    private Table<?> table(BiConsumer<Writer, Done> write, LostVersions lost) {
+    private Table<Done> table(BiConsumer<Writer, Done> write, LostVersions lost) {
         return new Table<Done>(
                 () -> new ArrayList<>(answers.oldestFirst),
                 write,

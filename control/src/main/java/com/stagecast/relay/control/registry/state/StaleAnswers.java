@@ -3,9 +3,11 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.control.registry.state.RecentWrites.Done;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -18,14 +20,25 @@ final class StaleAnswers {
     /** @param noneEvicted whether the true answers still begin with the cluster's first */
     static List<Done> without(List<Done> stored, LostVersions lost, boolean noneEvicted) {
         Map<UUID, Done> lastCopies = new LinkedHashMap<>();
+        Set<UUID> seen = new HashSet<>();
+        long seenBytes = 0;
+        boolean mayStartOver = noneEvicted;
         for (Done done : stored) {
             boolean isLost = isOfLostWrite(done, lost);
-            if (isLost || (noneEvicted && isCopy(done, stored.getFirst()))) {
+            if (isLost || (mayStartOver && isCopy(done, stored.getFirst()))) {
                 lastCopies = new LinkedHashMap<>();
             }
             if (!isLost) {
                 lastCopies.remove(done.id);
                 lastCopies.put(done.id, done);
+            }
+            if (mayStartOver) {
+                // Past the limit, the member may have evicted stale answers. Then the first stored is not the cluster's
+                // first,
+                // and true answers come before its copy.
+                seen.add(done.id);
+                seenBytes += done.result.length;
+                mayStartOver = RecentWrites.fit(seen.size(), seenBytes);
             }
         }
         return List.copyOf(lastCopies.values());
