@@ -186,7 +186,7 @@ final class Engine implements AutoCloseable {
                 .setParameters(parameters)
                 .build();
         division = server.getDivision(setup.group().id());
-        LockedElections.install(division);
+        LockedElections.install(division, gate::isCaughtUp);
     }
 
     /** A member that is alone needs no vote, so no gate could keep it from founding a group. Ratis is then told of none. */
