@@ -20,6 +20,9 @@ final class Tape {
     /** The most by which two paths may date one moment differently. */
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
 
+    /** After a pause or a cut, old words make the catalog look up to date. They have lapsed well within this. */
+    private static final long OLD_WORDS_LAST_MS = 2000;
+
     private final Spool spool;
     private final Catalog catalog;
     private final Writer note = new Writer();
@@ -43,6 +46,8 @@ final class Tape {
     private long clockNotedIn = -1;
     private long clockNotedAtMs;
     private long stopHeardAtMs;
+    private long lookedAtMs;
+    private long inTouchSinceMs;
     private Mark take = Mark.NONE;
     private long takeCapturedNs;
     private long grant;
@@ -60,6 +65,7 @@ final class Tape {
 
     /** If the cluster's clock leaps ahead, this machine may have been suspended. Later notes then go by a new clock, which the assembly aligns anew. */
     void lookAtClock() {
+        lookAtCatalog();
         if (clock.look() && !recording.isStopped()) {
             bridges.forEach(BridgeWatch::end);
             noteClock();
@@ -163,9 +169,18 @@ final class Tape {
         return isKept;
     }
 
+    private void lookAtCatalog() {
+        long nowMs = clock.nowMs();
+        if (!catalog.isUpToDate() || nowMs - lookedAtMs > Note.Clock.EVERY_MS) {
+            inTouchSinceMs = nowMs;
+        }
+        lookedAtMs = nowMs;
+    }
+
     private void noteClock() {
         long nowMs = clock.nowMs();
-        boolean isRunning = !recording.isStopped() && catalog.isUpToDate();
+        lookAtCatalog();
+        boolean isRunning = !recording.isStopped() && nowMs - inTouchSinceMs >= OLD_WORDS_LAST_MS;
         if (spool.add(recording, Note.writeClock(clockNote.clear(), clock.id, nowMs, clock.aheadMs(), isRunning))) {
             clockNotedIn = spool.head();
             clockNotedAtMs = nowMs;

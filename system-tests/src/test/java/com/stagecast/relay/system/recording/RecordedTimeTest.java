@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file runs from its start to its stop, with each frame at its time, whatever the clocks do. */
 class RecordedTimeTest {
@@ -258,6 +259,25 @@ class RecordedTimeTest {
         taping.run(8 * SECOND);
         heal(taping.recorders);
         taping.run(1300 * MS);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+
+        assertThat(taping.captures(taping.await(State.FINISHED)).getLast()).isBetween(stopNs - 1100 * MS, stopNs);
+    }
+
+    /** What waits for it in its socket makes a recorder that wakes look in touch. */
+    @ParameterizedTest
+    @ValueSource(longs = {20, 300, 1300})
+    void norDoThoseThatWerePausedAcrossIt(long awakeMs) throws IOException {
+        taping.open();
+        taping.run(4 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::pause);
+        taping.run(SECOND);
+        long stopNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+        taping.run(8 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::resume);
+        taping.run(awakeMs * MS);
         taping.recorders.forEach(taping.cluster.fleet()::kill);
         taping.recorders.forEach(taping.cluster.fleet()::start);
 
