@@ -414,6 +414,8 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A full registry ran out of heap at every start after a recovery](recovery/recovery-runs-out-of-heap.md)
 - [A catch-up by snapshot filled a full member's heap](recovery/catch-up-fills-the-heap.md)
 - [A restored drain cuts off a cell's listeners at once (open)](recovery/restored-drain-unseats-listeners.md)
+- [A new member behind a slow link never joined](recovery/newcomer-on-a-slow-link.md)
+- [A large snapshot never arrives at 2 Mbit/s](recovery/snapshot-times-out-on-a-slow-link.md)
 
 ## Speakers and encoders
 
@@ -507,6 +509,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [`speak --live` drops the first words of push-to-talk phrases (open)](speakers/sawtooth-delay-drops-first-words.md)
 - [A live source fell silent for a second as it took the air back](speakers/silence-as-a-live-source-returns.md)
 - [ffmpeg's timestamps overshoot after a pause, and its fresh audio is dropped (open)](speakers/timestamps-overshoot-after-a-pause.md)
+- [A browser caster is unheard for 0.9 s when one host sends nearly too late (open)](speakers/way-that-is-nearly-too-late.md)
 
 ## Raft and storage
 
@@ -572,6 +575,8 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A file held speech from long after its stop](storage/missed-stop-taken-for-a-step.md)
 - [A recorder that is told the time late misplaces a file's start or stop (open)](storage/recorder-told-the-time-late.md)
 - [The time that a holder was away was counted as missing frames](storage/silence-counted-as-missing.md)
+- [The upgrade split a registry that was never restored](storage/upgrade-splits-members-that-caught-up.md)
+- [A recorder that woke from a pause kept speech from after the stop](storage/woken-recorder-looks-in-touch.md)
 
 ## Tests and drills
 

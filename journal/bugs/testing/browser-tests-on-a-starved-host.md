@@ -10,6 +10,8 @@
 | A caster in a browser and one on an encoder | No member of the registry answered a command in 8 s | Not traced |
 | The page behind nginx, on WebSocket | It showed no level for 20 s | Not traced. Stopping Chromium's processes in turns did not silence a WebSocket |
 
+Later, on such a host, two more tests of `relay.test.ts` did not recognise speech in 20 s, each just after a node had been restarted. In further runs with the scores printed, audio always arrived. A score falls to 0.5 or 0.6 whenever the player stretches or conceals within the 2.4 s that are compared.
+
 **Fix.** The first test calls by HTTP, and sends a call that gets 503 again under its key, as the API asks. A first version did not, and failed on `barrier_pending`.
 
 **Cost.** None in the product.

@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -65,6 +66,13 @@ class RandomSchedulesTest {
     @Slow
     void aSourceThatComesLateDoesNotShutOutOneThatIsInTime(long seed) {
         assertHeld(RandomSources.run(seed));
+    }
+
+    /** What one host sends is delayed by 342 ms, and so comes just before it would be too old. */
+    @Test
+    @KnownIssue("a voice was missing")
+    void norDoesABrowsersWayWhoseHostSendsNearlyTooLate() {
+        assertHeld(RandomSources.run(950_148));
     }
 
     /** All that a broker's host receives comes late, so its own mixer lacks a voice and the other's mix has expired. */

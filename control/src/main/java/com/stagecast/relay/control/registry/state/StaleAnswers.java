@@ -33,9 +33,8 @@ final class StaleAnswers {
                 lastCopies.put(done.id, done);
             }
             if (mayStartOver) {
-                // Past the limit, the member may have evicted stale answers. Then the first stored is not the cluster's
-                // first,
-                // and true answers come before its copy.
+                // Past the limit, the member may have evicted stale answers. Then the first stored is
+                // not the cluster's first, and true answers come before its copy.
                 seen.add(done.id);
                 seenBytes += done.result.length;
                 mayStartOver = RecentWrites.fit(seen.size(), seenBytes);
