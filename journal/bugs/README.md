@@ -415,7 +415,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A catch-up by snapshot filled a full member's heap](recovery/catch-up-fills-the-heap.md)
 - [A restored drain cuts off a cell's listeners at once (open)](recovery/restored-drain-unseats-listeners.md)
 - [A new member behind a slow link never joined](recovery/newcomer-on-a-slow-link.md)
-- [A large snapshot never arrives at 2 Mbit/s](recovery/snapshot-times-out-on-a-slow-link.md)
+- [A large snapshot never arrives at 2 Mbit/s (open)](recovery/snapshot-times-out-on-a-slow-link.md)
 
 ## Speakers and encoders
 

@@ -10,4 +10,4 @@
 
 **Cost.** One byte a second in a piece. If recorders are out of touch with the registry and then all go down, and the clocks go back before the stop, the file can lack what was said while they were out of touch, and 2 s more.
 
-**Tests.** `RecordedTimeTest.recordersThatHearOfTheStopLateAndAreKilledAtOnce…` and `norDoThoseThatAreKilledBeforeACutOffRegistryCanTellThem`, which both failed before. `aStepBackWhileNoRecorderRunsCostsNoFrame` guards the other side.
+**Tests.** `RecordedTimeTest.recordersThatHearOfTheStopLateAndAreKilledAtOnce…` and `norDoThoseThatAreKilledBeforeACutOffRegistryCanTellThem`, which both failed before. `aStepBackWhileNoRecorderRunsCostsNoFrame` guards the other side. `norIfTheRegistryWasCutOff…` shows the cost, and is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** A source that follows a pause can have lost no more than its own timeline has room for before its first recorded frame. The same case now says 70.
 
-**Left.** That is exact for a source that talks from its first frame. It is too high, as before, if the source's timeline began long ago, as a backup's or an RTP encoder's does. It is too low if the source dropped its first frames before it gave them a place. The frame does not carry its source's first number. In each case the file is rightly not whole.
+**Left.** That counts the losses of a source that talks from its first frame. It is too high, as before, if the source's timeline began long ago, as a backup's or an RTP encoder's does. It is too low if the source dropped its first frames before it gave them a place, and it leaves out a former source's lost last words and any source that was lost whole in between. The frame does not carry its source's first number. In each case the file is rightly not whole.
 
 **Cost.** None.
 

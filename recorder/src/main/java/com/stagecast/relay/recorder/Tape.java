@@ -171,7 +171,7 @@ final class Tape {
 
     private void lookAtCatalog() {
         long nowMs = clock.nowMs();
-        if (!catalog.isUpToDate() || nowMs - lookedAtMs > Note.Clock.EVERY_MS) {
+        if (!catalog.isInTouch() || nowMs - lookedAtMs > Note.Clock.EVERY_MS) {
             inTouchSinceMs = nowMs;
         }
         lookedAtMs = nowMs;
@@ -180,7 +180,8 @@ final class Tape {
     private void noteClock() {
         long nowMs = clock.nowMs();
         lookAtCatalog();
-        boolean isRunning = !recording.isStopped() && nowMs - inTouchSinceMs >= OLD_WORDS_LAST_MS;
+        boolean isRunning =
+                !recording.isStopped() && catalog.isUpToDate() && nowMs - inTouchSinceMs >= OLD_WORDS_LAST_MS;
         if (spool.add(recording, Note.writeClock(clockNote.clear(), clock.id, nowMs, clock.aheadMs(), isRunning))) {
             clockNotedIn = spool.head();
             clockNotedAtMs = nowMs;

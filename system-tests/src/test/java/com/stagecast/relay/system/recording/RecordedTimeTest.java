@@ -234,18 +234,49 @@ class RecordedTimeTest {
     void aStepBackWhileNoRecorderRunsCostsNoFrame() throws IOException {
         Taping.Caster ann = taping.open();
         taping.run(10 * SECOND);
+
+        assertThatAStepBackCostsNoFrame(ann, 15_000, List.of());
+    }
+
+    @Test
+    void norWhileTheRegistryIsBusy() throws IOException {
+        Taping.Caster ann = taping.open();
+        for (int i = 0; i < 2000; i++) {
+            taping.cluster.call("busy-" + i, new Write.CreateRoom("room-" + i), _ -> {});
+            taping.run(5 * MS);
+        }
+
+        assertThatAStepBackCostsNoFrame(ann, 15_000, List.of());
+    }
+
+    @Test
+    @KnownIssue("frames in the file")
+    void norIfTheRegistryWasCutOffUntilThen() throws IOException {
+        Taping.Caster ann = taping.open();
+        List<Node> registry = taping.cluster.layout().nodes(Role.REGISTRY, "");
+        taping.run(4 * SECOND);
+        cutOff(registry);
+        taping.run(6 * SECOND);
+
+        assertThatAStepBackCostsNoFrame(ann, 12_000, registry);
+    }
+
+    private void assertThatAStepBackCostsNoFrame(Taping.Caster ann, long backMs, List<Node> cutOff) throws IOException {
         ann.talking = false;
         taping.run(SECOND);
         taping.recorders.forEach(taping.cluster.fleet()::kill);
+        heal(cutOff);
         taping.cluster.layout().nodes().stream()
                 .filter(node -> !node.has(Role.RECORDER))
-                .forEach(node -> taping.cluster.node(node.name()).process().stepWallClock(-15_000));
+                .forEach(node -> taping.cluster.node(node.name()).process().stepWallClock(-backMs));
         taping.run(3 * SECOND);
         taping.recorders.forEach(taping.cluster.fleet()::start);
         taping.run(3 * SECOND);
         taping.cluster.ok(new Write.StopRecording(ROOM));
 
-        assertThat(taping.captures(taping.await(State.FINISHED))).isEqualTo(taping.sent);
+        assertThat(taping.captures(taping.await(State.FINISHED)))
+                .as("frames in the file")
+                .isEqualTo(taping.sent);
     }
 
     @Test
