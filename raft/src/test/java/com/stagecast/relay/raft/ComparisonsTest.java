@@ -52,7 +52,10 @@ class ComparisonsTest {
             assertThat(group.startAll().settledLines())
                     .contains("first", "second")
                     .doesNotContain("stray");
-            assertThat(group.names()).noneMatch(name -> group.get(name).isInDoubt());
+            TestGroup.await(
+                    "all to have compared",
+                    () -> group.names().stream()
+                            .noneMatch(name -> group.get(name).isInDoubt()));
         }
     }
 

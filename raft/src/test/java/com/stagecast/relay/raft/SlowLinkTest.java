@@ -70,7 +70,7 @@ class SlowLinkTest {
         for (int i = 0; i < (mebibytes << 20) / LINE_BYTES; i++) {
             group.write("x".repeat(LINE_BYTES));
         }
-        group.writeUntilCompacted();
+        group.writeUntilCompacted(LINE_BYTES);
     }
 
     private static void pass(Duration time) {

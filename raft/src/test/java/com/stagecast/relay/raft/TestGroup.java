@@ -176,10 +176,15 @@ final class TestGroup implements AutoCloseable {
 
     /** Writes until every member that is up has compacted its log past all that came before. */
     void writeUntilCompacted() {
+        writeUntilCompacted(SEGMENT_BYTES / 2);
+    }
+
+    /** A snapshot is due once the log is as large as the last one, so a large state needs more ballast in each write. */
+    void writeUntilCompacted(int ballastBytes) {
         Map<TestMember, Long> before = new HashMap<>();
         running.values().forEach(it -> before.put(it, it.counter("log_snapshots_total")));
         await("compaction", () -> {
-            write("ballast " + "x".repeat(SEGMENT_BYTES / 2));
+            write("ballast " + "x".repeat(ballastBytes));
             return before.entrySet().stream()
                     .allMatch(it -> it.getKey().counter("log_snapshots_total") > it.getValue() + 2);
         });
