@@ -12,6 +12,15 @@
 
 Later, on such a host, two more tests of `relay.test.ts` did not recognise speech in 20 s, each just after a node had been restarted. In further runs with the scores printed, audio always arrived. A score falls to 0.5 or 0.6 whenever the player stretches or conceals within the 2.4 s that are compared.
 
-**Fix.** The first test calls by HTTP, and sends a call that gets 503 again under its key, as the API asks. A first version did not, and failed on `barrier_pending`.
+A third full run, on 6dd07995, failed seven browser tests and three of the Java tests in real time. The host withheld under 6% of the time while the simulations kept 20 cores busy, and 25 to 35% as soon as all suites that keep real time ran side by side.
+
+| Java test | Cause | Change |
+|---|---|---|
+| `ComparisonsTest.aMemberThatDiffers…` | It wanted no member in doubt as soon as their lines agreed, but members compare on a thread of their own | It waits for that |
+| `SlowLinkTest.aMemberTakesALargeSnapshot…` | Its set-up needed about 1,700 small writes to compact three times, in 90 s | Larger writes |
+| `ShortestPathTest.aNodeThatWasGiven…` | The node did not return to AF_XDP in time. Not traced | None |
+
+**Fix.** CI no longer crowds these suites. The browser suite shares its phase only with the Java tests, and runs four files at once on six cores each, where it ran five on three. The other suites follow in a phase of their own, which adds about five minutes. No limit of a test changed.
+The cue's test calls by HTTP, and sends a call that gets 503 again under its key, as the API asks. A first version did not, and failed on `barrier_pending`.
 
 **Cost.** None in the product.

@@ -5,8 +5,8 @@ import { readdirSync, readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { WEB } from "./cluster.js";
 
-/** For a cluster, a browser and an encoder, all in real time. */
-const CORES_EACH = 3;
+/** For a cluster, a browser and an encoder, all in real time, beside nodes and commands that are starting. */
+const CORES_EACH = 6;
 const PORTS_EACH = 200;
 
 /** Below the ports that the Java tests draw from, since those may be running too. */
