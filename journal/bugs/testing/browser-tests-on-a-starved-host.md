@@ -16,11 +16,11 @@ A third full run, on 6dd07995, failed seven browser tests and three of the Java 
 
 | Java test | Cause | Change |
 |---|---|---|
-| `ComparisonsTest.aMemberThatDiffers…` | It wanted no member in doubt as soon as their lines agreed, but members compare on a thread of their own | It waits for that |
+| `ComparisonsTest.aMemberThatDiffers…` | By reading: it wanted no member in doubt as soon as their lines agreed. But a sound member that has heard only the odd one is in dispute until the next comparison | It waits for that. The refilled member must be free of doubt at once |
 | `SlowLinkTest.aMemberTakesALargeSnapshot…` | Its set-up needed about 1,700 small writes to compact three times, in 90 s | Larger writes |
 | `ShortestPathTest.aNodeThatWasGiven…` | The node did not return to AF_XDP in time. Not traced | None |
 
-**Fix.** CI no longer crowds these suites. The browser suite shares its phase only with the Java tests, and runs four files at once on six cores each, where it ran five on three. The other suites follow in a phase of their own, which adds about five minutes. No limit of a test changed.
+**Fix.** CI no longer crowds these suites. The browser suite shares its phase only with the Java tests, and runs four files at once on six cores each, where it ran five on three. The other suites follow in a phase of their own, which adds about seven minutes. No limit of a test changed.
 The cue's test calls by HTTP, and sends a call that gets 503 again under its key, as the API asks. A first version did not, and failed on `barrier_pending`.
 
 **Cost.** None in the product.

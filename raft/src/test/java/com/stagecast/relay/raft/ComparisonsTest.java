@@ -52,8 +52,10 @@ class ComparisonsTest {
             assertThat(group.startAll().settledLines())
                     .contains("first", "second")
                     .doesNotContain("stray");
+            assertThat(group.get(odd).isInDoubt()).isFalse();
+            // A sound member that heard only the odd one stays in dispute until the next comparison.
             TestGroup.await(
-                    "all to have compared",
+                    "every dispute to be settled",
                     () -> group.names().stream()
                             .noneMatch(name -> group.get(name).isInDoubt()));
         }
