@@ -197,6 +197,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Side by side, after cheaper joins and hand-offs](measurements/side-by-side-after-cheaper-joins.md)
 - [0.4.0 beside earlier builds](measurements/0.4.0-beside-earlier-builds.md)
 - [What the first fixes of 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
+- [Where the time goes in 0.5.0](measurements/where-the-time-goes-in-0.5.0.md)
 
 ## Bugs
 
