@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.stagecast</groupId>
     <artifactId>relay</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>relay-edge</artifactId>
   <description>WHIP, WHEP, RTP and WebSocket</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.stagecast</groupId>
     <artifactId>relay</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>relay-player</artifactId>
   <description>A player and a microphone: sound in and out of a room</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.stagecast</groupId>
     <artifactId>relay</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>relay-protocol</artifactId>
   <description>The wire format, its cryptography, and the interfaces that a state machine runs on</description>

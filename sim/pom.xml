@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.stagecast</groupId>
     <artifactId>relay</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>relay-sim</artifactId>
   <description>A seeded world of virtual time and lossy networks, in which any state machine runs</description>

@@ -18,7 +18,7 @@
     <dependency>
       <groupId>com.stagecast</groupId>
       <artifactId>relay-android</artifactId>
-      <version>0.5.0-SNAPSHOT</version>
+      <version>0.6.0-SNAPSHOT</version>
       <type>aar</type>
     </dependency>
     <dependency>

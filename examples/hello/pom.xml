@@ -24,7 +24,7 @@
     <dependency>
       <groupId>com.stagecast</groupId>
       <artifactId>relay-sdk</artifactId>
-      <version>0.5.0-SNAPSHOT</version>
+      <version>0.6.0-SNAPSHOT</version>
     </dependency>
   </dependencies>
 </project>

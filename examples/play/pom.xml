@@ -23,7 +23,7 @@
     <dependency>
       <groupId>com.stagecast</groupId>
       <artifactId>relay-player</artifactId>
-      <version>0.5.0-SNAPSHOT</version>
+      <version>0.6.0-SNAPSHOT</version>
     </dependency>
   </dependencies>
 

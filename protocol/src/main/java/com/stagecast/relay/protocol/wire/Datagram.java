@@ -6,7 +6,7 @@ public final class Datagram {
     public static final int VERSION = 2;
 
     /** The version of all that nodes say to each other. It may rise without any app having to change. */
-    public static final int NODE_VERSION = 5;
+    public static final int NODE_VERSION = 6;
 
     public static final int PROBE = 1;
     public static final int OFFER = 2;
