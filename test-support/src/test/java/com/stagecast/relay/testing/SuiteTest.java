@@ -2,6 +2,7 @@ package com.stagecast.relay.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,25 @@ class SuiteTest {
         Outcome outcome = run(NODE + "printf 'voice cannot go on\\nError: every tick fails\\n\\tat Loop\\n"
                 + "Caused by: planted\\n' >&2; echo done; exit 3");
 
-        assertThat(outcome).isEqualTo(new Outcome(3, "done\n"));
+        assertThat(outcome.status).isEqualTo(3);
+        assertThat(outcome.output.lines().filter(line -> !line.matches("Stalls of a core.*|.* may not run chrt .*")))
+                .containsExactly("done");
+    }
+
+    @Test
+    void recordsAStallBeforeItSaysThatItsListIsComplete() throws Exception {
+        Outcome outcome = run("""
+                [ "$STAGECAST_STALLS" ] || exit 9
+                recorder=$(grep -l 'Stall[R]ecorder' $(sed 's|[0-9][0-9]*|/proc/&/cmdline|g' /proc/$PPID/task/*/children) | cut -d/ -f3)
+                kill -STOP $recorder; sleep 0.3; during=$(date +%s%3N); sleep 0.3; kill -CONT $recorder
+                until [ $(cat $STAGECAST_STALLS.until) -ge $during ]; do sleep 0.01; done
+                while read from to; do [ $from -le $during ] && [ $during -le $to ] && exit 0; done <$STAGECAST_STALLS
+                exit 1
+                """);
+
+        assumeTrue(outcome.status != 9, outcome.output);
+        assertThat(outcome.status).as(outcome.output).isZero();
+        assertThat(outcome.output).contains("Stalls of a core: ");
     }
 
     private Outcome run(String script) throws Exception {
