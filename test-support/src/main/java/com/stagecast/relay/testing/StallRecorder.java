@@ -25,6 +25,9 @@ final class StallRecorder {
     /** A quarter of a frame's life, as in drills. With a third of 8 cores stolen, one second in 300 has such a stall. */
     private static final long STALL_MS = 100;
 
+    /** Shorter delays are a stall if they add up to this. A third of the time must not be one, or no window is clean. */
+    private static final long STARVED_MS_PER_S = 500;
+
     private static final long SLEEP_MS = 10;
     private static final long REPORT_MS = 50;
 
@@ -60,6 +63,7 @@ final class StallRecorder {
 
     private final class Sleeper {
         private final int core;
+        private final List<Delay> lastSecond = new ArrayList<>();
         private volatile long wokeMs;
 
         Sleeper(int core) {
@@ -72,17 +76,32 @@ final class StallRecorder {
             while (true) {
                 long nowMs = System.currentTimeMillis();
                 long nowNs = System.nanoTime();
-                long lateMs = NANOSECONDS.toMillis(nowNs - dueNs);
-                if (lateMs >= STALL_MS) {
-                    long toMs = System.currentTimeMillis();
-                    unwritten.add(Math.min(nowMs, toMs - lateMs) + " " + toMs + "\n");
-                }
+                noteDelay(NANOSECONDS.toMillis(nowNs - dueNs), nowMs);
                 wokeMs = nowMs;
                 dueNs = nowNs + MILLISECONDS.toNanos(SLEEP_MS);
                 LockSupport.parkNanos(dueNs - System.nanoTime());
             }
         }
+
+        private void noteDelay(long lateMs, long nowMs) {
+            if (lateMs == 0) {
+                return;
+            }
+            lastSecond.removeIf(delay -> delay.toMs < nowMs - 1000);
+            lastSecond.add(new Delay(nowMs - lateMs, nowMs));
+            long lostMs = 0;
+            for (Delay delay : lastSecond) {
+                lostMs += delay.toMs - delay.fromMs;
+            }
+            if (lateMs >= STALL_MS || lostMs >= STARVED_MS_PER_S) {
+                long fromMs = lateMs >= STALL_MS ? nowMs - lateMs : lastSecond.get(0).fromMs;
+                unwritten.add(fromMs + " " + System.currentTimeMillis() + " " + core + "\n");
+                lastSecond.clear();
+            }
+        }
     }
+
+    private record Delay(long fromMs, long toMs) {}
 
     private interface Task {
         void run() throws IOException, InterruptedException;

@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * When the machine stood still, as the {@link StallRecorder} of the running suite saw it.
  *
- * <p>{@code $STAGECAST_STALLS} names a file with a line "FROM TO" for each stall, in milliseconds since 1970. The file
+ * <p>{@code $STAGECAST_STALLS} names a file with a line "FROM TO CORE" for each stall, in milliseconds since 1970. The file
  * of that name plus ".until" holds the time up to which the list is complete. With no such variable, nothing stalls.
  */
 public final class Stalls {

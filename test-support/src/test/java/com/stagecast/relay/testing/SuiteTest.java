@@ -58,7 +58,7 @@ class SuiteTest {
                 recorder=$(grep -l 'Stall[R]ecorder' $(sed 's|[0-9][0-9]*|/proc/&/cmdline|g' /proc/$PPID/task/*/children) | cut -d/ -f3)
                 kill -STOP $recorder; sleep 0.3; during=$(date +%s%3N); sleep 0.3; kill -CONT $recorder
                 until [ $(cat $STAGECAST_STALLS.until) -ge $during ]; do sleep 0.01; done
-                while read from to; do [ $from -le $during ] && [ $during -le $to ] && exit 0; done <$STAGECAST_STALLS
+                while read from to core; do [ $from -le $during ] && [ $during -le $to ] && exit 0; done <$STAGECAST_STALLS
                 exit 1
                 """);
 
