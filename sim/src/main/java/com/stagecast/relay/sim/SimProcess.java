@@ -156,6 +156,11 @@ public final class SimProcess implements Env {
         }
     }
 
+    /** Takes its core away in these times of the world, which are in order and apart. Its branches keep theirs. */
+    public void setStalls(Stream<Stall> stalls) {
+        core.setStalls(stalls.iterator());
+    }
+
     /** Pauses for a while as a suspended device does: the monotonic clock stops too. */
     public void sleep(long durationNs) {
         pause();

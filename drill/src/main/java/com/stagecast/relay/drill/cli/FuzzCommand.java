@@ -41,6 +41,9 @@ public final class FuzzCommand implements Callable<Integer> {
     @Option(names = "--handoffs", description = RandomCommand.HANDOFFS)
     private boolean handoffs;
 
+    @Option(names = "--stolen-time", description = RandomCommand.STOLEN)
+    private boolean stolen;
+
     @Option(
             names = "--sources",
             description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
@@ -76,6 +79,9 @@ public final class FuzzCommand implements Callable<Integer> {
         if (handoffs && (harsh || !files.isEmpty())) {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
+        if (stolen && (failover || sources || recordings || !files.isEmpty())) {
+            throw new IllegalArgumentException("--stolen-time goes only with the default schedules and --harsh");
+        }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
@@ -97,13 +103,17 @@ public final class FuzzCommand implements Callable<Integer> {
     }
 
     private Series random() {
-        String kind = (failover ? " --failover" : harsh ? " --harsh" : "") + (handoffs ? " --handoffs" : "");
+        String kind = (failover ? " --failover" : harsh ? " --harsh" : "")
+                + (handoffs ? " --handoffs" : "")
+                + (stolen ? " --stolen-time" : "");
         return new Series(
                 "random" + kind,
-                seed -> Scenario.parse(
-                        failover
-                                ? RandomLosses.toToml(seed, handoffs)
-                                : RandomScenario.usual(seed, harsh).toToml(handoffs)),
+                seed -> {
+                    String toml = failover
+                            ? RandomLosses.toToml(seed, handoffs)
+                            : RandomScenario.usual(seed, harsh).toToml(handoffs);
+                    return Scenario.parse(stolen ? RandomScenario.withStolenTime(toml) : toml);
+                },
                 "random --seed SEED" + kind + " >s.toml && stagecast drill s.toml --sim");
     }
 

@@ -13,6 +13,8 @@ public final class RandomCommand implements Runnable {
     static final String HANDOFFS =
             "Has holders talk until the floor is taken, and judges the silence of each hand-off.";
 
+    static final String STOLEN = "Has the voice servers' machines replay stolen time throughout.";
+
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private long seed;
 
@@ -24,6 +26,9 @@ public final class RandomCommand implements Runnable {
 
     @Option(names = "--handoffs", description = HANDOFFS)
     private boolean handoffs;
+
+    @Option(names = "--stolen-time", description = STOLEN)
+    private boolean stolen;
 
     @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
     private int faults;
@@ -44,6 +49,7 @@ public final class RandomCommand implements Runnable {
         }
         if (failover) {
             if (harsh
+                    || stolen
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
                     || settleS != RandomScenario.USUAL_SETTLE_S) {
@@ -56,6 +62,7 @@ public final class RandomCommand implements Runnable {
             throw new IllegalArgumentException("--faults and --listeners must be positive, and --settle from 1 to 600");
         }
         int count = faults == 0 ? RandomScenario.usual(seed, harsh).faults() : faults;
-        System.out.print(new RandomScenario(seed, harsh, count, listeners, settleS).toToml(handoffs));
+        String toml = new RandomScenario(seed, harsh, count, listeners, settleS).toToml(handoffs);
+        System.out.print(stolen ? RandomScenario.withStolenTime(toml) : toml);
     }
 }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.fault;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.drill.scenario.StolenTime;
 import java.util.List;
 import java.util.Map;
 
@@ -30,6 +31,16 @@ public interface Fleet {
     void resume(Node node);
 
     void impose(Node node, Conditions conditions);
+
+    /**
+     * From now on, and in later lives too, each of the node's threads stands still in the stalls of a core of its own. It replaces
+     * what was stolen before.
+     *
+     * @param firstCore that of its first thread. The others take the numbers that follow
+     */
+    default void steal(Node node, StolenTime time, int firstCore) {
+        throw new UnsupportedOperationException("stolen_time needs --sim");
+    }
 
     void disk(Node node, DiskAction action);
 

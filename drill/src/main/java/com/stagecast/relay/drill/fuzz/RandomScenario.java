@@ -51,6 +51,11 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
                 + (handoffs ? HANDOFF_LIMIT : "");
     }
 
+    /** Any schedule of this class, on servers with several threads whose machines replay stolen time. */
+    public static String withStolenTime(String toml) {
+        return toml.replace("[scale]\n", "[scale]\nshards = 2\n") + "\n[[stolen_time]]\n";
+    }
+
     private String header(Dice dice, int cells, int servers, double runS) {
         return """
                 name = "%s-%d"

@@ -38,6 +38,7 @@ final class Faults {
     }
 
     void start() {
+        stage.scenario.thefts().forEach(theft -> stage.at(theft.atNs(), () -> stage.rig.steal(theft)));
         List<TimedFault> faults = stage.scenario.faults();
         for (int i = 0; i < faults.size(); i++) {
             TimedFault timed = faults.get(i);

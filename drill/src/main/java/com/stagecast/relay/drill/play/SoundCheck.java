@@ -103,6 +103,7 @@ final class SoundCheck {
                 habits,
                 List.of(),
                 List.of(),
+                List.of(),
                 Map.of(),
                 Map.of());
     }

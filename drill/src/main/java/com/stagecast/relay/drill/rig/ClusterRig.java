@@ -9,19 +9,27 @@ import com.stagecast.relay.drill.fault.Fleet;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.fault.Injector;
 import com.stagecast.relay.drill.fault.Timer;
+import com.stagecast.relay.drill.scenario.StolenTime;
+import com.stagecast.relay.drill.scenario.Theft;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** What every rig does alike: faults, changes to the cluster, and calls to the registry. */
 public abstract class ClusterRig implements Rig {
     private static final long STRIKE_OFF_WITHIN_NS = 30 * Timing.SECOND;
+
+    /** More than a server has threads, so that no two on a machine have the same stalls. */
+    private static final int CORES_A_SERVER = 100;
 
     /** How the trouble starts that says a fault hit nothing. */
     public static final String MISSED = "no node fitted the fault ";
@@ -76,6 +84,20 @@ public abstract class ClusterRig implements Rig {
             trouble(MISSED + fault.describe());
         }
         return injection;
+    }
+
+    @Override
+    public final void steal(Theft theft) {
+        Map<String, List<Node>> machines = layout.nodes().stream()
+                .filter(node -> node.has(Role.VOICE))
+                .collect(Collectors.groupingBy(Node::machine, LinkedHashMap::new, Collectors.toList()));
+        int number = 0;
+        for (List<Node> servers : machines.values()) {
+            StolenTime time = theft.ofMachine(number++);
+            for (int i = 0; i < servers.size(); i++) {
+                fleet.steal(servers.get(i), time, i * CORES_A_SERVER);
+            }
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.fault.Audience;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.fault.Timer;
+import com.stagecast.relay.drill.scenario.Theft;
 import com.stagecast.relay.drill.web.WebStack;
 import com.stagecast.relay.sdk.Relay;
 import java.util.List;
@@ -54,6 +55,9 @@ public interface Rig extends Timer, AutoCloseable {
 
     /** Picks the fault's victims and starts it. The caller undoes it. */
     Injection inject(Fault fault, Audience audience);
+
+    /** Has the voice servers' machines replay stolen time from now on. */
+    void steal(Theft theft);
 
     /** Starts a cell like the others, registers it, and returns its name. */
     String addCell();

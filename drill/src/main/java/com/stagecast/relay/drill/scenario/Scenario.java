@@ -33,6 +33,7 @@ public record Scenario(
         Habits habits,
         List<Event> events,
         List<TimedFault> faults,
+        List<Theft> thefts,
         Map<Key, Double> limits,
         Map<Key, Double> goal) {
     /** The share of listeners who are on one kind of link. */
@@ -69,6 +70,7 @@ public record Scenario(
                 habits,
                 events,
                 faults,
+                thefts,
                 limits,
                 goal);
     }
@@ -119,6 +121,7 @@ public record Scenario(
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingLong(TimedFault::atNs))
                         .toList(),
+                in.tables("stolen_time", table -> Theft.read(table, extent.runNs(), random)),
                 in.table("pass", Key::readPass),
                 in.table("goal", Key::readLimits));
     }

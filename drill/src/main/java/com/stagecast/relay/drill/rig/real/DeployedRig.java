@@ -19,6 +19,7 @@ import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.drill.scenario.Event;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.drill.scenario.Theft;
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.env.Address;
@@ -190,6 +191,11 @@ public final class DeployedRig implements Rig {
     @Override
     public void throttle(double bytesPerSecond, long queueMs, long forNs) {
         throw new IllegalStateException("a deployed cluster's network is left alone");
+    }
+
+    @Override
+    public void steal(Theft theft) {
+        throw new IllegalStateException("a deployed cluster's machines are left alone");
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.fault.Fleet.DiskAction;
 import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.fault.Status;
 import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
@@ -121,6 +122,12 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     @Override
     public void impose(Node node, Conditions conditions) {
         get(node.name()).impose(conditions);
+    }
+
+    @Override
+    public void steal(Node node, StolenTime time, int firstCore) {
+        long startNs = world.nowNs();
+        get(node.name()).setStalls(thread -> time.stalls(firstCore + thread).map(stall -> stall.laterBy(startNs)));
     }
 
     @Override

@@ -26,11 +26,14 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.Stall;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link SimCluster}, through all of its lives. It has one role. */
@@ -47,6 +50,7 @@ public final class SimNode {
     private final UsageTotals totals = new UsageTotals();
     private SimStorage storage = new SimStorage();
     private Conditions conditions = Conditions.NONE;
+    private IntFunction<Stream<Stall>> stallsOfThread = _ -> Stream.empty();
     private @Nullable Life life;
     private @Nullable Machine machine;
     private @Nullable ReplicatedState records;
@@ -164,6 +168,7 @@ public final class SimNode {
             Mixers.follow(context(process), broker.mesh(), mixers);
         }
         process.run(harness.machine(role(), machine));
+        setStalls(stallsOfThread);
     }
 
     /** Its name and credentials in another process. */
@@ -232,6 +237,17 @@ public final class SimNode {
         }
         if (life != null) {
             life.harness.impose(imposed);
+        }
+    }
+
+    void setStalls(IntFunction<Stream<Stall>> ofThread) {
+        stallsOfThread = ofThread;
+        if (life != null) {
+            life.process.setStalls(ofThread.apply(0));
+            List<SimProcess> branches = life.process.branches();
+            for (int i = 0; i < branches.size(); i++) {
+                branches.get(i).setStalls(ofThread.apply(i + 1));
+            }
         }
     }
 
