@@ -38,6 +38,7 @@ import picocli.CommandLine.Spec;
         description = "Play a scenario against a cluster, inject its faults, and judge what the listeners heard.",
         subcommands = {
             PlanCommand.class,
+            MeetCommand.class,
             HostCommand.class,
             MergeCommand.class,
             FuzzCommand.class,

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -21,10 +22,12 @@ public final class HostCommand implements Callable<Integer> {
 
     @Option(
             names = "--start",
-            required = true,
             paramLabel = "SECONDS",
             description = "A Unix time, the same on every host, by which the nodes will be up.")
-    private long startS;
+    private @Nullable Long startS;
+
+    @Option(names = "--cued", hidden = true, description = "For 'drill meet', which names the run and then gives cues.")
+    private @Nullable Long runMs;
 
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where the record and the logs go.")
     private Path out;
@@ -37,7 +40,13 @@ public final class HostCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        new HostRun(folder, name, TimeUnit.SECONDS.toMillis(startS), work).run(out, System.out::println);
+        if (runMs != null) {
+            new HostRun(folder, name, runMs, work).runOnCue(System.in, out, System.out::println);
+        } else if (startS != null) {
+            new HostRun(folder, name, TimeUnit.SECONDS.toMillis(startS), work).run(out, System.out::println);
+        } else {
+            throw new IllegalArgumentException("--start is missing. 'drill meet' needs no start time");
+        }
         return 0;
     }
 }

@@ -12,13 +12,13 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the drill's clock by round trips to the reference host, whose wall clock alone says when the drill starts. The
- * only thing that hosts ever tell each other is what time it is.
+ * Finds the drill's clock by round trips to the reference host, which alone says when the drill starts.
  */
 final class HostClock implements AutoCloseable {
     private static final long ASK_EVERY_NS = 50 * Timing.MS;
     private static final long SILENCE_NS = 400 * Timing.MS;
     private static final int MAX_SILENCES = 1000;
+    private static final long NOT_STARTED = Long.MIN_VALUE;
 
     /** The run's id, when the question left, and the answer. A question is as long as its answer. */
     private static final int BYTES = 3 * Long.BYTES;
@@ -26,10 +26,11 @@ final class HostClock implements AutoCloseable {
     private final DatagramSocket socket;
     private final InetSocketAddress reference;
     private final long runId;
-    private final @Nullable Reading own;
+    private final boolean isReference;
     private final List<Span> silences = new ArrayList<>();
     private @Nullable Reading best;
     private long heardNs;
+    private boolean isHeard;
 
     /** The drill's clock read 0 when {@link System#nanoTime} here read {@code zeroNs}, within half the round trip. */
     record Reading(long zeroNs, long roundTripNs) {}
@@ -37,7 +38,7 @@ final class HostClock implements AutoCloseable {
     /** A stretch of time. */
     record Span(long fromNs, long toNs) {}
 
-    HostClock(InetSocketAddress local, InetSocketAddress reference, long runId, long startMs) throws IOException {
+    HostClock(InetSocketAddress local, InetSocketAddress reference, long runId) throws IOException {
         this.reference = reference;
         this.runId = runId;
         try {
@@ -46,28 +47,38 @@ final class HostClock implements AutoCloseable {
             throw new IOException("cannot bind UDP " + local + " for the clock: " + e.getMessage(), e);
         }
         heardNs = System.nanoTime();
-        own = local.equals(reference)
-                ? new Reading(heardNs + (startMs - System.currentTimeMillis()) * Timing.MS, 0)
-                : null;
+        isReference = local.equals(reference);
         Thread.ofPlatform().daemon().name("clock").start(this::listen);
-        if (own == null) {
+        if (!isReference) {
             Thread.ofPlatform().daemon().name("clock-asker").start(this::ask);
         }
     }
 
+    /** Only the reference heeds it: the drill's clock is to read 0 when {@link System#nanoTime} reads this. */
+    synchronized void startAt(long zeroNs) {
+        if (isReference && best == null) {
+            best = new Reading(zeroNs, 0);
+        }
+    }
+
+    /** Whether the reference has answered, if only to say that it has no start yet. */
+    synchronized boolean isHeard() {
+        return isReference || isHeard;
+    }
+
     /** The reading with the shortest round trip since {@link #forget}, or null if nothing has answered. */
     synchronized @Nullable Reading best() {
-        return own != null ? own : best;
+        return best;
     }
 
     synchronized void forget() {
-        best = null;
+        best = isReference ? best : null;
     }
 
     /** When this host was cut off or stopped, on the drill's clock. */
     synchronized List<Span> silences(long zeroNs) {
         List<Span> all = new ArrayList<>(silences);
-        if (own == null && System.nanoTime() - heardNs > SILENCE_NS) {
+        if (!isReference && System.nanoTime() - heardNs > SILENCE_NS) {
             all.add(new Span(heardNs, System.nanoTime()));
         }
         return all.stream()
@@ -102,8 +113,9 @@ final class HostClock implements AutoCloseable {
                 if (packet.getLength() != BYTES || bytes.getLong(0) != runId) {
                     continue;
                 }
-                if (own != null) {
-                    bytes.putLong(2 * Long.BYTES, nowNs - own.zeroNs);
+                if (isReference) {
+                    Reading own = best();
+                    bytes.putLong(2 * Long.BYTES, own == null ? NOT_STARTED : nowNs - own.zeroNs);
                     socket.send(packet);
                 } else if (packet.getSocketAddress().equals(reference)) {
                     onAnswer(bytes.getLong(Long.BYTES), bytes.getLong(2 * Long.BYTES), nowNs);
@@ -116,7 +128,8 @@ final class HostClock implements AutoCloseable {
 
     private synchronized void onAnswer(long askedNs, long drillNs, long nowNs) {
         long roundTripNs = nowNs - askedNs;
-        if (roundTripNs >= 0 && (best == null || roundTripNs < best.roundTripNs)) {
+        isHeard = true;
+        if (drillNs != NOT_STARTED && roundTripNs >= 0 && (best == null || roundTripNs < best.roundTripNs)) {
             best = new Reading(askedNs + roundTripNs / 2 - drillNs, roundTripNs);
         }
         if (nowNs - heardNs > SILENCE_NS && silences.size() < MAX_SILENCES) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.hosts;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.cli.OutputFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -29,7 +30,7 @@ record HostLog(
     private static final ObjectMapper JSON = new ObjectMapper();
 
     static HostLog read(Path file) throws IOException {
-        return JSON.readValue(file.toFile(), HostLog.class);
+        return JSON.readValue(Files.readAllBytes(file), HostLog.class);
     }
 
     void write(Path folder) throws IOException {

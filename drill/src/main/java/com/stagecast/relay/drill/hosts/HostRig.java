@@ -55,6 +55,19 @@ final class HostRig extends RealRig implements Share {
         }
     }
 
+    /** The nodes that are not ready: this host's, and for the director everybody's. */
+    List<String> unready() {
+        return directs() ? awaited() : fleet.starting();
+    }
+
+    /** For a start that was fixed beforehand. */
+    void requireReady() {
+        List<String> awaited = unready();
+        if (!awaited.isEmpty()) {
+            trouble("the cluster was not ready at the start, for want of " + awaited);
+        }
+    }
+
     /** Gets ready to play. Call it when the clock is set, just before the start. Returns the clients' threads. */
     List<Swarm> open(Address ip, @Nullable AccessNetwork access) throws IOException {
         trunks = access;
@@ -70,10 +83,6 @@ final class HostRig extends RealRig implements Share {
         keepApart(swarms.subList(0, self.listenerThreads()));
         injector().copyDisks();
         lookAtLocalServers(List.copyOf(nodes()));
-        List<String> awaited = directs() ? awaited() : fleet.starting();
-        if (!awaited.isEmpty()) {
-            trouble("the cluster was not ready at the start, for want of " + awaited);
-        }
         at(Player.leadNs(plan.scenario()) + plan.scenario().runNs() - 1, this::checkTrunks);
         return swarms;
     }

@@ -23,6 +23,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.keys.SafeFiles;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -47,6 +48,8 @@ public final class HostRun implements Premises {
     /** Over a round trip this short, nothing is assumed about its two directions. */
     private static final long SHORT_TRIP_NS = 2 * Timing.MS;
 
+    private static final long LAST_READING_NS = 2 * Timing.SECOND;
+    private static final long POLL_NS = 100 * Timing.MS;
     private static final int SPARE_FILES = 1500;
     private static final int LOG_TAIL_BYTES = 16 << 10;
 
@@ -57,11 +60,13 @@ public final class HostRun implements Premises {
     private final List<Node> firstNodes;
     private final Map<String, Address> ips = new HashMap<>();
     private final Director director = new Director();
+    private @Nullable Cues cues;
+    private boolean hasPlayed;
 
     /**
      * Prepares a run.
      *
-     * @param startMs the Unix time at which it starts, the same on every host
+     * @param startMs the Unix time at which it starts, the same on every host. In a run on cue it only names the run
      * @param work where the nodes keep their data, each run in a folder of its own
      */
     public HostRun(Path planFolder, String host, long startMs, Path work) throws IOException {
@@ -84,31 +89,93 @@ public final class HostRun implements Premises {
         }
     }
 
+    /** As {@link #run}, but it starts and ends when the {@link Cues} say. */
+    public void runOnCue(InputStream in, Path out, Consumer<String> progress) throws IOException {
+        cues = new Cues(
+                in,
+                () -> director.at(Long.MIN_VALUE / 2, () -> {
+                    if (!hasPlayed) {
+                        throw new IllegalStateException("the show was called off");
+                    }
+                }));
+        run(out, progress);
+    }
+
     /** Returns when the drill is over everywhere, with this host's files in {@code out}. */
     public void run(Path out, Consumer<String> progress) throws IOException {
         boolean returning = dir.exists();
-        if (!returning && System.currentTimeMillis() > startMs + SET_CLOCK_NS / Timing.MS) {
+        if (cues == null && !returning && System.currentTimeMillis() > startMs + SET_CLOCK_NS / Timing.MS) {
             throw new IllegalArgumentException("the start is past, or too near for the nodes to come up");
         }
         Files.createDirectories(out);
         Collector.takePrecedence();
-        director.setZero(System.nanoTime() + (startMs - System.currentTimeMillis()) * Timing.MS);
+        long zeroNs = System.nanoTime() + (startMs - System.currentTimeMillis()) * Timing.MS;
+        director.setZero(zeroNs);
         Layout layout = plan.layout(this::ip);
         ProcessFleet fleet = new ProcessFleet(plan.scenario(), layout, this);
         RealRig.Parts parts = new RealRig.Parts(
                 layout, fleet, dir, apiUrls(layout), plan.scenario().seed());
         try (HostClock clock =
-                        new HostClock(clockOf(self), clockOf(plan.allotment().director()), runId(), startMs);
+                        new HostClock(clockOf(self), clockOf(plan.allotment().director()), runId());
                 AccessNetwork access = openAccessNetwork();
                 HostRig rig = new HostRig(plan, self, parts, director)) {
             layout.nodes().forEach(fleet::start);
-            progress.accept("%s has started its nodes, %.1f s before the start"
-                    .formatted(self.name(), -director.nowNs() / 1e9));
+            if (cues == null) {
+                clock.startAt(zeroNs);
+                progress.accept("%s has started its nodes, %.1f s before the start"
+                        .formatted(self.name(), -director.nowNs() / 1e9));
+            } else {
+                awaitReady(rig, clock, progress);
+                awaitStart(cues, clock);
+            }
             (returning ? serve() : play(rig, clock, access, out, progress)).write(out);
+            hasPlayed = true;
+            progress.accept(Cues.PLAYED);
+            // Other hosts may still need this one's nodes, or its clock.
+            while (director.nowNs() < plan.endNs() && (cues == null || !cues.hasEnded())) {
+                pause();
+            }
         } finally {
             keepLogs(layout.nodes(), fleet, out);
         }
         Disks.remove(dir.path());
+    }
+
+    private void awaitReady(HostRig rig, HostClock clock, Consumer<String> progress) throws IOException {
+        List<String> told = List.of();
+        while (true) {
+            List<String> crashes = rig.crashes();
+            if (!crashes.isEmpty()) {
+                throw new IOException(crashes.getFirst());
+            }
+            List<String> awaited = rig.unready();
+            awaited = awaited.isEmpty() && !clock.isHeard() ? List.of("the reference clock") : awaited;
+            if (awaited.isEmpty()) {
+                progress.accept(Cues.READY);
+                return;
+            } else if (!awaited.equals(told)) {
+                told = awaited;
+                progress.accept("lacks %d: %s"
+                        .formatted(told.size(), String.join(", ", told.subList(0, Math.min(8, told.size())))));
+            }
+            director.runUntil(director.nowNs() + 3 * POLL_NS);
+        }
+    }
+
+    /** The reference takes the start from its cue, and the others from its clock. */
+    private void awaitStart(Cues given, HostClock clock) {
+        Reading reading = null;
+        for (; reading == null; reading = clock.best()) {
+            pause();
+            if (given.hasStarted()) {
+                clock.startAt(System.nanoTime() + Cues.START_IN_NS);
+            }
+        }
+        director.setZero(reading.zeroNs());
+    }
+
+    private void pause() {
+        director.runUntil(director.nowNs() + POLL_NS);
     }
 
     private @Nullable AccessNetwork openAccessNetwork() throws IOException {
@@ -136,7 +203,9 @@ public final class HostRun implements Premises {
             throws IOException {
         // An old reading has drifted, however short its round trip was.
         director.runUntil(SET_CLOCK_NS - 5 * Timing.SECOND);
-        clock.forget();
+        if (cues == null) {
+            clock.forget();
+        }
         director.runUntil(Math.max(SET_CLOCK_NS, director.nowNs() + Timing.SECOND / 2));
         Reading first = clock.best();
         if (first == null) {
@@ -151,6 +220,9 @@ public final class HostRun implements Premises {
         List<HostClock.Span> stalls;
         try (StallWatch watch = new StallWatch(director::nowNs)) {
             meter = new HostMeter(rig.open(ip(self), access), access, watch);
+            if (cues == null) {
+                rig.requireReady();
+            }
             long periodNs = new Programme(plan.scenario()).periodNs();
             for (long atNs = leadNs; atNs <= overNs; atNs += periodNs) {
                 director.at(atNs, meter::sample);
@@ -162,20 +234,17 @@ public final class HostRun implements Premises {
                     .toList();
         }
         clock.forget();
-        director.runUntil(plan.endNs() - Timing.SECOND / 2);
+        director.runUntil(Math.min(director.nowNs() + LAST_READING_NS, plan.endNs() - Timing.SECOND / 2));
         // A host that stays cut off has no clients, so its first reading is all that matters.
         Reading last = Objects.requireNonNullElse(clock.best(), first);
         long errorNs = Math.max(errorNs(first), Math.abs(last.zeroNs() - first.zeroNs()) + errorNs(last));
-        HostLog log = new HostLog(
+        return new HostLog(
                 self.name(), startMs, runId(), errorNs, clock.silences(first.zeroNs()), stalls, meter.samples(), true);
-        director.runUntil(plan.endNs());
-        return log;
     }
 
     /** After a power cut the host has lost its part of the play, but its nodes must come back. */
     private HostLog serve() {
         HostClock.Span outage = new HostClock.Span(0, director.nowNs());
-        director.runUntil(plan.endNs());
         return new HostLog(self.name(), startMs, runId(), 0, List.of(outage), List.of(), List.of(), false);
     }
 

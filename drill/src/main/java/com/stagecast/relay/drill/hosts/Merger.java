@@ -10,6 +10,8 @@ import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.TimedFault;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +29,9 @@ public final class Merger {
     private static final List<Key> TIMED = List.of(
             Key.GAP_MS, Key.LATENCY_P99_MS, Key.DELIVERED, Key.DELIVERED_WORST_LISTENER, Key.REJOIN_S, Key.PLAYED_LATE);
 
+    /** Of a file that holds one host's files. */
+    public static final String ARCHIVE_SUFFIX = ".zip";
+
     private final Plan plan;
     private final Map<String, HostLog> logs = new LinkedHashMap<>();
     private final Map<String, HostRecord> records = new LinkedHashMap<>();
@@ -37,13 +42,7 @@ public final class Merger {
     public Merger(Plan plan, List<Path> folders) throws IOException {
         this.plan = plan;
         for (Path folder : folders) {
-            try (Stream<Path> files = Files.walk(folder)) {
-                for (Path file : files.filter(each -> each.toString().endsWith(HostLog.SUFFIX))
-                        .sorted()
-                        .toList()) {
-                    read(file);
-                }
-            }
+            readAll(folder);
         }
         if (records.isEmpty()) {
             throw new IllegalArgumentException("there is no host's record in " + folders);
@@ -128,6 +127,20 @@ public final class Merger {
     /** When the operator's faults really happened, and which hosts stalled or fell behind. */
     public List<String> notes() {
         return notes;
+    }
+
+    private void readAll(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted().toList()) {
+                if (file.toString().endsWith(HostLog.SUFFIX)) {
+                    read(file);
+                } else if (file.toString().endsWith(ARCHIVE_SUFFIX)) {
+                    try (FileSystem archive = FileSystems.newFileSystem(file)) {
+                        readAll(archive.getPath("/"));
+                    }
+                }
+            }
+        }
     }
 
     private void read(Path file) throws IOException {

@@ -30,7 +30,7 @@ public final class Plan {
     private static final String FILE = "plan.json";
 
     /** Longer than any host takes over its last reads, during which it needs the others' nodes. */
-    private static final long LINGER_NS = 17 * Timing.SECOND;
+    public static final long LINGER_NS = 17 * Timing.SECOND;
 
     private final Text text;
     private final Scenario scenario;
@@ -77,6 +77,11 @@ public final class Plan {
         return hosts;
     }
 
+    /** The host with the speakers and the reference clock. */
+    public Host director() {
+        return allotment.director();
+    }
+
     Allotment allotment() {
         return allotment;
     }
@@ -89,12 +94,12 @@ public final class Plan {
     }
 
     /** Tells one run of this plan from any other run of any plan. */
-    long runId(long startMs) {
+    public long runId(long startMs) {
         return ((long) List.of(text.scenario, text.seed, text.hosts).hashCode() << Integer.SIZE) ^ startMs;
     }
 
     /** When every host stops its nodes, on the drill's clock. */
-    long endNs() {
+    public long endNs() {
         return Player.leadNs(scenario) + scenario.runNs() + LINGER_NS;
     }
 
@@ -128,15 +133,7 @@ public final class Plan {
 
     /** How many listeners each host has at the rooms' peaks, by its name. */
     Map<String, Long> listeners() {
-        long arrivals = scenario.events().stream()
-                .mapToLong(event -> event.action() instanceof Event.Arrive arrive ? arrive.listeners() : 0)
-                .sum();
-        return LongStream.range(
-                        0,
-                        scenario.rooms().stream()
-                                        .mapToLong(RoomGroup::listeners)
-                                        .sum()
-                                + arrivals)
+        return LongStream.range(0, scenario.places())
                 .mapToObj(listener -> allotment.hostOf(listener).name())
                 .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
     }

@@ -75,6 +75,14 @@ public record Scenario(
                 goal);
     }
 
+    /** The places in all audiences: those of the rooms, and those of the listeners who arrive in events. */
+    public long places() {
+        return rooms.stream().mapToLong(RoomGroup::listeners).sum()
+                + events.stream()
+                        .mapToLong(event -> event.action() instanceof Event.Arrive arrive ? arrive.listeners() : 0)
+                        .sum();
+    }
+
     public Seeds seeds() {
         return new Seeds(seed);
     }

@@ -41,6 +41,8 @@ class HostClockTest {
 
     private static HostClock clock(int port, int referencePort, long runId, long startMs) throws IOException {
         InetAddress ip = InetAddress.getLoopbackAddress();
-        return new HostClock(new InetSocketAddress(ip, port), new InetSocketAddress(ip, referencePort), runId, startMs);
+        HostClock clock = new HostClock(new InetSocketAddress(ip, port), new InetSocketAddress(ip, referencePort), runId);
+        clock.startAt(System.nanoTime() + (startMs - System.currentTimeMillis()) * Timing.MS);
+        return clock;
     }
 }

@@ -165,7 +165,7 @@ class ScenarioTest {
 
     private static List<Path> shipped() throws IOException {
         try (Stream<Path> files = Files.walk(SHIPPED)) {
-            return files.filter(file -> file.toString().endsWith(".toml"))
+            return files.filter(file -> file.toString().endsWith(".toml") && !file.startsWith(SHIPPED.resolve("hosts")))
                     .sorted()
                     .toList();
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.launcher;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -62,6 +63,34 @@ class DrillOnHostsTest {
                 new ObjectMapper().readTree(folder.resolve("report.json").toFile());
         assertThat(report.get("listeners_peak").asInt()).as(verdict).isEqualTo(20);
         assertThat(report.get("deliveries").asInt()).as(verdict).isGreaterThan(20 * 50 * 5);
+    }
+
+    @Test
+    void machinesMeetAndPlayAPlanWithNoStartTime() throws Exception {
+        int port = FreePorts.forNodes(20);
+        Files.writeString(folder.resolve("scenario.toml"), SCENARIO);
+        Files.writeString(folder.resolve("hosts.toml"), """
+                first_port = %d
+                hosts = [
+                  { name = "servers", cores = 1, takes = ["core", "voice"] },
+                  { name = "crowd", cores = 1, takes = ["listeners"] },
+                ]
+                """.formatted(port));
+        launcher.start(folder, "drill plan scenario.toml hosts.toml plan").output();
+
+        List<Command> machines = new ArrayList<>();
+        for (int i = 1; i <= 4; i++) {
+            machines.add(launcher.start(
+                    folder,
+                    "drill meet 127.0.0.1 plan --machines 4 --out out --work work --port %d --address 127.0.0.%d"
+                            .formatted(port, i)));
+        }
+
+        assertThat(machines.getFirst().output()).contains("on 2 of 3 machines", "PASSED: two-hosts");
+        for (Command machine : machines) {
+            machine.output();
+        }
+        assertThat(launcher.start(folder, "drill merge plan out/1").output()).contains("20 listeners had their own");
     }
 
     /** A host gets only what the manual says that it needs. */
