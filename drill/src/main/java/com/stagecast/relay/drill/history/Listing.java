@@ -42,6 +42,9 @@ public final class Listing {
     public void onRead(Seating told, boolean troubled, @Nullable Assignment read, long nowNs) {
         first = first == null ? told : first;
         moved |= troubled || !told.equals(first);
+        if (read != null && read.silentCells().contains(told.cell())) {
+            return; // The answer is the best that other cells have, such as a seat that the listener has left.
+        }
         boolean kept = read != null
                 && read.generation() >= told.generation()
                 && read.cell().equals(told.cell());

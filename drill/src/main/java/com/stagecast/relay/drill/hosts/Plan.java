@@ -7,7 +7,6 @@ import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.scenario.Event;
-import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.drill.scenario.TimedFault;
 import com.stagecast.relay.protocol.env.Address;

@@ -126,10 +126,7 @@ final class Limits {
             spoiled.add("a simulated client waited %.0f ms for its turn to exchange keys"
                     .formatted(evidence.tally.keyExchangeWaitNs / 1e6));
         }
-        long places = evidence.programme.listeners()
-                + evidence.scenario.events().stream()
-                        .mapToLong(event -> event.action() instanceof Event.Arrive arrive ? arrive.listeners() : 0)
-                        .sum();
+        long places = evidence.scenario.places();
         if (evidence.tally.get(Sum.PLACES) != places) {
             spoiled.add("the records cover %d listeners, not the scenario's %d"
                     .formatted(evidence.tally.get(Sum.PLACES), places));

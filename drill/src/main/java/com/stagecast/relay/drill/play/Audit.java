@@ -4,6 +4,7 @@ import com.stagecast.relay.drill.history.Listing;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Admin;
 import com.stagecast.relay.drill.scenario.Seeds;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Seating;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,8 +24,9 @@ final class Audit {
 
     Audit(Stage stage) {
         this.stage = stage;
-        int listeners = stage.programme.listeners();
-        stride = Math.max(1, listeners / (LEAST_SAMPLE + listeners / LISTENERS_PER_SAMPLE));
+        long listeners = stage.scenario.places();
+        long stated = stage.scenario.habits().lookUpsPerS() * Listing.READ_EVERY_NS / Timing.SECOND;
+        stride = Math.max(1, listeners / (stated > 0 ? stated : LEAST_SAMPLE + listeners / LISTENERS_PER_SAMPLE));
     }
 
     boolean samples(int listener) {

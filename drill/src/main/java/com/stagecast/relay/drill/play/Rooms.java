@@ -3,7 +3,7 @@ package com.stagecast.relay.drill.play;
 import com.stagecast.relay.drill.fault.Audience;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Venue;
-import com.stagecast.relay.drill.rig.Share;
+import com.stagecast.relay.drill.scenario.Seeds;
 import com.stagecast.relay.drill.scenario.TimedFault;
 import java.util.HashMap;
 import java.util.List;
@@ -62,11 +62,17 @@ final class Rooms implements Audience {
         return stage.census.byServer(group);
     }
 
-    /** One host cannot speak in thousands of rooms, so all but the largest of a group go with their first listener. */
+    /**
+     * One host cannot speak in thousands of rooms, so all but the largest of a group go with their first listener. Those
+     * with none are spread as the listeners are.
+     */
     private boolean directs(Venue venue) {
-        Share share = stage.share;
-        boolean central = venue.rank() == 0 || venue.listeners() == 0;
-        return central ? share.directs() : share.plays(venue.firstListener());
+        if (venue.rank() == 0) {
+            return stage.share.directs();
+        }
+        long anyListener =
+                Math.floorMod(Seeds.mix(venue.rooms().getFirst().number()), Math.max(1, stage.programme.listeners()));
+        return stage.share.plays(venue.listeners() == 0 ? anyListener : venue.firstListener());
     }
 
     private RoomPlan largestOpen(String group) {

@@ -89,7 +89,8 @@ final class SoundCheck {
                 Draw.of(20),
                 NOBODY,
                 new Habits.Impatience(0, Draw.ZERO, 0),
-                show.habits().clients());
+                show.habits().clients(),
+                0);
         return new Scenario(
                 "",
                 room.id(),

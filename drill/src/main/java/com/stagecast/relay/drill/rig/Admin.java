@@ -22,8 +22,16 @@ public interface Admin {
         record Unknown<T>() implements Answer<T> {}
     }
 
-    /** A listener's entry in one cell's directory. It outlives the seat, and then has no server. */
-    record Assignment(String cell, long generation, String server) {
+    /**
+     * A listener's entry in one cell's directory. It outlives the seat, and then has no server.
+     *
+     * @param silentCells did not answer, so they may hold a better one
+     */
+    record Assignment(String cell, long generation, String server, List<String> silentCells) {
+        public Assignment(String cell, long generation, String server) {
+            this(cell, generation, server, List.of());
+        }
+
         public boolean isListed() {
             return !server.isEmpty();
         }

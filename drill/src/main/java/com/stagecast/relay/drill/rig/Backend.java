@@ -73,7 +73,8 @@ public final class Backend implements Admin {
                 done.accept(new Answer.Done<>(
                         found == null || found.cell().isEmpty()
                                 ? null
-                                : new Assignment(found.cell(), found.generation(), found.server())));
+                                : new Assignment(
+                                        found.cell(), found.generation(), found.server(), found.silentCells())));
             }
         });
     }

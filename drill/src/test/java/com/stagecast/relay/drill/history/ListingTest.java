@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.rig.Admin.Assignment;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.sdk.listen.Seating;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ListingTest {
@@ -28,6 +29,15 @@ class ListingTest {
     void catchesAnAcknowledgedJoinThatIsNotListed() {
         listing.onRead(TOLD, false, null, SECOND);
         assertThat(tally.counts).containsOnlyKeys(Key.HALF_JOINS);
+    }
+
+    @Test
+    void skipsAReadOnlyIfTheListenersOwnCellWasSilent() {
+        listing.onRead(TOLD, false, LISTED, SECOND);
+        listing.onRead(TOLD, false, new Assignment("west", 4, "voice-9", List.of("east")), 3 * SECOND);
+        assertThat(tally.counts).isEmpty();
+        listing.onRead(TOLD, false, new Assignment("west", 4, "voice-9", List.of("north")), 5 * SECOND);
+        assertThat(tally.counts).containsOnlyKeys(Key.LOST_ACKS);
     }
 
     @Test

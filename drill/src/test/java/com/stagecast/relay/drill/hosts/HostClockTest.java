@@ -41,7 +41,8 @@ class HostClockTest {
 
     private static HostClock clock(int port, int referencePort, long runId, long startMs) throws IOException {
         InetAddress ip = InetAddress.getLoopbackAddress();
-        HostClock clock = new HostClock(new InetSocketAddress(ip, port), new InetSocketAddress(ip, referencePort), runId);
+        HostClock clock =
+                new HostClock(new InetSocketAddress(ip, port), new InetSocketAddress(ip, referencePort), runId);
         clock.startAt(System.nanoTime() + (startMs - System.currentTimeMillis()) * Timing.MS);
         return clock;
     }

@@ -19,6 +19,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanTest {
     private static final String FINAL = """
@@ -61,14 +63,26 @@ class PlanTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"final,final,112", "push,final,112", "final-one-cell,one-cell,19", "hosts-rehearsal,rehearsal,2"})
+    void theShippedHostsKeepListenersApartFromNodes(String scenario, String hosts, int crowds) throws IOException {
+        Plan plan = shipped(scenario, hosts);
+
+        assertThat(plan.listeners().values()).hasSize(crowds).allMatch(count -> count < 11_000);
+        assertThat(nodes(plan)).noneMatch(node -> plan.listeners().containsKey(node.machine()));
+    }
+
+    private static Plan shipped(String scenario, String hosts) throws IOException {
+        return new Plan(
+                Scenario.read(Path.of("../scenarios", scenario + ".toml")),
+                Files.readString(Path.of("../scenarios/hosts", hosts + ".toml")));
+    }
+
     @Test
-    void theManualsHostsCanPlayAWholeFinalsNight() throws IOException {
-        String manual = Files.readString(Path.of("../docs/drills-on-hosts.md"));
-        String hosts = manual.split("### A whole finals night", -1)[1].split("```(toml)?", -1)[1];
+    void theShippedHostsCanPlayAWholeFinalsNight() throws IOException {
+        Plan plan = shipped("finals-night-hosts", "night");
 
-        Plan plan = new Plan(Scenario.read(Path.of("../scenarios/finals-night-hosts.toml")), hosts);
-
-        assertThat(plan.listeners().values()).hasSize(89).allMatch(count -> count < 7500);
+        assertThat(plan.listeners().values()).hasSize(96).allMatch(count -> count < 7500);
         assertThat(nodes(plan).stream().filter(node -> node.has(Role.BROKER)).map(Node::machine))
                 .hasSize(52)
                 .doesNotHaveDuplicates();

@@ -1,15 +1,15 @@
 package com.stagecast.relay.drill.meet;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.hosts.Plan;
+import com.stagecast.relay.drill.meet.CheckIn.State;
+import com.stagecast.relay.drill.meet.Notice.Step;
+import com.stagecast.relay.drill.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import com.stagecast.relay.drill.hosts.Plan;
-import com.stagecast.relay.drill.scenario.Scenario;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.stagecast.relay.drill.meet.CheckIn.State;
-import com.stagecast.relay.drill.meet.Notice.Step;
 import org.junit.jupiter.api.Test;
 
 /** Machines that do as they are told, or fail to, in virtual time. */
@@ -86,7 +86,8 @@ class SeriesTest implements Series.Events {
 
         assertThat(run(5)).isEmpty();
         assertThat(casts).hasSize(2).containsOnly(Map.of("studio", "40", "crowd", "30", "voice", "20"));
-        assertThat(records).containsExactlyInAnyOrder("1 studio", "1 crowd", "1 voice", "2 studio", "2 crowd", "2 voice");
+        assertThat(records)
+                .containsExactlyInAnyOrder("1 studio", "1 crowd", "1 voice", "2 studio", "2 crowd", "2 voice");
         assertThat(playedShows).containsExactly(0, 1);
         assertThat(nowMs).isLessThan(Series.STRAGGLERS_MS);
     }
@@ -154,7 +155,10 @@ class SeriesTest implements Series.Events {
     void sendsAwayAMachineWithOtherPlans() {
         CheckIn stranger = new CheckIn(Series.fingerprint(List.of(PLAN)), "10", 0, State.FREE, "", null, null);
 
-        assertThat(new Series(PLANS, 3, PATIENCE_MS, this, 0).onCheckIn(stranger, 0).reason()).contains("other plans");
+        assertThat(new Series(PLANS, 3, PATIENCE_MS, this, 0)
+                        .onCheckIn(stranger, 0)
+                        .reason())
+                .contains("other plans");
     }
 
     private String run(int expected) {

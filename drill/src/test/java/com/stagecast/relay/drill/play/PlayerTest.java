@@ -62,6 +62,17 @@ class PlayerTest {
     }
 
     @Test
+    void theAuditsSampleCountsThoseWhoArriveInEventsAndFollowsAStatedRate() {
+        String push = SMALL.replace("seats_per_server = 30", "seats_per_server = 200")
+                + "[[events]]\nat_s = 0.5\nover_s = 1\ndo = 'arrive'\nroom = 'match'\nlisteners = 360\n";
+
+        // Each of the sample is read as it joins, every 2 s, and at the end.
+        assertThat(play(push).details().get("assignments_checked")).isBetween(20 * 6.0, 50 * 8.0);
+        assertThat(play("look_ups_per_s = 100\n" + push).details().get("assignments_checked"))
+                .isBetween(170 * 6.0, 230 * 8.0);
+    }
+
+    @Test
     @RealTime // only for its threads
     void onIslandsTooTheSameSeedGivesTheSameReport() {
         Scenario scenario = Scenario.parse(

@@ -72,7 +72,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
         firstNodes = layout.nodes();
         this.premises = premises;
         cluster = new LocalCluster(premises.dir());
-        listeners = listeners(scenario);
+        listeners = premises.isSpread() ? scenario.places() : listeners(scenario);
         rooms = scenario.rooms().stream().mapToLong(RoomGroup::count).sum();
         rollsBack = has(scenario, Fault.Kind.DISK_ROLLBACK);
         disks = disks(has(scenario, Fault.Kind.POWER_LOSS));
@@ -99,13 +99,21 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
      * in the show cannot wait to touch its heap first, and lets it grow as {@code stagecast node} does.
      */
     private String[] heap(Node node) {
-        if (!isSpread() || !(node.has(Role.VOICE) || node.has(Role.DIRECTORY))) {
+        if (!isSpread()) {
             return new String[0];
         }
-        String size = node.has(Role.DIRECTORY) ? "1g" : "512m";
+        String size = heapMib(node) + "m";
         return firstNodes.contains(node)
                 ? new String[] {"-Xms" + size, "-XX:SoftMaxHeapSize=" + size, "-Xmx2g"}
                 : new String[] {"-Xms16m", "-XX:-AlwaysPreTouch", "-XX:SoftMaxHeapSize=" + size, "-Xmx2g"};
+    }
+
+    /** As docs/sizing.md gives it, for the default catalog. */
+    private static long heapMib(Node node) {
+        if (node.has(Role.VOICE)) {
+            return node.seats() > 30_000 ? 1024 : 512;
+        }
+        return node.has(Role.DIRECTORY) ? 1024 : node.has(Role.REGISTRY) ? 1408 : 726;
     }
 
     private static boolean has(Scenario scenario, Fault.Kind kind) {
@@ -266,6 +274,14 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
                         each.getValue().life != null && !each.getValue().life.isStarted())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** A counter's sum over the nodes here, as they last reported it unasked. It does not wait for them. */
+    public long total(String counter) {
+        return tenants.values().stream()
+                .map(tenant -> tenant.totals.with(tenant.life == null ? new Usage(Map.of(), 0) : tenant.life.usage()))
+                .mapToLong(usage -> usage.counters().getOrDefault(counter, 0L))
+                .sum();
     }
 
     public Path log(Node node) {
