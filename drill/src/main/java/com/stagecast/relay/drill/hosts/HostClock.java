@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.hosts;
 
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -34,9 +35,6 @@ final class HostClock implements AutoCloseable {
 
     /** The drill's clock read 0 when {@link System#nanoTime} here read {@code zeroNs}, within half the round trip. */
     record Reading(long zeroNs, long roundTripNs) {}
-
-    /** A stretch of time. */
-    record Span(long fromNs, long toNs) {}
 
     HostClock(InetSocketAddress local, InetSocketAddress reference, long runId) throws IOException {
         this.reference = reference;
@@ -82,8 +80,8 @@ final class HostClock implements AutoCloseable {
             all.add(new Span(heardNs, System.nanoTime()));
         }
         return all.stream()
-                .map(span -> new Span(span.fromNs - zeroNs, span.toNs - zeroNs))
-                .filter(span -> span.toNs > 0)
+                .map(span -> new Span(span.fromNs() - zeroNs, span.toNs() - zeroNs))
+                .filter(span -> span.toNs() > 0)
                 .toList();
     }
 

@@ -53,6 +53,11 @@ public record HostList(
             return takes.contains(duty);
         }
 
+        /** Whether it has no node, whose stall would excuse nothing. */
+        boolean onlyPlaysClients() {
+            return Set.of(Duty.LISTENERS, Duty.SPEAKERS).containsAll(takes);
+        }
+
         /** Some cores are left to the kernel. Beside voice servers each thread then has enough slack to share its core. */
         int listenerThreads() {
             return takes(Duty.LISTENERS) ? Math.max(1, cores * 3 / 4) : 0;

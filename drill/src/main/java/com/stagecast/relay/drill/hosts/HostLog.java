@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.hosts;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.cli.OutputFiles;
+import com.stagecast.relay.drill.rig.Span;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +21,8 @@ record HostLog(
         long startMs,
         long runId,
         long clockErrorNs,
-        List<HostClock.Span> silences,
-        List<HostClock.Span> stalls,
+        List<Span> silences,
+        List<Span> stalls,
         List<HostMeter.Sample> samples,
         boolean played) {
     static final String SUFFIX = ".host.json";

@@ -10,6 +10,7 @@ import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.rig.Share;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.rig.real.Director;
 import com.stagecast.relay.drill.rig.real.ProcessFleet;
 import com.stagecast.relay.drill.rig.real.RealRig;
@@ -38,6 +39,7 @@ final class HostRig extends RealRig implements Share {
     private final List<Integer> serverFaultNumbers;
     private volatile List<Node> localServers = List.of();
     private @Nullable AccessNetwork trunks;
+    private volatile @Nullable StallWatch watchdog;
     private int injected;
 
     HostRig(Plan plan, Host self, Parts parts, Director director) throws IOException {
@@ -69,7 +71,8 @@ final class HostRig extends RealRig implements Share {
     }
 
     /** Gets ready to play. Call it when the clock is set, just before the start. Returns the clients' threads. */
-    List<Swarm> open(Address ip, @Nullable AccessNetwork access) throws IOException {
+    List<Swarm> open(Address ip, @Nullable AccessNetwork access, StallWatch watch) throws IOException {
+        watchdog = self.onlyPlaysClients() ? watch : null;
         trunks = access;
         List<Swarm> swarms = new ArrayList<>();
         // The last thread, which has the large rooms' speakers, keeps its sockets.
@@ -118,6 +121,12 @@ final class HostRig extends RealRig implements Share {
     /** The oldest go. New servers are dealt round the hosts again, so they take those hosts and not a survivor's. */
     @Override
     protected void orderForReplacing(List<Node> servers) {}
+
+    @Override
+    public List<Span> stalls() {
+        StallWatch watch = watchdog;
+        return watch == null ? List.of() : watch.stalls();
+    }
 
     @Override
     public Share share() {

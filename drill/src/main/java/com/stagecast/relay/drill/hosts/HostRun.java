@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.rig.real.Director;
 import com.stagecast.relay.drill.rig.real.Disks;
 import com.stagecast.relay.drill.rig.real.Premises;
@@ -217,9 +218,9 @@ public final class HostRun implements Premises {
         long leadNs = Player.leadNs(plan.scenario());
         long overNs = leadNs + plan.scenario().runNs();
         HostMeter meter;
-        List<HostClock.Span> stalls;
+        List<Span> stalls;
         try (StallWatch watch = new StallWatch(director::nowNs)) {
-            meter = new HostMeter(rig.open(ip(self), access), access, watch);
+            meter = new HostMeter(rig.open(ip(self), access, watch), access, watch);
             if (cues == null) {
                 rig.requireReady();
             }
@@ -244,7 +245,7 @@ public final class HostRun implements Premises {
 
     /** After a power cut the host has lost its part of the play, but its nodes must come back. */
     private HostLog serve() {
-        HostClock.Span outage = new HostClock.Span(0, director.nowNs());
+        Span outage = new Span(0, director.nowNs());
         return new HostLog(self.name(), startMs, runId(), 0, List.of(outage), List.of(), List.of(), false);
     }
 

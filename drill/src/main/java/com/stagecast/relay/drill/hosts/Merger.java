@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.record.Incident;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.TimedFault;
 import java.io.IOException;
@@ -61,7 +62,7 @@ public final class Merger {
     }
 
     /**
-     * The verdict rests on every host. If some stalled, the limits of time are given once more, as the listeners of the
+     * The verdict rests on every host, whose listeners have had its stalls taken off. If some stalled, the limits of time are given once more, as the listeners of the
      * other hosts saw them. A stall of a server's host is a fault like any other, and is never left out.
      */
     public Report report() {
@@ -188,13 +189,13 @@ public final class Merger {
             }
             return;
         }
-        List<HostClock.Span> seen = log.silences().stream()
+        List<Span> seen = log.silences().stream()
                 .filter(span -> span.toNs() > fromNs && span.fromNs() < fromNs + timed.lastsNs())
                 .toList();
         if (seen.isEmpty()) {
             troubles.add(name + " was left to the operator, but " + victim + " was never out of reach in its time");
         }
-        for (HostClock.Span span : seen) {
+        for (Span span : seen) {
             String from = log.played() ? " from %.1f s".formatted((span.fromNs() - leadNs) / 1e9) : "";
             notes.add("%s: %s was out of reach%s until %.1f s"
                     .formatted(name, victim, from, (span.toNs() - leadNs) / 1e9));

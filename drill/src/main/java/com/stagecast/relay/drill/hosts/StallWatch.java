@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.hosts;
 
-import com.stagecast.relay.drill.hosts.HostClock.Span;
 import com.stagecast.relay.drill.isolation.Cpus;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.host.linux.Affinity;
 import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * Notes when this host stands still. On each core a thread does nothing but sleep, with the audio threads' priority, so
  * a busy relay does not make it late. A hypervisor does, and so does a pause of the process that plays the clients.
  */
-final class StallWatch implements AutoCloseable {
+public final class StallWatch implements AutoCloseable {
     /** A thread that wakes this late has seen a stall. It is a quarter of a frame's life. */
     static final long STALL_NS = Timing.MAX_AGE_NS / 4;
 
@@ -24,20 +24,30 @@ final class StallWatch implements AutoCloseable {
     private static final int MOST_STALLS = 1000;
 
     private final LongSupplier clock;
-    private final List<Span> stalls = new ArrayList<>();
+    private final List<AtomicLong> wakingsDueNs = new ArrayList<>();
     private final AtomicLong worstNs = new AtomicLong();
+    private volatile List<Span> stalls = List.of();
     private volatile boolean closed;
 
-    StallWatch(LongSupplier clock) throws IOException {
+    public StallWatch(LongSupplier clock) throws IOException {
         this.clock = clock;
         for (int core : Cpus.allowed().numbers()) {
-            Thread.ofPlatform().daemon().name("stalls-" + core).start(() -> watch(core));
+            AtomicLong dueNs = new AtomicLong(Long.MAX_VALUE);
+            wakingsDueNs.add(dueNs);
+            Thread.ofPlatform().daemon().name("stalls-" + core).start(() -> watch(core, dueNs));
         }
     }
 
-    /** In order, and apart. */
-    synchronized List<Span> stalls() {
-        return List.copyOf(stalls);
+    /** In order, and apart. They include one that is going on, since the caller may get its core back before the watchdog does. */
+    public List<Span> stalls() {
+        long nowNs = clock.getAsLong();
+        for (AtomicLong due : wakingsDueNs) {
+            long dueNs = due.get();
+            if (!closed && dueNs <= nowNs - STALL_NS) {
+                add(dueNs, nowNs);
+            }
+        }
+        return stalls;
     }
 
     /** The latest that a thread woke since the last call, stall or not. */
@@ -45,14 +55,14 @@ final class StallWatch implements AutoCloseable {
         return worstNs.getAndSet(0);
     }
 
-    private void watch(int core) {
+    private void watch(int core, AtomicLong dueNs) {
         Affinity.keepTo(List.of(core));
         Priority.AUDIO.take();
-        long dueNs = clock.getAsLong();
+        dueNs.set(clock.getAsLong());
         while (!closed) {
             long nowNs = clock.getAsLong();
-            onWoken(dueNs, nowNs);
-            dueNs = nowNs + SLEEP_NS;
+            onWoken(dueNs.get(), nowNs);
+            dueNs.set(nowNs + SLEEP_NS);
             LockSupport.parkNanos(SLEEP_NS);
         }
     }
@@ -66,11 +76,13 @@ final class StallWatch implements AutoCloseable {
 
     private synchronized void add(long fromNs, long toNs) {
         Span stall = new Span(fromNs, toNs);
-        while (!stalls.isEmpty() && (stalls.getLast().toNs() >= stall.fromNs() || stalls.size() == MOST_STALLS)) {
-            Span last = stalls.removeLast();
+        List<Span> all = new ArrayList<>(stalls);
+        while (!all.isEmpty() && (all.getLast().toNs() >= stall.fromNs() || all.size() == MOST_STALLS)) {
+            Span last = all.removeLast();
             stall = new Span(Math.min(last.fromNs(), stall.fromNs()), Math.max(last.toNs(), stall.toNs()));
         }
-        stalls.add(stall);
+        all.add(stall);
+        stalls = List.copyOf(all);
     }
 
     @Override

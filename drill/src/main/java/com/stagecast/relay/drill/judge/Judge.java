@@ -107,6 +107,7 @@ public final class Judge {
         details.put("listeners_never_heard", (double) tally.get(Sum.NEVER_HEARD));
         details.put("clock_error_ms", evidence.clockErrorNs / 1e6);
         details.put("client_lag_ms", evidence.lag.value() / 1e6);
+        details.put(Report.EXCUSED, tally.excusedShare());
         details.put("key_exchange_wait_ms", evidence.tally.keyExchangeWaitNs / 1e6);
         details.put("gap_ms_on_clean_links", silences.cleanGapMs.value());
         details.put("first_frame_s_in_faults_or_on_lossy_links", silences.firstFrameInFaults.value());

@@ -20,6 +20,7 @@ final class Limits {
     /** The relay is charged with this wait, but a longer one would also thin out the rush that it has to meet. */
     private static final long MOST_KEY_EXCHANGE_WAIT_NS = Timing.SECOND / 2;
 
+    private static final double MOST_EXCUSED = 0.05;
     private static final double LEAST_LOAD = 0.98;
 
     /** A limit on one of these is meant to bite, so a run that gave it nothing to measure proves nothing. */
@@ -125,6 +126,10 @@ final class Limits {
         if (evidence.tally.keyExchangeWaitNs > MOST_KEY_EXCHANGE_WAIT_NS) {
             spoiled.add("a simulated client waited %.0f ms for its turn to exchange keys"
                     .formatted(evidence.tally.keyExchangeWaitNs / 1e6));
+        }
+        if (evidence.tally.excusedShare() > MOST_EXCUSED) {
+            spoiled.add("the listeners' hosts stood still for %.1f%% of their time, and %.0f%% may be excused"
+                    .formatted(100 * evidence.tally.excusedShare(), 100 * MOST_EXCUSED));
         }
         long places = evidence.scenario.places();
         if (evidence.tally.get(Sum.PLACES) != places) {

@@ -28,6 +28,9 @@ public record Report(
         List<Aftermath> incidents,
         List<Moment> timeline,
         Map<String, Long> counters) {
+    /** Names the detail with the share of the listeners' time for which their hosts stood still. */
+    public static final String EXCUSED = "listener_seconds_excused";
+
     /** Ends the name of a detail that gives a key again, without the listeners of hosts that stalled. */
     public static final String ON_STEADY_HOSTS = "_on_steady_hosts";
 

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.play;
 
 import com.stagecast.relay.drill.record.Finding;
+import com.stagecast.relay.drill.record.OwnHost;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.rig.LinkModel;
@@ -8,6 +9,7 @@ import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Link;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,17 +19,22 @@ import java.util.random.RandomGenerator;
 
 /** The clients of one thread, and what they have seen. Only {@link #at} and {@link #soon} are for other threads. */
 final class Crew {
+    /** A thread counts its drops only a few times a second. */
+    private static final long DROPS_SHOW_WITHIN_NS = Timing.SECOND / 2;
+
     final Stage stage;
     final Tally tally = new Tally();
     final List<Place> places = new ArrayList<>();
     final Set<Studio> studios = new LinkedHashSet<>();
 
+    final OwnHost host;
     private final Shard shard;
     private Finding lag = Finding.of(0);
 
     Crew(Stage stage, Shard shard) {
         this.stage = stage;
         this.shard = shard;
+        host = new OwnHost(stage.rig::stalls, stage.toRig(0));
     }
 
     void at(long timeNs, Runnable task) {
@@ -76,9 +83,12 @@ final class Crew {
         // Just before the end, so that what a scenario does on the second falls into the next period.
         at(endNs - 1, () -> {
             countHeads(period);
-            tally.keyExchangeWaitNs = Math.max(tally.keyExchangeWaitNs, shard.takeKeyExchangeWaitNs());
-            long lagNs = takeLagNs();
-            tally.lagNs.put(period, lagNs);
+            long waitNs = lessStalls(shard.takeKeyExchangeWaitNs(), period);
+            tally.keyExchangeWaitNs = Math.max(tally.keyExchangeWaitNs, waitNs);
+            long measuredLagNs = takeLagNs();
+            tally.lagNs.put(period, measuredLagNs);
+            long lagNs = lessStalls(measuredLagNs, period);
+            shard.endPeriod(lessStalls(DROPS_SHOW_WITHIN_NS, period) < DROPS_SHOW_WITHIN_NS);
             if (lagNs > lag.value()) {
                 lag = new Finding((double) lagNs, endNs, "a thread of simulated clients");
             }
@@ -87,6 +97,21 @@ final class Crew {
             } else {
                 finish(done);
             }
+        });
+    }
+
+    /** Of a delay that ended in this period. A speaker's delay reaches listeners on other hosts, so it counts in full. */
+    private long lessStalls(long delayNs, int period) {
+        long fromNs = period * stage.programme.periodNs() - delayNs;
+        return studios.isEmpty() ? Math.max(0, delayNs - host.stalledNs(fromNs, stage.nowNs())) : delayNs;
+    }
+
+    private void countExcusedTime() {
+        tally.present.forEach((period, listeners) -> {
+            long fromNs = period * stage.programme.periodNs();
+            long toNs = Math.min(stage.scenario.runNs(), fromNs + stage.programme.periodNs());
+            tally.add(Tally.Sum.LISTENER_MS, listeners * (toNs - fromNs) / Timing.MS);
+            tally.add(Tally.Sum.EXCUSED_LISTENER_MS, listeners * host.stalledNs(fromNs, toNs) / Timing.MS);
         });
     }
 
@@ -105,6 +130,7 @@ final class Crew {
     private void finish(BiConsumer<Tally, Finding> done) {
         tally.add(Tally.Sum.PLACES, places.size());
         places.forEach(Place::finish);
+        countExcusedTime();
         List.copyOf(studios).forEach(Studio::finish);
         Tally copy = new Tally();
         copy.add(tally);

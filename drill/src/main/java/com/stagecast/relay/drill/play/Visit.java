@@ -65,7 +65,7 @@ final class Visit implements ListenerEvents {
         startNs = stage.nowNs();
         answeredNs = startNs;
         troubled = place.link.loss() > 0;
-        ear = new Ear(stage.programme, tally, room, place.number, !troubled, event, startNs);
+        ear = new Ear(stage.programme, tally, place.crew.host, room, place.number, !troubled, event, startNs);
         ear.link().setRoundTripNs(place.link.rttNs());
         if (stage.scenario.habits().clients().hasBrowsers()) {
             ear.uses(place.client);

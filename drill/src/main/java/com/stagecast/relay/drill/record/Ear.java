@@ -29,6 +29,7 @@ public final class Ear {
     private final Script script;
     private final FrameCheck check;
     private final OwnLink link = new OwnLink();
+    private final OwnHost host;
     private final Concealment concealment;
     private final boolean cleanLink;
     private final long startNs;
@@ -61,9 +62,17 @@ public final class Ear {
 
     /** Starts the wait for the first frame. {@code event} is the one that caused this join, or -1. */
     public Ear(
-            Programme programme, Tally tally, RoomPlan room, int listener, boolean cleanLink, int event, long nowNs) {
+            Programme programme,
+            Tally tally,
+            OwnHost host,
+            RoomPlan room,
+            int listener,
+            boolean cleanLink,
+            int event,
+            long nowNs) {
         this.programme = programme;
         this.tally = tally;
+        this.host = host;
         this.room = room;
         this.script = room.script();
         this.check = new FrameCheck(tally, room);
@@ -139,7 +148,8 @@ public final class Ear {
 
     /** Its playout buffer had to conceal this much before the frame that comes next. */
     public void onConcealed(long concealedNs, long nowNs) {
-        concealment.add(concealedNs, lastPlayedNs, nowNs, who, isUndisturbed());
+        long excusedNs = Math.min(concealedNs, host.stalledNs(lastPlayedNs, nowNs));
+        concealment.add(concealedNs - excusedNs, lastPlayedNs, nowNs, who, isUndisturbed());
     }
 
     public void onFrame(Frame frame, long nowNs) {
@@ -157,6 +167,7 @@ public final class Ear {
         if (slot == FrameCheck.REJECTED || frame.payload().length == Stamp.DTX_BYTES) {
             return;
         }
+        noteHostsStalls(nowNs);
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
         if (hasHeard() && (frame.grant() != lastGrant || (talksOn() && !(isOwed && lastWasOwed)))) {
@@ -188,6 +199,7 @@ public final class Ear {
 
     /** Ends the stay. Whatever it was still waiting for counts up to now. */
     public void close(long nowNs) {
+        noteHostsStalls(nowNs);
         noteCellHeld(nowNs);
         if (!hasHeard()) {
             endFirstWait(nowNs, false);
@@ -208,6 +220,11 @@ public final class Ear {
             String what = "%s missed %d of %d frames".formatted(who, missed, played + missed);
             tally.measure(Key.DELIVERED_WORST_LISTENER, share(), nowNs, what);
         }
+    }
+
+    /** They are taken off a silence, but unlike its own stalls they change nothing that is asked of it afterwards. */
+    private void noteHostsStalls(long nowNs) {
+        host.addTo(link, hasHeard() ? lastPlayedNs : startNs, nowNs);
     }
 
     private void noteCellHeld(long nowNs) {
@@ -283,7 +300,7 @@ public final class Ear {
         long toNs = Math.max(fromNs, script.captureNs(slot));
         long pausesNs = toNs - fromNs - script.speechNs(fromNs, toNs);
         if (isUndisturbed()) {
-            long gapNs = Math.max(0, nowNs - lastPlayedNs - pausesNs);
+            long gapNs = Math.max(0, nowNs - lastPlayedNs - pausesNs - ownLinkNs(lastPlayedNs, nowNs, pausesNs));
             long heardNs = script.captureNs(lastSlot);
             lastCell.period(period)
                     .addHandoff(
@@ -322,6 +339,9 @@ public final class Ear {
             lostByLink += link.lostFrames();
         }
         int skipped = owedSince - (isOwed ? 1 : 0);
+        if (skipped > 0) {
+            skipped -= (int) Math.ceilDiv(host.stalledNs(script.captureNs(lastSlot), nowNs), Script.SLOT_NS);
+        }
         if (skipped > 0 && !link.wasStalled(script.captureNs(lastSlot), nowNs)) {
             ending.missedBySettled += situation == Situation.SETTLED ? skipped : 0;
             countMissed(skipped, ending, script.captureNs(lastSlot), nowNs);
@@ -350,7 +370,7 @@ public final class Ear {
         boolean calm = programme.faultyNs(captureNs, nowNs) == 0;
         played += calm ? 1 : 0;
         if (cleanLink) {
-            long latencyNs = Math.max(0, nowNs - captureNs);
+            long latencyNs = Math.max(0, nowNs - captureNs - host.stalledNs(captureNs, nowNs));
             cell.period(period).latency.recordValue(latencyNs);
             if (calm) {
                 cell.latency.recordValue(latencyNs);
@@ -367,8 +387,9 @@ public final class Ear {
         }
         Wait.Kind kind = waitsAs;
         // Bursts are no excuse here: counted in packets, they last the longer, the less a client sends.
-        boolean neverHeard = !heard
-                && calmSpeechNs(startNs, nowNs) - link.stalledNs(startNs, nowNs, this::calmSpeechNs) >= NEVER_HEARD_NS;
+        long stalledNs = Math.max(
+                link.stalledNs(startNs, nowNs, this::calmSpeechNs), host.measure(startNs, nowNs, this::calmSpeechNs));
+        boolean neverHeard = !heard && calmSpeechNs(startNs, nowNs) - stalledNs >= NEVER_HEARD_NS;
         if (kind == Wait.Kind.OVERLOAD) {
             tally.overloadEndedNs = Math.max(tally.overloadEndedNs, nowNs);
         } else if (neverHeard) {

@@ -74,6 +74,9 @@ public final class Tally {
         NEVER_HEARD,
         /** Places in audiences that were played, which shows a host whose record is missing. */
         PLACES,
+        /** The time that listeners were present, and the part of it for which their host stood still. */
+        LISTENER_MS,
+        EXCUSED_LISTENER_MS,
         SOUND_CHECK_FRAMES,
         OPERATIONS_CHECKED,
         ASSIGNMENTS_CHECKED
@@ -124,6 +127,11 @@ public final class Tally {
 
     public long get(Sum sum) {
         return sums.getOrDefault(sum, 0L);
+    }
+
+    /** The share of the listeners' time that their hosts' stalls excused. */
+    public double excusedShare() {
+        return (double) get(Sum.EXCUSED_LISTENER_MS) / Math.max(1, get(Sum.LISTENER_MS));
     }
 
     public void moved(Who from, long atNs, boolean evicted) {

@@ -68,6 +68,11 @@ final class Text {
                                     Report.show(details.getOrDefault("lost_in_trunks", 0.0)),
                                     Report.show(details.getOrDefault("trunk_delay_ms", 0.0))));
         }
+        double excused = details.getOrDefault(Report.EXCUSED, 0.0);
+        if (excused > 0) {
+            line("Stalls of the listeners' hosts excused %s%% of the listener-seconds."
+                    .formatted(Report.show(100 * excused)));
+        }
         String steady = details.entrySet().stream()
                 .filter(detail -> detail.getKey().endsWith(Report.ON_STEADY_HOSTS))
                 .map(detail -> detail.getKey().replace(Report.ON_STEADY_HOSTS, " ") + Report.show(detail.getValue()))

@@ -25,6 +25,11 @@ public interface Rig extends Timer, AutoCloseable {
         return true;
     }
 
+    /** The times so far, in order, for which the host of its listeners stood still and no server did. Any thread. */
+    default List<Span> stalls() {
+        return List.of();
+    }
+
     /** Which of the scenario's clients this process plays. */
     Share share();
 

@@ -21,6 +21,9 @@ public interface Shard {
         return 0;
     }
 
+    /** Datagrams that it has read too late since the last call spoil the run, unless its host stood still just then. */
+    default void endPeriod(boolean hostStalled) {}
+
     /** Forgets how far it has fallen behind so far. This thread only. */
     default void startMeasuring() {
         takeLagNs();

@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.record.HostRecord;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
@@ -46,7 +47,7 @@ class MergerTest {
         write("crowd1", START_MS, 0);
         write("crowd2", START_MS, 3 * MS);
         write("crowd3", START_MS, 4 * MS);
-        write("voice", START_MS, 90 * MS, new HostClock.Span(faultNs + 100 * MS, faultNs + 700 * MS));
+        write("voice", START_MS, 90 * MS, new Span(faultNs + 100 * MS, faultNs + 700 * MS));
     }
 
     @Test
@@ -67,7 +68,7 @@ class MergerTest {
 
     @Test
     void aFaultThatTheOperatorMadeAtAnotherTimeSpoilsTheRun() throws IOException {
-        write("voice", START_MS, 0, new HostClock.Span(faultNs + 2 * SECOND, faultNs + 3 * SECOND));
+        write("voice", START_MS, 0, new Span(faultNs + 2 * SECOND, faultNs + 3 * SECOND));
 
         assertThat(troubles()).singleElement().asString().contains("never out of reach");
     }
@@ -80,12 +81,12 @@ class MergerTest {
     }
 
     @Test
-    void givesTheLimitsOfTimeAgainWithoutAStalledHostAndExcusesNothing() throws IOException {
+    void givesTheLimitsOfTimeAgainWithoutAStalledHostAndDropsNoViolation() throws IOException {
         HostRecord spoiled = HostRecord.read(folder.resolve("crowd2" + HostLog.RECORD_SUFFIX));
         spoiled.tally().count(Key.PLAYED_LATE, SECOND, "a frame");
         spoiled.tally().count(Key.OUT_OF_ORDER, SECOND, "a frame");
         spoiled.write(folder.resolve("crowd2" + HostLog.RECORD_SUFFIX));
-        List<HostClock.Span> stalls = List.of(new HostClock.Span(faultNs, faultNs + 600 * MS));
+        List<Span> stalls = List.of(new Span(faultNs, faultNs + 600 * MS));
         new HostLog("crowd2", START_MS, plan.runId(START_MS), 0, List.of(), stalls, List.of(), true).write(folder);
 
         Merger merger = new Merger(plan, List.of(folder));
@@ -104,7 +105,7 @@ class MergerTest {
         return new Merger(plan, List.of(folder)).records().getFirst().troubles();
     }
 
-    private void write(String host, long startMs, long errorNs, HostClock.Span... silences) throws IOException {
+    private void write(String host, long startMs, long errorNs, Span... silences) throws IOException {
         new HostLog(host, startMs, plan.runId(startMs), errorNs, List.of(silences), List.of(), List.of(), true)
                 .write(folder);
         RECORD.write(folder.resolve(host + HostLog.RECORD_SUFFIX));

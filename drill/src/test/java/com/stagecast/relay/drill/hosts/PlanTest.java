@@ -69,6 +69,10 @@ class PlanTest {
         Plan plan = shipped(scenario, hosts);
 
         assertThat(plan.listeners().values()).hasSize(crowds).allMatch(count -> count < 11_000);
+        assertThat(plan.listeners().keySet())
+                .allMatch(host -> plan.hosts().host(host).onlyPlaysClients());
+        assertThat(nodes(plan))
+                .noneMatch(node -> plan.hosts().host(node.machine()).onlyPlaysClients());
         assertThat(nodes(plan)).noneMatch(node -> plan.listeners().containsKey(node.machine()));
     }
 

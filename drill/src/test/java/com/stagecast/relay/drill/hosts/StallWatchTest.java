@@ -3,13 +3,27 @@ package com.stagecast.relay.drill.hosts;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.drill.hosts.HostClock.Span;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 @RealTime
 class StallWatchTest {
+    @Test
+    void aCallerThatRunsBeforeTheWatchdogHasWokenIsToldOfTheStall() throws Exception {
+        Thread caller = Thread.currentThread();
+        try (StallWatch watch = new StallWatch(() -> Thread.currentThread().equals(caller) ? 300 * MS : 0)) {
+            while (watch.stalls().isEmpty()) {
+                Thread.sleep(10);
+            }
+
+            assertThat(watch.stalls())
+                    .singleElement()
+                    .matches(stall -> stall.fromNs() <= 10 * MS && stall.toNs() == 300 * MS);
+        }
+    }
+
     @Test
     void aStallIsALateWakingOf100MsOnAnyCoreAndCountsOnce() throws IOException {
         try (StallWatch watch = new StallWatch(() -> 0)) {

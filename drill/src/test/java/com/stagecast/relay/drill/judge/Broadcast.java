@@ -6,8 +6,10 @@ import com.stagecast.relay.drill.record.Ear;
 import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.record.Incident;
+import com.stagecast.relay.drill.record.OwnHost;
 import com.stagecast.relay.drill.record.Stamp;
 import com.stagecast.relay.drill.record.Tally;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -30,6 +32,7 @@ final class Broadcast {
     final List<Incident> incidents = new ArrayList<>();
     final List<String> troubles = new ArrayList<>();
     final List<String> crashes = new ArrayList<>();
+    final List<Span> hostStalls = new ArrayList<>();
     final int firstSlot;
     final int endSlot;
     Finding lag = Finding.of(0);
@@ -56,7 +59,15 @@ final class Broadcast {
     }
 
     Ear join(boolean cleanLink) {
-        Ear ear = new Ear(programme, tally, programme.room(0), ears.size(), cleanLink, -1, 0);
+        Ear ear = new Ear(
+                programme,
+                tally,
+                new OwnHost(() -> List.copyOf(hostStalls), 0),
+                programme.room(0),
+                ears.size(),
+                cleanLink,
+                -1,
+                0);
         ears.add(ear);
         return ear;
     }

@@ -35,6 +35,7 @@ public final class SwarmShard implements Shard, AutoCloseable {
     private int ghostsLeft;
     private volatile boolean used;
     private volatile long dropsBefore;
+    private long dropsAtPeriod;
 
     /**
      * Takes over a swarm.
@@ -81,7 +82,16 @@ public final class SwarmShard implements Shard, AutoCloseable {
     public void startMeasuring() {
         takeLagNs();
         takeKeyExchangeWaitNs();
-        dropsBefore = swarm.kernelDrops();
+        dropsAtPeriod = swarm.kernelDrops();
+        dropsBefore = dropsAtPeriod;
+    }
+
+    @Override
+    public void endPeriod(boolean hostStalled) {
+        long drops = swarm.kernelDrops();
+        long before = dropsBefore;
+        dropsBefore = before + (hostStalled ? drops - dropsAtPeriod : 0);
+        dropsAtPeriod = drops;
     }
 
     List<String> troubles() {
