@@ -72,7 +72,6 @@
                   <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}" excludes="${left.out}"/>
                   <zipfileset src="${org.bouncycastle:bcutil-jdk18on:jar}" excludes="${left.out}"/>
                   <zipfileset src="${org.bouncycastle:bcpkix-jdk18on:jar}" excludes="${left.out}"/>
-                  <zipfileset src="${org.bouncycastle:bctls-jdk18on:jar}" excludes="${left.out}"/>
                 </jar>
                 <copy file="${unsigned}" todir="${project.build.directory}/lib"/>
               </target>

@@ -126,6 +126,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A browser caster has two ways in](decisions/browser-caster-two-ways.md)
 - [A browser notices a change of network by asking](decisions/browser-change-of-network.md)
 - [A rush of browsers on one core](decisions/a-rush-of-browsers.md)
+- [DTLS without a thread for each handshake](decisions/dtls-without-threads.md)
 - [A browser's resumption, and its change of room](decisions/browser-resumption.md)
 
 ## Running it

@@ -6,7 +6,9 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Random;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The world of one simulated client. Its randomness is fast and unfit for real secrets; its counters are shared. */
@@ -114,6 +116,15 @@ public final class SwarmClient implements Env {
                 wake();
                 task.run();
             }
+        });
+    }
+
+    /** Separate devices would not hold up each other's audio with it. */
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> done) {
+        ForkJoinPool.commonPool().execute(() -> {
+            T result = work.get();
+            post(() -> done.accept(result));
         });
     }
 

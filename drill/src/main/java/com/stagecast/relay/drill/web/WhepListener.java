@@ -50,7 +50,7 @@ public final class WhepListener extends WebListener {
     @Override
     public void leave(boolean goodbye) {
         left = true;
-        player = null;
+        hangUp(false);
         if (goodbye && session != null) {
             setting.stack().call(session, HttpMethod.DELETE, Map.of(), "");
         }
@@ -78,10 +78,18 @@ public final class WhepListener extends WebListener {
     @Override
     long tend(long nowNs) {
         if (player != null && nowNs - heardNs >= LOST_AFTER_NS) {
-            player = null;
+            hangUp(true);
             onFailed(Cause.SERVER_LOST, 0);
         }
         return player == null ? Long.MAX_VALUE : Math.min(player.onTick(), heardNs + LOST_AFTER_NS);
+    }
+
+    /** A browser dials again from a new port. This one keeps its own, so its old session must let go of that. */
+    private void hangUp(boolean goodbye) {
+        if (player != null) {
+            player.close(goodbye);
+            player = null;
+        }
     }
 
     private void onAnswer(long id, HttpCall.@Nullable Answer response) {

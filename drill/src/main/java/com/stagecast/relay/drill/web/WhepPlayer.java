@@ -74,7 +74,7 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
                 .map(found -> Address.of(
                         new InetSocketAddress(InetAddress.ofLiteral(found.group(1)), Integer.parseInt(found.group(2)))))
                 .toList();
-        dtls = new DtlsSession(env::post, this);
+        dtls = new DtlsSession(env, this);
     }
 
     /** Passes on each Opus frame of a packet as if it had come alone, with its own timestamp. */
@@ -119,6 +119,12 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
         return srtp != null;
     }
 
+    /** Ends it as a page does that closes its connection. Only with a goodbye is the server told. */
+    public void close(boolean goodbye) {
+        dtls.close(goodbye);
+        onClosed();
+    }
+
     /** A connectivity check, as this player would send it. */
     public Writer check() {
         byte[] transaction = new byte[12];
@@ -155,7 +161,7 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
         if (reports != null && selected != null && reports.isDue()) {
             send(selected, reports.seal(reception.report(1, env.nowNs()), false));
         }
-        return checkAtNs;
+        return Math.min(checkAtNs, dtls.onTick());
     }
 
     @Override

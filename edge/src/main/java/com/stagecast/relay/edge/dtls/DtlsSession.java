@@ -1,40 +1,59 @@
 package com.stagecast.relay.edge.dtls;
 
-import com.stagecast.relay.protocol.wire.MalformedException;
-import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.util.concurrent.Executor;
-import org.bouncycastle.tls.DTLSTransport;
-import org.bouncycastle.tls.DatagramTransport;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * DTLS for a state machine. The handshake costs about a millisecond and the library blocks, so it runs on a virtual
- * thread of its own. Everything else, the events included, happens on the machine's thread.
+ * DTLS for a state machine. Each step of the {@link Handshake} is offloaded, so new joins wait behind those that have
+ * begun. Everything else, the repeats and the events included, happens on the machine's thread and by its clock.
  */
 public final class DtlsSession {
-    private static final int SEND_BYTES = 1200;
-    private static final int RECEIVE_BYTES = 2048;
-
-    private static final int DTLS_1_2 = 0xfefd;
-
-    /** What the record of a first hello may say. */
-    private static final int DTLS_1_0 = 0xfeff;
-
-    private static final byte HANDSHAKE_RECORD = 22;
+    private static final long FIRST_REPEAT_NS = 250 * Timing.MS;
 
     /** For an encoder to send its first packet, once it has our last flight. */
     private static final long FIRST_PACKET_NS = 400 * Timing.MS;
 
-    private final Executor machine;
+    /** Twice what a browser sends in ten seconds of repeats. It bounds the CPU and the memory that a handshake can take. */
+    private static final int MAX_HANDSHAKE_DATAGRAMS = 64;
+
+    private static final int MAX_DATAGRAM_BYTES = 2048;
+    private static final byte WARNING = 1;
+    private static final byte FATAL = 2;
+    private static final byte CLOSE_NOTIFY = 0;
+    private static final DtlsRecord GOODBYE = new DtlsRecord(
+            DtlsRecord.ALERT, DtlsRecord.DTLS_1_2, DtlsRecord.EPOCH_1, new byte[] {WARNING, CLOSE_NOTIFY});
+
+    private final Env env;
     private final Events events;
-    private final Inbox inbox = new Inbox();
-    private @Nullable Aftermath aftermath;
-    private boolean started;
-    private volatile boolean peerHasFinished;
-    private volatile boolean closed;
+    private final Queue<byte[]> inbox = new ConcurrentLinkedQueue<>();
+    private int handshakeDatagrams;
+    private Phase phase = Phase.NEW;
+    private @Nullable Handshake handshake;
+    private boolean stepping;
+    private RecordKey.@Nullable Pair keys;
+    private long startedNs;
+
+    /** What we sent last, while the peer may need it again. */
+    private List<DtlsRecord> flight = List.of();
+
+    private long repeatAtNs = Long.MAX_VALUE;
+    private long repeatAfterNs;
+    private long nextPlain;
+    private long nextSealed = DtlsRecord.EPOCH_1;
+    private long newestOpened;
+
+    private enum Phase {
+        NEW,
+        SHAKING_HANDS,
+        SECURED,
+        CLOSED
+    }
 
     public interface Events {
         void send(byte[] datagram);
@@ -48,179 +67,186 @@ public final class DtlsSession {
         void onClosed();
     }
 
-    public DtlsSession(Executor machine, Events events) {
-        this.machine = machine;
+    public DtlsSession(Env env, Events events) {
+        this.env = env;
         this.events = events;
     }
 
     /** Does nothing if it was called before. */
     public void start(DtlsIdentity identity, byte[] peerFingerprint, boolean asClient) {
-        if (!started) {
-            started = true;
-            Thread.startVirtualThread(() -> negotiate(new Negotiation(identity, peerFingerprint), asClient));
+        if (phase == Phase.NEW) {
+            phase = Phase.SHAKING_HANDS;
+            startedNs = env.nowNs();
+            handshake = new Handshake(identity, peerFingerprint, asClient);
+            step();
         }
     }
 
-    /** Returns false if the datagram was dropped, because it is not DTLS or the handshake is too far behind. */
+    /** Returns false if the datagram was dropped, because it is not DTLS or the handshake has had too many. */
     public boolean onDatagram(byte[] datagram) {
-        boolean queued = holdsOnlyRecords(datagram) && inbox.offer(datagram);
-        if (aftermath != null) {
-            readRecords(aftermath);
+        List<DtlsRecord> records = datagram.length > MAX_DATAGRAM_BYTES ? List.of() : DtlsRecord.allIn(datagram);
+        if (records.isEmpty() || phase == Phase.CLOSED) {
+            return false;
         }
-        return queued;
+        if (phase == Phase.SECURED) {
+            onLateRecords(records);
+            return true;
+        }
+        if (handshakeDatagrams == MAX_HANDSHAKE_DATAGRAMS) {
+            return false;
+        }
+        handshakeDatagrams++;
+        inbox.add(datagram);
+        if (phase == Phase.SHAKING_HANDS && !stepping) {
+            step();
+        }
+        return true;
     }
 
-    /** For any thread: waits until the handshake has dealt with all that has come, and says whether it did so in time. */
-    public boolean awaitAnswer() {
-        return inbox.awaitIdle();
+    /** Repeats a flight that has had no answer, and returns when to call again. The owner decides when to give up. */
+    public long onTick() {
+        if (env.nowNs() >= repeatAtNs) {
+            if (!stepping) { // or the answer may be among what waits
+                send(flight);
+            }
+            repeatAfterNs *= 2;
+            repeatAtNs = env.nowNs() + repeatAfterNs;
+        }
+        return repeatAtNs;
     }
 
-    /** A packet has opened under the likely keys, so the peer needs nothing repeated. */
+    /** A packet has opened under the likely keys, so the peer has finished, though its last flight has not come. */
     public void onPeerFinished() {
-        peerHasFinished = true;
+        if (phase == Phase.SHAKING_HANDS && keys != null) {
+            flight = List.of();
+            endHandshake(Phase.SECURED);
+        }
     }
 
     /** Stops. A peer that is not told may carry on with another server that holds the same keys. */
     public void close(boolean tellPeer) {
-        if (aftermath != null && tellPeer && !closed) {
-            events.send(aftermath.goodbye);
+        if (phase == Phase.SECURED && tellPeer) {
+            send(List.of(GOODBYE));
         }
-        closed = true;
-        inbox.close();
+        endHandshake(Phase.CLOSED);
     }
 
-    /** The library ends the session for a reserved version number, which anybody can write into a record's header. */
-    private static boolean holdsOnlyRecords(byte[] datagram) {
-        Reader in = new Reader(datagram);
-        try {
-            while (in.remaining() > 0) {
-                in.u8();
-                int version = in.u16();
-                if (version != DTLS_1_2 && version != DTLS_1_0) {
-                    return false;
-                }
-                in.u64(); // the epoch and the sequence
-                in.skip(in.u16());
+    private void step() {
+        Handshake stepped = Objects.requireNonNull(handshake);
+        stepping = true;
+        env.offload(() -> stepped.step(inbox), Handshake.Step.FAILED, step -> {
+            stepping = false;
+            if (phase == Phase.SHAKING_HANDS) {
+                onStep(step);
+            } else {
+                endHandshake(phase);
             }
-            return true;
-        } catch (MalformedException e) {
-            return false;
-        }
+        });
     }
 
-    private void negotiate(Negotiation negotiation, boolean asClient) {
-        Pipe pipe = new Pipe(negotiation);
-        try {
-            DTLSTransport transport = negotiation.run(asClient, pipe);
-            byte[] lastFlight = asClient ? new byte[0] : pipe.flight.toByteArray();
-            pipe.flush();
-            transport.close();
-            Aftermath left = new Aftermath(lastFlight, pipe.flight.toByteArray(), negotiation.peersKeyAndSalt());
-            machine.execute(() -> {
-                if (!closed) {
-                    aftermath = left;
-                    events.onKeys(negotiation.keys());
+    private void onStep(Handshake.Step step) {
+        Handshake.Keys agreed = step.keys();
+        keys = agreed == null ? null : agreed.records();
+        switch (step.state()) {
+            case WAITING -> {
+                if (!step.flight().isEmpty()) {
+                    awaitAnswer(step.flight(), agreed);
                 }
-            });
-        } catch (IOException e) {
-            pipe.flush();
-            machine.execute(this::onPeerGone);
-        } finally {
-            inbox.close();
-        }
-    }
-
-    private void readRecords(Aftermath left) {
-        for (byte[] datagram = inbox.poll(); datagram != null && !closed; datagram = inbox.poll()) {
-            Aftermath.News news = left.read(datagram);
-            if (news == Aftermath.News.GOODBYE) {
-                events.send(left.goodbye);
-                onPeerGone();
-            } else if (news == Aftermath.News.REPEAT && left.lastFlight.length > 0) {
-                events.send(left.lastFlight);
+                if (phase == Phase.SHAKING_HANDS && !stepping && !inbox.isEmpty()) {
+                    step();
+                }
+            }
+            case FINISHED -> {
+                flight = step.flight();
+                endHandshake(Phase.SECURED);
+                send(flight);
+                events.onKeys(Objects.requireNonNull(agreed).srtp());
+                for (byte[] datagram = inbox.poll(); datagram != null; datagram = inbox.poll()) {
+                    onDatagram(datagram);
+                }
+            }
+            case FAILED -> {
+                endHandshake(Phase.CLOSED);
+                send(step.flight());
+                events.onClosed();
             }
         }
     }
 
-    private void onPeerGone() {
-        if (!closed) {
-            closed = true;
+    /**
+     * A client knows the keys once it has written its last flight, as in RFC 7918. A record that reaches ffmpeg after its
+     * handshake stops it for good, so that flight is repeated only when the round trip that the hello took has brought
+     * neither an answer nor a packet.
+     */
+    private void awaitAnswer(List<DtlsRecord> next, Handshake.@Nullable Keys likely) {
+        long nowNs = env.nowNs();
+        flight = next;
+        repeatAfterNs = FIRST_REPEAT_NS;
+        repeatAtNs = nowNs + repeatAfterNs;
+        if (likely != null) {
+            long leastNs = Math.min(nowNs - startedNs, Timing.SECOND) + FIRST_PACKET_NS;
+            while (repeatAtNs - nowNs < leastNs) {
+                repeatAfterNs *= 2;
+                repeatAtNs += repeatAfterNs;
+            }
+            events.onLikelyKeys(likely.srtp());
+        }
+        send(flight);
+    }
+
+    /** A handshake that a worker is stepping is freed when the step returns. */
+    private void endHandshake(Phase next) {
+        phase = next;
+        repeatAtNs = Long.MAX_VALUE;
+        if (handshake != null && !stepping) {
+            handshake.free();
+            handshake = null;
+        }
+    }
+
+    /**
+     * Only a repeat of the peer's last flight and its goodbye can come. Each counts once, if the peer has sealed it. One
+     * record of a datagram is tried, which bounds what a forged one costs.
+     */
+    private void onLateRecords(List<DtlsRecord> records) {
+        DtlsRecord opened = records.stream()
+                .filter(record -> record.isOfEpoch1() && record.number() > newestOpened)
+                .findFirst()
+                .map(Objects.requireNonNull(keys).peers()::open)
+                .orElse(null);
+        if (opened == null) {
+            return;
+        }
+        newestOpened = opened.number();
+        byte[] body = opened.body();
+        if (opened.type() == DtlsRecord.HANDSHAKE) {
+            send(flight);
+        } else if (opened.type() == DtlsRecord.ALERT
+                && body.length == 2
+                && (body[0] == FATAL || body[1] == CLOSE_NOTIFY)) {
+            close(true);
             events.onClosed();
         }
     }
 
     /**
-     * Sends the records of a flight in one datagram. With several, a peer may finish in the middle of a repeat, and ffmpeg
-     * stops sending when the rest arrives. It belongs to the handshake's thread.
+     * Numbers each record afresh, since a peer ignores a number that it has seen. A flight is one datagram: with several,
+     * a peer may finish in the middle of a repeat, and ffmpeg stops sending when the rest arrives.
      */
-    private final class Pipe implements DatagramTransport {
-        private final ByteArrayOutputStream flight = new ByteArrayOutputStream();
-        private final long startedNs = System.nanoTime();
-        private final Negotiation negotiation;
-        private boolean sentLastFlight;
-        private long repeatFromNs;
-
-        Pipe(Negotiation negotiation) {
-            this.negotiation = negotiation;
-        }
-
-        @Override
-        public int receive(byte[] buffer, int offset, int length, int waitMs) throws IOException {
-            flush();
-            byte[] datagram = inbox.take(waitMs);
-            if (datagram == null) {
-                return -1;
-            }
-            int count = Math.min(length, datagram.length);
-            System.arraycopy(datagram, 0, buffer, offset, count);
-            return count;
-        }
-
-        @Override
-        public void send(byte[] buffer, int offset, int length) {
-            if (flight.size() + length > SEND_BYTES) {
-                flush();
-            }
-            flight.write(buffer, offset, length);
-        }
-
-        void flush() {
-            byte[] datagram = flight.toByteArray();
-            flight.reset();
-            if (datagram.length > 0 && !closed && (datagram[0] != HANDSHAKE_RECORD || maySendFlight())) {
-                machine.execute(() -> events.send(datagram));
+    private void send(List<DtlsRecord> records) {
+        Writer datagram = new Writer();
+        for (DtlsRecord record : records) {
+            if (record.isOfEpoch1()) {
+                Objects.requireNonNull(keys)
+                        .own()
+                        .seal(record.numbered(nextSealed++))
+                        .write(datagram);
+            } else {
+                record.numbered(nextPlain++).write(datagram);
             }
         }
-
-        /**
-         * A record that reaches ffmpeg after its handshake stops it for good. So a client's last flight is repeated only once
-         * the round trip that the hello took has brought neither an answer nor a packet.
-         */
-        private boolean maySendFlight() {
-            long nowNs = System.nanoTime();
-            if (sentLastFlight) {
-                return !peerHasFinished && nowNs - repeatFromNs >= 0;
-            }
-            SrtpKeys likely = negotiation.keysSoFar();
-            if (likely != null) {
-                sentLastFlight = true;
-                repeatFromNs = nowNs + Math.min(nowNs - startedNs, Timing.SECOND) + FIRST_PACKET_NS;
-                machine.execute(() -> events.onLikelyKeys(likely));
-            }
-            return true;
+        if (!records.isEmpty()) {
+            events.send(datagram.toBytes());
         }
-
-        @Override
-        public int getReceiveLimit() {
-            return RECEIVE_BYTES;
-        }
-
-        @Override
-        public int getSendLimit() {
-            return SEND_BYTES;
-        }
-
-        @Override
-        public void close() {}
     }
 }

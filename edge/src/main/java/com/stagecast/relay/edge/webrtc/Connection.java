@@ -99,7 +99,7 @@ public final class Connection {
 
     /** A packet has opened under the likely keys. That secures the connection, should the handshake's last word be lost. */
     public void onProvedKeys() {
-        holdsKeys(true);
+        onSecured();
         if (handshake != null) {
             handshake.session.onPeerFinished();
         }
@@ -149,9 +149,6 @@ public final class Connection {
             env.counters().dropped("unwanted_dtls").increment();
         } else {
             handshake.startWith(from);
-            if (!secured) {
-                port.occupyWorker(handshake.session);
-            }
         }
     }
 
@@ -169,13 +166,21 @@ public final class Connection {
                     .increment();
             events.onLost();
         } else {
+            if (handshake != null) {
+                handshake.session.onTick();
+            }
             long dueNs = Math.min(ice.tend(patience.askAfterNs()), events.onTend());
             restUntilNs = secured ? dueNs : 0;
         }
     }
 
+    private void onSecured() {
+        env.counters().get("dtls_handshakes_total").increment();
+        holdsKeys(true);
+    }
+
     private final class Handshake implements DtlsSession.Events {
-        final DtlsSession session = new DtlsSession(env::post, this);
+        final DtlsSession session = new DtlsSession(env, this);
         final boolean asClient;
         private final DtlsIdentity identity;
         private final byte[] peerFingerprint;
@@ -206,8 +211,7 @@ public final class Connection {
 
         @Override
         public void onKeys(SrtpKeys keys) {
-            env.counters().get("dtls_handshakes_total").increment();
-            holdsKeys(true);
+            onSecured();
             events.onKeys(keys);
         }
 

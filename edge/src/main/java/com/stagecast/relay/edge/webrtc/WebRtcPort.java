@@ -2,7 +2,6 @@ package com.stagecast.relay.edge.webrtc;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
-import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.ice.Stun;
 import com.stagecast.relay.edge.sdp.Answer;
@@ -16,12 +15,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** The one UDP port that all WebRTC clients of a node share. It sorts STUN, DTLS and RTP as RFC 7983 says. */
@@ -35,14 +32,10 @@ public final class WebRtcPort implements Machine {
     /** A connection that is this fresh keeps its address against a check that claims the same one. */
     private static final long OWNS_ADDRESS_NS = Timing.SECOND;
 
-    /** A small part of the workers' queue, and enough to hold new joins back. */
-    private static final int MAX_AWAITED = 512;
-
     private final Env env;
     private final DtlsIdentity identity;
     private final Long2ObjectMap<Connection> byId = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Address, Connection> byAddress = new HashMap<>();
-    private final Set<DtlsSession> awaited = new HashSet<>();
     private long tendAtNs;
 
     public WebRtcPort(Env env, DtlsIdentity identity) {
@@ -117,16 +110,6 @@ public final class WebRtcPort implements Machine {
             env.counters().get("webrtc_connections").set(byId.size());
         }
         return tendAtNs;
-    }
-
-    /**
-     * A handshake runs on a thread of its own, but takes its place among the host's costly work all the same. New joins wait
-     * behind that, so they are let in only as fast as their handshakes get done.
-     */
-    void occupyWorker(DtlsSession handshake) {
-        if (awaited.size() < MAX_AWAITED && awaited.add(handshake)) {
-            env.offload(handshake::awaitAnswer, false, _ -> awaited.remove(handshake));
-        }
     }
 
     void forget(Connection connection) {

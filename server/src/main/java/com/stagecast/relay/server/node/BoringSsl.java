@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.node;
 
-import com.stagecast.relay.edge.dtls.Ecdsa;
 import com.stagecast.relay.edge.rtp.GcmCiphers;
 import com.stagecast.relay.protocol.secure.Curves;
 import com.stagecast.relay.protocol.secure.NativeAead;
@@ -26,7 +25,6 @@ public final class BoringSsl {
             Curves.use(new NativeCurves());
             Provider provider = Conscrypt.newProvider();
             GcmCiphers.use(provider);
-            Ecdsa.use(provider);
             NativeAead.use(provider);
         } catch (UnsatisfiedLinkError e) {
             LOG.warn(

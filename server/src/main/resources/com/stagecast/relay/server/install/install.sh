@@ -4,6 +4,11 @@ set -eu
 host=${1:?usage: install.sh HOST}
 home=/var/lib/stagecast
 
+PATH=$PATH:/sbin ldconfig -p | grep -q 'libssl\.so\.3 ' || {
+  echo "install.sh: WebRTC needs OpenSSL 3. Install libssl3 (Debian, Ubuntu) or openssl-libs (Red Hat, Amazon Linux)" >&2
+  exit 1
+}
+
 id stagecast >/dev/null 2>&1 || useradd --system --home-dir "$home" --shell /usr/sbin/nologin stagecast
 # Nodes may read their keys and write their data, but not change what root runs from here.
 chown root:root "$home"

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An encoder whose packets fall a second behind their timestamps, because it has paused or because its route is slower. */
-@RealTime
+@Slow
 class DelayedEncoderTest {
     private static final int REPORT_EVERY = 250;
 

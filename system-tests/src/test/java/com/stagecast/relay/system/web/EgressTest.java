@@ -3,10 +3,10 @@ package com.stagecast.relay.system.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import org.junit.jupiter.api.Test;
 
-@RealTime
+@Slow
 class EgressTest {
     @Test
     void aServerShowsARoomsBitrateAndEgressWhileItHasListeners() throws Exception {

@@ -68,7 +68,7 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
                 1, new Description(offer).icePassword(), answered.iceFragment(), answered.icePassword());
         server = Show.portOf(show.owner);
         process = show.cluster.client();
-        dtls = new DtlsSession(show.edges.client(process)::post, this);
+        dtls = new DtlsSession(process, this);
         process.run(this);
     }
 
@@ -115,7 +115,7 @@ final class Encoder implements Machine, Client, DtlsSession.Events {
 
     @Override
     public long onTick() {
-        return Long.MAX_VALUE;
+        return dtls.onTick();
     }
 
     @Override

@@ -26,7 +26,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.hostile.Mutator;
 import com.stagecast.relay.system.hostile.Rogue;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The holder of one room's floor says whatever the wire can carry, and the show next door must not notice. */
-@RealTime
+@Slow
 class HostileSpeakerTest {
     private static final String SIDE = "side";
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();
@@ -114,8 +114,7 @@ class HostileSpeakerTest {
         show.edges.on(show.owner).play(Show.CALLER, token, new Description(WhepPlayer.offer(IDENTITY, 2)), outcome);
         show.run(500);
         SimProcess browser = show.cluster.client();
-        WhepPlayer player = browser.run(
-                new WhepPlayer(show.edges.client(browser), IDENTITY, 2, outcome.answer, (_, _, _, _, _) -> {}));
+        WhepPlayer player = browser.run(new WhepPlayer(browser, IDENTITY, 2, outcome.answer, (_, _, _, _, _) -> {}));
         show.edges.shakeHandsUntil(player::isSecured);
 
         List<Frame> heard = new ArrayList<>();

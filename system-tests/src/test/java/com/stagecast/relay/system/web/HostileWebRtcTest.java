@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.system.hostile.Mutator;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-@RealTime
+@Slow
 class HostileWebRtcTest {
     /** What a session may send before anything has been proved or earned. */
     private static final int FIRST_CREDIT_BYTES = 2048;

@@ -15,7 +15,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What real encoders do to an RTP stream, as a listener hears it. WHIP adds only SRTP to this path. */
-@RealTime
+@Slow
 class RtpSourceTest {
     /** The first byte of an Opus packet of 20 ms. The rest is the time at which it was sent. */
     private static final long OPUS = 0x08L << 56;

@@ -15,14 +15,14 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Times, from the ingest to a player, what the browser tests do with ffmpeg. WHIP adds only SRTP to this path. */
-@RealTime
+@Slow
 class SecondEncoderTest {
     /** The first byte of an Opus packet of 20 ms. */
     private static final long OPUS = 0x08L << 56;

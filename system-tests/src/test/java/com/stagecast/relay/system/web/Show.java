@@ -104,7 +104,7 @@ final class Show implements Client {
         call("fan", seed);
 
         phone = cluster.client();
-        player = new WhepPlayer(edges.client(phone), IDENTITY, seed, answer, this::onPacket);
+        player = new WhepPlayer(phone, IDENTITY, seed, answer, this::onPacket);
         phone.run(new Machine() {
             @Override
             public void onDatagram(Address from, Reader datagram) {
@@ -145,7 +145,7 @@ final class Show implements Client {
         SimProcess device = cluster.client();
         String oneAddress = answer.replaceAll("a=candidate:2 .*\r\n", "");
         WhepPlayer plain = device.run(new WhepPlayer(
-                edges.client(device),
+                device,
                 IDENTITY,
                 99,
                 oneAddress,
@@ -161,7 +161,7 @@ final class Show implements Client {
         packets.clear();
         call("next", 98);
         SimProcess device = cluster.client();
-        WhepPlayer next = device.run(new WhepPlayer(edges.client(device), IDENTITY, 98, answer, this::onPacket));
+        WhepPlayer next = device.run(new WhepPlayer(device, IDENTITY, 98, answer, this::onPacket));
         edges.shakeHandsUntil(next::isSecured);
     }
 

@@ -8,13 +8,13 @@ import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.socket.SimSockets;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an encoder is told when its packets stop coming, or its session ends. */
-@RealTime
+@Slow
 class SilentEncoderTest {
     @Test
     void isNotOnAirIfNoneFollowsItsHandshake() throws Exception {

@@ -23,18 +23,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Gives every voice server of a simulated cluster its edges. Only DTLS handshakes run on real threads. */
+/** Gives every voice server of a simulated cluster its edges. */
 final class SimEdges {
     private final SimCluster cluster;
-    private final Thread simulation = Thread.currentThread();
-    private final BlockingQueue<Runnable> fromHandshakes = new LinkedBlockingQueue<>();
     private final Map<String, Edge> edges = new HashMap<>();
     private final Map<String, List<SimProcess>> sockets = new HashMap<>();
     private final Map<String, Disk> disks = new HashMap<>();
@@ -75,11 +70,6 @@ final class SimEdges {
         return edges.get(node.name());
     }
 
-    /** A client's process, to which a handshake's thread may post. */
-    Env client(SimProcess process) {
-        return new SharedThread(process, process);
-    }
-
     void kill(Node node) {
         cluster.fleet().kill(node);
         sockets.get(node.name()).forEach(SimProcess::kill);
@@ -94,14 +84,10 @@ final class SimEdges {
         });
     }
 
-    /** Lets virtual time pass slowly enough for handshakes, however busy this machine is. */
-    void shakeHandsUntil(BooleanSupplier done) throws InterruptedException {
+    /** Runs until a handshake has had this effect, or for 3 s. */
+    void shakeHandsUntil(BooleanSupplier done) {
         cluster.world().runFor(10 * Timing.MS);
         for (int step = 0; step < 3000 && !done.getAsBoolean(); step++) {
-            Runnable task = fromHandshakes.poll(20, TimeUnit.MILLISECONDS);
-            if (task != null) {
-                task.run();
-            }
             cluster.world().runFor(Timing.MS);
         }
     }
@@ -206,11 +192,7 @@ final class SimEdges {
 
         @Override
         public void post(Runnable task) {
-            if (Thread.currentThread().equals(simulation)) {
-                socket.post(task);
-            } else {
-                fromHandshakes.add(() -> socket.post(task));
-            }
+            socket.post(task);
         }
 
         @Override

@@ -9,7 +9,7 @@ import com.stagecast.relay.edge.session.SessionRequests.Answer;
 import com.stagecast.relay.edge.session.SessionRequests.Outcome;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A WHEP player leaves by the URL that it was given, whichever of its two servers has it by then. */
-@RealTime
+@Slow
 class WhepDeleteTest {
     private final Show show;
     private final String name;

@@ -7,14 +7,14 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.KnownIssue;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stock WHEP player hears on for as long as either of its two servers is within its drain's deadline. */
-@RealTime
+@Slow
 class WhepDrainTest {
     private static final int FAR_MS = 120_000;
 

@@ -18,7 +18,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.web.Show.Packet;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@RealTime
+@Slow
 class WhepFailoverTest {
     @Test
     void keepsOneSequenceAndOneClockThroughHandOffsAndBlocksOfIndexes() throws Exception {

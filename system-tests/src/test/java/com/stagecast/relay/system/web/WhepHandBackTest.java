@@ -6,12 +6,12 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby hands a stock player back, does not hear in time that its server has taken it, and so takes it again. */
-@RealTime
+@Slow
 class WhepHandBackTest {
     private static final long HOP_NS = Timing.MS / 10;
 

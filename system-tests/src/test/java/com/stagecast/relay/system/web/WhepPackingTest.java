@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@RealTime
+@Slow
 class WhepPackingTest {
     private static final String RED = "a=rtpmap:63 red/48000/2\na=fmtp:63 111/111\n";
 

@@ -9,7 +9,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
 import com.stagecast.relay.testing.KnownIssue;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stock WHEP player whose server is taken for absent, while its packets still get through. */
-@RealTime
+@Slow
 class WhepRepeatsTest {
     private static final long HOP_NS = Timing.MS / 10;
 

@@ -10,10 +10,10 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import org.junit.jupiter.api.Test;
 
-@RealTime
+@Slow
 class WhepReplacementTest {
     @Test
     void anOfferWhoseCallerHasHungUpLeavesThePlayerItsSeat() throws Exception {

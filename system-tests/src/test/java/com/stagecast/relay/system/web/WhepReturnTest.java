@@ -10,7 +10,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.system.web.Show.Packet;
 import com.stagecast.relay.testing.KnownIssue;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stock WHEP player, whose two servers stop and come back in turn. */
-@RealTime
+@Slow
 class WhepReturnTest {
     @Test
     void outlivesEachLossOnceTheServerThatWasLostBeforeIsBack() throws Exception {

@@ -6,7 +6,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A WHEP player whose server's shards stand still, while its hub goes on. */
-@RealTime
+@Slow
 class WhepShardsTest {
     private Show show;
     private List<SimProcess> shards;
