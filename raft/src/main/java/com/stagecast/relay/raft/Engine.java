@@ -293,6 +293,10 @@ final class Engine implements AutoCloseable {
                 ClientId.randomId(), server.getId(), setup.group().id(), 0, successor, TRANSFER_LIMIT_MS));
     }
 
+    StuckTransfers stuckTransfers() throws IOException {
+        return new StuckTransfers(division, TRANSFER_LIMIT_MS);
+    }
+
     /** How much longer a follower's leader must stay silent to count as lost. It is 0 once it does. */
     long leaderLostInMs() {
         RoleInfoProto role = info().getRoleInfoProto();
