@@ -143,6 +143,15 @@ groups:
         expr: increase(stagecast_dropped_total{reason="kernel_receive_buffer"}[1m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "The socket of the {{ $labels.role }} of {{ $labels.node }} overflowed"}
+      - alert: SendDrops
+        expr: increase(stagecast_dropped_total{reason=~"kernel_send_queue|send_refused|xdp_ring_full|xdp_driver_refused"}[1m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The host of {{ $labels.node }} drops datagrams on their way out ({{ $labels.reason }})"}
+      - alert: XdpFallback
+        expr: stagecast_xdp_fallback_threads > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} threads of {{ $labels.node }} send by plain UDP in place of AF_XDP"}
       - alert: DiskFaults
         expr: increase(stagecast_log_faults_total[5m]) > 0
         labels: {severity: ticket}

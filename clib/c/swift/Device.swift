@@ -67,7 +67,7 @@ final class Device {
             if Device.microphones > 0 {
                 try session.setCategory(.playAndRecord, mode: .default, options: [.defaultToSpeaker, .allowBluetooth])
             } else {
-                try session.setCategory(.playback, mode: .spokenAudio)
+                try session.setCategory(.playback, mode: .default)
             }
             try session.setPreferredIOBufferDuration(0.01)
             try session.setActive(true)

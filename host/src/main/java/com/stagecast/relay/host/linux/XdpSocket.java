@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The sending half of an AF_XDP socket, for one thread. It loads no XDP program, so what the interface
- * receives is untouched.
+ * receives is untouched. Drivers send in zero-copy mode only with such a program, so it uses copy mode.
  */
 public final class XdpSocket implements AutoCloseable {
     private static final int AF_XDP = 44;
@@ -22,9 +22,7 @@ public final class XdpSocket implements AutoCloseable {
     private static final int XDP_UMEM_COMPLETION_RING = 6;
     private static final int XDP_MAX_TX_SKB_BUDGET = 9;
     private static final short XDP_COPY = 2;
-    private static final short XDP_ZEROCOPY = 4;
     private static final long XDP_PGOFF_TX_RING = 0x80000000L;
-    private static final long XDP_UMEM_PGOFF_FILL_RING = 0x100000000L;
     private static final long XDP_UMEM_PGOFF_COMPLETION_RING = 0x180000000L;
     private static final int PROT_READ_WRITE = 3;
     private static final int MAP_SHARED = 1;
@@ -35,9 +33,6 @@ public final class XdpSocket implements AutoCloseable {
     /** Enough to keep a network card busy, in 2 MiB of locked memory. */
     private static final int FRAMES = 1024;
 
-    /** A driver in zero-copy mode also receives into our memory on that queue, and copies each packet out for the kernel. */
-    private static final int RECEIVE_FRAMES = 2048;
-
     private static final int FRAME_BYTES = 2048;
     private static final int DESCRIPTOR_BYTES = 16;
     private static final int MAX_FRUITLESS_KICKS = 4;
@@ -47,7 +42,6 @@ public final class XdpSocket implements AutoCloseable {
 
     private final List<Memory> mappings = new ArrayList<>();
     private final Memory argument = Memory.allocate(32);
-    private final boolean zeroCopy;
     private final Socket socket;
     private final ByteBuffer frames;
     private final Ring transmit;
@@ -60,22 +54,19 @@ public final class XdpSocket implements AutoCloseable {
     private int produced;
     private int completed;
 
-    private XdpSocket(int interfaceIndex, boolean zeroCopy) throws IOException {
-        this.zeroCopy = zeroCopy;
+    /** Takes the first queue of the interface that no other AF_XDP socket has. */
+    public XdpSocket(int interfaceIndex) throws IOException {
         socket = Socket.open(AF_XDP, SOCK_RAW, "an AF_XDP socket, which needs CAP_NET_RAW");
         try {
             socket.requestBuffers(2 * FRAMES * FRAME_BYTES);
-            frames = registerFrames(FRAMES + (zeroCopy ? RECEIVE_FRAMES : 0));
+            frames = registerFrames(FRAMES);
             for (int ring : new int[] {XDP_UMEM_FILL_RING, XDP_UMEM_COMPLETION_RING, XDP_TX_RING}) {
                 Syscall.check(
-                        socket.set(SOL_XDP, ring, ring == XDP_UMEM_FILL_RING ? RECEIVE_FRAMES : FRAMES),
+                        socket.set(SOL_XDP, ring, FRAMES),
                         "make an AF_XDP ring");
             }
             transmit = mapRing(1, FRAMES * DESCRIPTOR_BYTES, XDP_PGOFF_TX_RING);
             completion = mapRing(3, FRAMES * Long.BYTES, XDP_UMEM_PGOFF_COMPLETION_RING);
-            if (zeroCopy) {
-                lendReceiveFrames();
-            }
             socket.set(SOL_XDP, XDP_MAX_TX_SKB_BUDGET, FRAMES); // older kernels refuse, and send 32 to a call
             bind(interfaceIndex);
         } catch (IOException e) {
@@ -86,22 +77,6 @@ public final class XdpSocket implements AutoCloseable {
             free[freeCount] = freeCount * FRAME_BYTES;
             freeCount++;
         }
-    }
-
-    /** Takes the first queue of the interface that no other AF_XDP socket has. */
-    public static XdpSocket open(int interfaceIndex, boolean triesZeroCopy) throws IOException {
-        try {
-            return new XdpSocket(interfaceIndex, triesZeroCopy);
-        } catch (IOException refusal) {
-            if (triesZeroCopy) {
-                return new XdpSocket(interfaceIndex, false);
-            }
-            throw refusal;
-        }
-    }
-
-    public boolean isZeroCopy() {
-        return zeroCopy;
     }
 
     /** Queues an Ethernet frame for {@link #kick}. Returns false if the interface still has every buffer. */
@@ -123,13 +98,6 @@ public final class XdpSocket implements AutoCloseable {
     public int kick() {
         VarHandle.releaseFence();
         transmit.bytes().putInt(transmit.producer(), produced);
-        if (zeroCopy) { // the call only wakes the driver, which then takes the frames in its own time
-            if (taken() != produced) {
-                Syscall.SENDTO.call(socket.fd(), 0, 0, Syscall.MSG_DONTWAIT, 0, 0);
-            }
-            reclaim();
-            return 0;
-        }
         int dropped = 0;
         int fruitless = 0;
         for (int taken = taken(); taken != produced && fruitless < MAX_FRUITLESS_KICKS; taken = taken()) {
@@ -176,15 +144,6 @@ public final class XdpSocket implements AutoCloseable {
         return area.bytes();
     }
 
-    private void lendReceiveFrames() throws IOException {
-        Ring fill = mapRing(2, RECEIVE_FRAMES * Long.BYTES, XDP_UMEM_PGOFF_FILL_RING);
-        for (int i = 0; i < RECEIVE_FRAMES; i++) {
-            fill.bytes().putLong(fill.entries() + i * Long.BYTES, (long) (FRAMES + i) * FRAME_BYTES);
-        }
-        VarHandle.releaseFence();
-        fill.bytes().putInt(fill.producer(), RECEIVE_FRAMES);
-    }
-
     /** The kernel describes its rings in the order receive, transmit, fill, completion. */
     private Ring mapRing(int index, int entriesBytes, long pageOffset) throws IOException {
         ByteBuffer offsets = socket.get(SOL_XDP, XDP_MMAP_OFFSETS).bytes();
@@ -207,7 +166,7 @@ public final class XdpSocket implements AutoCloseable {
         do {
             argument.bytes()
                     .putShort(0, (short) AF_XDP)
-                    .putShort(2, zeroCopy ? XDP_ZEROCOPY : XDP_COPY)
+                    .putShort(2, XDP_COPY)
                     .putInt(4, interfaceIndex);
             argument.bytes().putInt(8, queue++).putInt(12, 0);
             result = Syscall.BIND.call(socket.fd(), argument.address(), 16);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's outlet on the {@link ShortestPath}. It starts on UDP, and uses AF_XDP from when its self-test passes until
- * that fails. It then tries again, less and less often, and without zero-copy if that is what failed.
+ * that fails. It then tries again, less and less often.
  */
 final class FallbackOutlet implements Outlet {
     private static final long FIRST_RETRY_NS = Timing.SECOND / 2;
@@ -35,7 +35,6 @@ final class FallbackOutlet implements Outlet {
     private final List<NextHops.Hop> numberedHops = new ArrayList<>();
     private Outlet inUse;
     private volatile @Nullable TestedXdp xdp;
-    private boolean triesZeroCopy = true;
     private long openAtNs;
     private long checkedNs;
     private long retryNs = FIRST_RETRY_NS;
@@ -93,7 +92,7 @@ final class FallbackOutlet implements Outlet {
     private void open(long nowNs) {
         try {
             XdpOutlet outlet =
-                    XdpOutlet.open(path.device(socket.localAddress()), triesZeroCopy, socket, counters, numberedHops);
+                    XdpOutlet.open(path.device(socket.localAddress()), socket, counters, numberedHops);
             xdp = new TestedXdp(path, socket, outlet, udp, udpProbeId);
             openAtNs = nowNs;
         } catch (IOException e) {
@@ -110,7 +109,6 @@ final class FallbackOutlet implements Outlet {
             reason = "";
             path.log.write(false, "sending through " + tested.outlet);
         } else if (verdict == SelfTest.Verdict.FAILS) {
-            triesZeroCopy &= !tested.outlet.isZeroCopy();
             giveUp(tested, "other nodes get what is sent by UDP, but not through " + tested.outlet, nowNs);
         } else if (verdict == SelfTest.Verdict.UNDECIDED && nowNs - openAtNs > PATIENCE_NS) {
             openAtNs = nowNs;

@@ -37,7 +37,7 @@ final class XdpOutlet implements Outlet {
             throws IOException {
         this.xdp = xdp;
         interfaceIndex = device.getIndex();
-        name = "AF_XDP on " + device.getName() + (xdp.isZeroCopy() ? " (zero-copy)" : " (copy mode)");
+        name = "AF_XDP on " + device.getName() + " (copy mode)";
         ordinary = new UdpOutlet(socket, counters);
         frame = new EthernetFrame(device.getHardwareAddress());
         hops = new NextHops(device.getIndex(), socket.localAddress(), numbered);
@@ -48,7 +48,6 @@ final class XdpOutlet implements Outlet {
 
     static XdpOutlet open(
             NetworkInterface device,
-            boolean triesZeroCopy,
             Socket socket,
             Counters counters,
             List<NextHops.Hop> numbered)
@@ -57,17 +56,13 @@ final class XdpOutlet implements Outlet {
             throw new IOException(
                     device.getName() + " is not an Ethernet interface with an MTU of at least " + MIN_MTU);
         }
-        XdpSocket xdp = XdpSocket.open(device.getIndex(), triesZeroCopy);
+        XdpSocket xdp = new XdpSocket(device.getIndex());
         try {
             return new XdpOutlet(device, xdp, socket, counters, numbered);
         } catch (IOException e) {
             xdp.close();
             throw e;
         }
-    }
-
-    boolean isZeroCopy() {
-        return xdp.isZeroCopy();
     }
 
     @Override

@@ -50,7 +50,7 @@ class XdpOutletTest {
                 "near",
                 new Address(0, 0, 0),
                 (Socket socket, Counters _) -> XdpOutlet.open(
-                        NetworkInterface.getByName("near"), true, socket, counters, new ArrayList<>()))) {
+                        NetworkInterface.getByName("near"), socket, counters, new ArrayList<>()))) {
             Probe replies = loop.start(_ -> Probe.silent());
             Probe sharedReplies = Probe.silent();
             Port shared = loop.ask(() -> openSecondPort(loop, sharedReplies)).join();

@@ -9,6 +9,9 @@ import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import com.stagecast.relay.host.linux.SendDrops;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,6 +112,7 @@ final class Health {
             return refusal();
         }
         measureProcess();
+        measureHost();
         return Metrics.render(config.name(), config.node().cell(), counters);
     }
 
@@ -134,6 +138,14 @@ final class Health {
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             process.get("gc_total:" + collector.getName()).set(collector.getCollectionCount());
             process.get("gc_ms_total:" + collector.getName()).set(collector.getCollectionTime());
+        }
+    }
+
+    private void measureHost() {
+        try {
+            process.dropped("kernel_send_queue").set(SendDrops.count());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -154,7 +154,8 @@ class RunningNodeTest {
         assertThat(dir.relayUrl()).startsWith("stagecast://127.0.0.77:");
         assertThat(heard.get()).containsExactly(1, 2, 3);
         assertThat(probe("one", "/metrics"))
-                .contains("stagecast_udp_receive_buffer_bytes{", "reason=\"kernel_receive_buffer\",role=\"voice\"}");
+                .contains("stagecast_udp_receive_buffer_bytes{", "reason=\"kernel_receive_buffer\",role=\"voice\"}")
+                .contains("reason=\"kernel_send_queue\"");
     }
 
     @Test
