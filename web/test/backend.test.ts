@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
 import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 import { Visitor } from "./support/visitor.js";
 
 const NODE = "cell-1-1";
@@ -67,12 +68,15 @@ for (const role of ["listener", "speaker"]) {
   });
 }
 
-test("a speaker whose link has expired meanwhile still frees the floor by leaving it", async (t) => {
+timedTest("a speaker whose link has expired meanwhile still frees the floor by leaving it", async (t) => {
   const room = await studio.room();
   const refusedAtMs = Date.now() + 6000;
-  const zoe = await visit(t, await cluster.tokenUntil(refusedAtMs, room, "guest", "speaker"));
-  await zoe.press("Take the floor");
-  await zoe.sees(/You are on air/);
+  const zoe = await timed(async () => {
+    const visitor = await visit(t, await cluster.tokenUntil(refusedAtMs, room, "guest", "speaker"));
+    await visitor.press("Take the floor");
+    await visitor.sees(/You are on air/);
+    return visitor;
+  });
   await sleep(refusedAtMs + 100 - Date.now());
   await zoe.press("Leave the floor");
   await eventually("a free floor", async () => (await floorOf(room)).speaker === "");

@@ -6,6 +6,7 @@ import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Ear } from "./support/ear.js";
 import { Studio } from "./support/studio.js";
 import { TcpProxy } from "./support/tcp-proxy.js";
+import { timed, timedTest } from "./support/timed.js";
 import { UdpGate } from "./support/udp-gate.js";
 import { Visitor } from "./support/visitor.js";
 
@@ -42,7 +43,7 @@ function protectedOn(page: Page, transport: Transport, lost = ""): Promise<strin
 }
 
 async function costsLittle(t: TestContext, ear: Ear, fault: () => Promise<unknown>): Promise<void> {
-  const gapMs = await ear.longestGapMs(fault);
+  const gapMs = await timed(() => ear.longestGapMs(fault));
   t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
   assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
 }
@@ -51,13 +52,13 @@ for (const [network, transport] of [
   ["with UDP", "webrtc"],
   ["without UDP", "websocket"],
 ] as const) {
-  test(`${network}, a caster is heard on when its node is killed, and is protected again`, async (t) => {
+  timedTest(`${network}, a caster is heard on when its node is killed, and is protected again`, async (t) => {
     const { page, ear } = await show(t, transport === "websocket");
     const server = await protectedOn(page, transport);
     await costsLittle(t, ear, () => studio.kill(t, server).then(() => protectedOn(page, transport, server)));
   });
 
-  test(`${network}, a caster is heard on when its node is paused, and when that wakes`, async (t) => {
+  timedTest(`${network}, a caster is heard on when its node is paused, and when that wakes`, async (t) => {
     const { page, ear } = await show(t, transport === "websocket");
     const server = await protectedOn(page, transport);
     t.after(() => cluster.signal(server, "SIGCONT"));
@@ -70,7 +71,7 @@ for (const [network, transport] of [
   });
 }
 
-test("a caster whose UDP is dropped is heard on by WebSocket, and by WebRTC again once UDP passes", async (t) => {
+timedTest("a caster whose UDP is dropped is heard on by WebSocket, and by WebRTC again once UDP passes", async (t) => {
   const { page, gate, ear } = await show(t);
   await protectedOn(page, "webrtc");
   await costsLittle(t, ear, async () => {

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
+import { steadily, timed } from "./support/timed.js";
 
 /** What Opus, a jitter buffer's stretching and the measure itself blur. */
 const BLUR_MS = 25;
@@ -20,8 +21,10 @@ test("a WebRTC listener that is asked to move goes on where it stopped", async (
 
     const skipsMs: number[] = [];
     for (let move = 0; move < 5; move++) {
-      await sleep(1500);
-      skipsMs.push(Math.round(await page.evaluate(() => probe.skipInMoveMs())));
+      const skipMs = await steadily(() =>
+        timed(() => sleep(1500).then(() => page.evaluate(() => probe.skipInMoveMs()))),
+      );
+      skipsMs.push(Math.round(skipMs));
     }
 
     t.diagnostic(`the moves skipped ${skipsMs} ms`);

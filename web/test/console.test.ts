@@ -4,6 +4,7 @@ import type { Page } from "playwright-core";
 import { type Cluster, eventually } from "./support/cluster.js";
 import { diagnosis, findings, onScreen, openConsole, press } from "./support/operator.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 
 let studio: Studio;
 let cluster: Cluster;
@@ -253,14 +254,16 @@ test("the console says that a drain stops a node, and when it has", async (t) =>
   await page.locator("#troubles").getByText("Down: cell-1-4").waitFor();
 });
 
-test("an undrain that is confirmed after the drain's deadline says that the node has stopped", async (t) => {
+timedTest("an undrain that is confirmed after the drain's deadline says that the node has stopped", async (t) => {
   const page = await logIn(t);
-  t.after(() => cluster.run("up"));
+  t.after(() => cluster.run("cluster", "undrain", "cell-2-4").then(() => cluster.run("up")));
   await press(page, "Drain cell-2-4");
   await page.getByLabel("Within").fill("4");
-  await press(page, "Start the drain");
-  await press(page, "Undrain cell-2-4");
-  await onScreen(page, "#confirm", "It takes work again");
+  await timed(async () => {
+    await press(page, "Start the drain");
+    await press(page, "Undrain cell-2-4");
+    await onScreen(page, "#confirm", "It takes work again");
+  });
   await page.locator("#nodes").getByText("drained and stopped").waitFor();
 
   await press(page, "Confirm");

@@ -4,6 +4,7 @@ import { after, before, type TestContext, test } from "node:test";
 import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Ear } from "./support/ear.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 import { Visitor } from "./support/visitor.js";
 
 let studio: Studio;
@@ -56,61 +57,71 @@ async function granter(t: TestContext, room: string) {
   return (speaker: string, cue_ms = 0) => put("floor", { speaker, cue_ms });
 }
 
-test("a holder whose cue is called off stays on air", async (t) => {
+timedTest("a holder whose cue is called off stays on air", async (t) => {
   const { room, ann, bo, grant } = await show(t);
-  await grant(bo.id, 5000);
-  await ann.sees(/on air for \d s more/);
+  await timed(async () => {
+    await grant(bo.id, 5000);
+    await ann.sees(/on air for \d s more/);
 
-  await grant(ann.id);
+    await grant(ann.id);
+  });
 
   await (await Ear.at(t, studio, room, "cell-1-2")).hearsMore(100);
   assert.ok(await ann.hasOpenMicrophone());
 });
 
-test("so does a speaker that is bound to the grant from before the cue", async (t) => {
+timedTest("so does a speaker that is bound to the grant from before the cue", async (t) => {
   const room = await studio.room();
   const [page, grant] = [await studio.page(t), await granter(t, room)];
   const options = { url: await cluster.url("cell-1-1"), token: await cluster.token(room, "ana", "speaker") };
   await page.evaluate((given) => probe.speak({ ...given, grant: "next" }), options);
   const ear = await Ear.at(t, studio, room, "cell-1-2");
   await ear.hearsMore(10);
-  await grant("bo", 5000);
+  await timed(async () => {
+    await grant("bo", 5000);
 
-  await grant("ana");
+    await grant("ana");
+  });
 
   await ear.hearsMore(100);
   await eventually("ana to be on air", () => page.evaluate(() => probe.speaker?.status?.onAir));
 });
 
-test("a listener who is cued sees a countdown, and Take the floor does not cut that short", async (t) => {
+timedTest("a listener who is cued sees a countdown, and Take the floor does not cut that short", async (t) => {
   const { ann, bo, grant } = await show(t);
-  await grant(bo.id, 5000);
-  await bo.sees(/You get the floor in \d s/);
+  await timed(async () => {
+    await grant(bo.id, 5000);
+    await bo.sees(/You get the floor in \d s/);
 
-  await bo.press("Take the floor");
+    await bo.press("Take the floor");
 
-  await ann.sees(/on air for 1 s more/);
+    await ann.sees(/on air for 1 s more/);
+  });
   await bo.sees(/You are on air/);
 });
 
-test("during a cue, listeners are shown who is heard", async (t) => {
+timedTest("during a cue, listeners are shown who is heard", async (t) => {
   const { bo, grant } = await show(t);
-  await grant("cy", 5000);
+  await timed(async () => {
+    await grant("cy", 5000);
 
-  await bo.sees(/Ann\s+has the floor for \d s more/);
+    await bo.sees(/Ann\s+has the floor for \d s more/);
+  });
 });
 
-test("so is one who joins during the cue", async (t) => {
+timedTest("so is one who joins during the cue", async (t) => {
   const { bo, grant } = await show(t);
   await bo.page.reload();
-  await grant("cy", 5000);
+  await timed(async () => {
+    await grant("cy", 5000);
 
-  await bo.press("Listen");
+    await bo.press("Listen");
 
-  await bo.sees(/Ann\s+has the floor for \d s more/, 5000);
+    await bo.sees(/Ann\s+has the floor for \d s more/, 5000);
+  });
 });
 
-test("a stage that follows a cue shows the holder as talking, and no voice of an earlier stage", async (t) => {
+timedTest("a stage that follows a cue shows the holder as talking, and no voice of an earlier stage", async (t) => {
   const room = await studio.room();
   const page = await studio.page(t);
   const options = { url: await cluster.url("cell-1-1"), token: await cluster.token(room, "fan") };
@@ -124,14 +135,16 @@ test("a stage that follows a cue shows the holder as talking, and no voice of an
   hum.kill("SIGKILL");
   await sleep(1000); // until the last of the hum is too old to be mixed
   const put = await putter(t, room);
-  await put("floor", { speaker: "ana", cue_ms: 5000 });
-  await page.evaluate(() => probe.talkers.splice(0));
+  await timed(async () => {
+    await put("floor", { speaker: "ana", cue_ms: 5000 });
+    await page.evaluate(() => probe.talkers.splice(0));
 
-  await put("stage", { voices: [{ participant: "ana" }, { participant: "ben" }] });
+    await put("stage", { voices: [{ participant: "ana" }, { participant: "ben" }] });
 
-  await eventually("ben to be talking", () => page.evaluate(() => probe.talkers.includes("ben")));
-  assert.equal(await page.evaluate(() => probe.talkers[0]), "ben");
-  assert.doesNotMatch(await page.evaluate(() => probe.talkers.join()), /ana/);
+    await eventually("ben to be talking", () => page.evaluate(() => probe.talkers.includes("ben")));
+    assert.equal(await page.evaluate(() => probe.talkers[0]), "ben");
+    assert.doesNotMatch(await page.evaluate(() => probe.talkers.join()), /ana/);
+  });
 });
 
 test("the news of a lost floor goes when the floor changes again", async (t) => {

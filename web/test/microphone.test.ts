@@ -3,6 +3,7 @@ import { after, before, type TestContext, test } from "node:test";
 import { eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
 import { TcpProxy } from "./support/tcp-proxy.js";
+import { timed, timedTest } from "./support/timed.js";
 import { Visitor } from "./support/visitor.js";
 
 const ON_AIR = /You are on air/;
@@ -107,52 +108,64 @@ test("neither a double click nor a held key on Leave the floor takes it again", 
   await assertIdle(zoe);
 });
 
-test("a second press that follows within 300 ms does not stop what the first has started", async (t) => {
+timedTest("a second press that follows within 300 ms does not stop what the first has started", async (t) => {
   const visit = await room(t);
   for (const apartMs of [60, 300]) {
     const zoe = await visit("Zoë");
-    for (const button of ["#listen", "#speak"]) {
-      await zoe.page.locator(button).evaluate(async (element: HTMLElement, ms) => {
-        element.click();
-        await new Promise((resolve) => setTimeout(resolve, ms));
-        element.click();
-      }, apartMs);
-    }
-    await zoe.sees(/You are on air.*Stop listening.*Leave the floor/s, 10_000);
+    await timed(async () => {
+      for (const button of ["#listen", "#speak"]) {
+        await zoe.page.locator(button).evaluate(async (element: HTMLElement, ms) => {
+          element.click();
+          await new Promise((resolve) => setTimeout(resolve, ms));
+          element.click();
+        }, apartMs);
+      }
+      await zoe.sees(/You are on air.*Stop listening.*Leave the floor/s, 10_000);
+    });
   }
 });
 
-test("a press that was meant to leave the floor does not take it back, and the button stays in place", async (t) => {
-  const visit = await room(t);
-  const [zoe, max] = [await onAir(await visit("Zoë")), await visit("Max")];
-  const place = () => zoe.page.locator("#speak").boundingBox();
-  const before = await place();
-  await max.press("Take the floor");
-  await zoe.sees(/has the floor now/);
-  await sleep(500);
-  await zoe.page.keyboard.press("Space");
+timedTest(
+  "a press that was meant to leave the floor does not take it back, and the button stays in place",
+  async (t) => {
+    const visit = await room(t);
+    const [zoe, max] = [await onAir(await visit("Zoë")), await visit("Max")];
+    const place = () => zoe.page.locator("#speak").boundingBox();
+    const before = await place();
+    await timed(async () => {
+      await max.press("Take the floor");
+      await zoe.sees(/has the floor now/);
+      await sleep(500);
+      await zoe.page.keyboard.press("Space");
 
-  await assertIdle(zoe);
-  assert.deepEqual(await place(), before);
-  await max.sees(ON_AIR);
-});
+      await assertIdle(zoe);
+    });
+    assert.deepEqual(await place(), before);
+    await max.sees(ON_AIR);
+  },
+);
 
-test("in a hand-off, the old speaker and the listeners are told the new name at once, and nothing else", async (t) => {
-  const visit = await room(t);
-  const [zoe, fan] = [await onAir(await visit("Zoë")), await visit("Fan")];
-  await fan.press("Listen");
-  await fan.sees(/Zoë/);
-  const max = await visit("Max");
-  const [byZoe, byFan] = [await zoe.recordHeadlines(), await fan.recordHeadlines()];
+timedTest(
+  "in a hand-off, the old speaker and the listeners are told the new name at once, and nothing else",
+  async (t) => {
+    const visit = await room(t);
+    const [zoe, fan] = [await onAir(await visit("Zoë")), await visit("Fan")];
+    await fan.press("Listen");
+    await fan.sees(/Zoë/);
+    const max = await visit("Max");
+    const [byZoe, byFan] = [await zoe.recordHeadlines(), await fan.recordHeadlines()];
 
-  await onAir(max);
+    await timed(async () => {
+      await onAir(max);
 
-  assert.match(await fan.text(), /Max/);
-  assert.match(await zoe.text(), /“Max” has the floor now/);
-  await fan.sees(/Max\s+has the floor/);
-  assert.doesNotMatch(await byZoe(), /Waiting/);
-  assert.doesNotMatch(await byFan(), /Nobody|not connected/);
-});
+      assert.match(await fan.text(), /Max/);
+      assert.match(await zoe.text(), /“Max” has the floor now/);
+      await fan.sees(/Max\s+has the floor/);
+      assert.doesNotMatch(await byZoe(), /Waiting/);
+      assert.doesNotMatch(await byFan(), /Nobody|not connected/);
+    });
+  },
+);
 
 test("a speaker who is named like a message of the page is plainly a name", async (t) => {
   const visit = await room(t);
@@ -221,14 +234,16 @@ test("somebody who takes the floor while the registry has no majority gets it af
   await max.sees(ON_AIR, 40_000);
 });
 
-test("a holder sees the countdown of a cued hand-off, and loses the floor at its end", async (t) => {
+timedTest("a holder sees the countdown of a cued hand-off, and loses the floor at its end", async (t) => {
   const name = await studio.room();
   const token = await studio.cluster.token(name, "guest", "speaker");
   const page = `${await studio.cluster.url(NODE)}/#token=${token}`;
   const zoe = await onAir(await Visitor.open(t, studio.browser, page, "Zoë"));
-  await Promise.all([
-    zoe.sees(/You are on air for [1-5] s more/, 40_000),
-    studio.cluster.run("floor", "grant", name, "max", "--cue-ms", "5000"),
-  ]);
+  await timed(async () => {
+    await Promise.all([
+      zoe.sees(/You are on air for [1-5] s more/, 40_000),
+      studio.cluster.run("floor", "grant", name, "max", "--cue-ms", "5000"),
+    ]);
+  });
   await zoe.sees(/has the floor now/);
 });

@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
 import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 import { UdpGate } from "./support/udp-gate.js";
 import { Visitor } from "./support/visitor.js";
 
@@ -125,13 +126,15 @@ test("Listen passes over a paused first node", async (t) => {
   assert.match(await fan.text(), new RegExp(room));
 });
 
-test("a listener whose server and standby are frozen is soon shown no speaker and no connection", async (t) => {
+timedTest("a listener whose server and standby are frozen is soon shown no speaker and no connection", async (t) => {
   const [token] = await invitation("listener");
   const fan = await visit(t, token);
   await fan.press("Listen");
   await fan.sees(/ana.*Connected.*Ready/s);
-  await pause(t, VOICE);
-  await fan.sees(/No server can tell.*Reconnecting/s, 2500);
+  await timed(async () => {
+    await pause(t, VOICE);
+    await fan.sees(/No server can tell.*Reconnecting/s, 2500);
+  });
   assert.doesNotMatch(await fan.text(), /ana|Ready/);
 });
 

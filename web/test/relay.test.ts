@@ -5,6 +5,7 @@ import type { Page } from "playwright-core";
 import { launch, NO_UDP } from "./support/browser.js";
 import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 
 const PROMISED_GAP_MS = 500;
 const FRAME_MS = 20;
@@ -76,32 +77,41 @@ test("a listener whose callbacks throw still learns of a lost speaker and of the
   await told("ended");
 });
 
-test("a stock player plays on from the standby when its server is killed", async (t) => {
+timedTest("a stock player plays on from the standby when its server is killed", async (t) => {
   const room = await studio.room();
   await studio.cast(t, room, "ana", "cell-1-1");
   const [page] = await stockPlayer(t, room, "cell-2-3", true);
   await studio.hears(page, "ana");
   await sleep(Number(process.env.KILL_AFTER_MS ?? 0));
 
-  const before = await page.evaluate(() => probe.stockStats());
   const from = await page.evaluate(() => probe.framesMs.length);
-  const packets = await page.evaluate(() => probe.arrivalsMs.length);
-  await studio.kill(t, "cell-2-3");
-  // Ten seconds of audio are long enough for the browser to give up on the dead address.
-  await eventually("packets", () => page.evaluate((least) => probe.framesMs.length > least, from + 10_000 / FRAME_MS));
-  const concealedMs = (await page.evaluate(() => probe.stockStats())).concealedMs - before.concealedMs;
+  const framesMs = () => page.evaluate((first) => probe.framesMs.slice(first), from - 1);
+  const assertNoneCameTwice = async () => {
+    const cameMs = await framesMs();
+    assert.equal(cameMs.length - new Set(cameMs).size, 0, "frames that came twice");
+  };
+  await timed(async () => {
+    const before = await page.evaluate(() => probe.stockStats());
+    const packets = await page.evaluate(() => probe.arrivalsMs.length);
+    await studio.kill(t, "cell-2-3");
+    // Ten seconds of audio are long enough for the browser to give up on the dead address.
+    await eventually("packets", () =>
+      page.evaluate((least) => probe.framesMs.length > least, from + 10_000 / FRAME_MS),
+    );
+    const concealedMs = (await page.evaluate(() => probe.stockStats())).concealedMs - before.concealedMs;
 
-  t.diagnostic(`${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`);
-  assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
-  const cameMs = await page.evaluate((first) => probe.framesMs.slice(first), from - 1);
-  const heardMs = [...new Set(cameMs)];
-  assert.equal(cameMs.length - heardMs.length, 0, "frames that came twice");
-  const stepMs = longestStepMs(heardMs);
-  const waitMs = longestStepMs(await page.evaluate((first) => probe.arrivalsMs.slice(first), packets - 1));
-  const missingMs = Math.max(...heardMs) - Math.min(...heardMs) - FRAME_MS * (heardMs.length - 1);
-  assert.ok(missingMs < PROMISED_GAP_MS, `${missingMs} ms of audio never came`);
-  assert.ok(waitMs < PROMISED_GAP_MS, `it waited ${waitMs} ms for a packet`);
-  assert.ok(stepMs < waitMs + 100, `the RTP clock stepped by ${stepMs} ms, in a wait of ${waitMs} ms`);
+    t.diagnostic(
+      `${concealedMs.toFixed(0)} ms were concealed, with a jitter buffer of ${before.bufferMs.toFixed(0)} ms`,
+    );
+    assert.ok(concealedMs < PROMISED_GAP_MS, `${concealedMs} ms were concealed`);
+    const heardMs = [...new Set(await framesMs())];
+    const stepMs = longestStepMs(heardMs);
+    const waitMs = longestStepMs(await page.evaluate((first) => probe.arrivalsMs.slice(first), packets - 1));
+    const missingMs = Math.max(...heardMs) - Math.min(...heardMs) - FRAME_MS * (heardMs.length - 1);
+    assert.ok(missingMs < PROMISED_GAP_MS, `${missingMs} ms of audio never came`);
+    assert.ok(waitMs < PROMISED_GAP_MS, `it waited ${waitMs} ms for a packet`);
+    assert.ok(stepMs < waitMs + 100, `the RTP clock stepped by ${stepMs} ms, in a wait of ${waitMs} ms`);
+  }).finally(assertNoneCameTwice);
   await studio.hears(page, "ana");
   assert.deepEqual(await page.evaluate(() => probe.states), ["connecting", "connected"]);
 });
@@ -153,40 +163,45 @@ test("without UDP the client listens and speaks over WebSocket, and outlives its
 });
 
 for (const transport of ["webrtc", "websocket"] as const) {
-  test(`on ${transport}, a listener and a speaker outlive their tokens and their servers, but not their room`, async (t) => {
-    const room = await studio.room();
-    await cluster.run("floor", "grant", room, "ben");
-    const page = await studio.page(t);
-    const refusedAtMs = Date.now() + 10_000;
-    const options = async (nodes: string[], name: string, role: string) => ({
-      url: await Promise.all(nodes.map((node) => cluster.url(node))),
-      token: await cluster.tokenUntil(refusedAtMs, room, name, role),
-      transport,
-    });
-    // On WebSocket any server of the cell could take over with no receipt.
-    const [lost, next] =
-      transport === "webrtc" ? [["cell-2-3"], "cell-2-1"] : [["cell-2-1", "cell-2-2", "cell-2-3"], "cell-1-1"];
-    const listening = await options(["cell-2-3", next], "fan", "listener");
-    await page.evaluate((given) => probe.speak(given), await options(["cell-1-3", "cell-1-1"], "ben", "speaker"));
-    await studio.listenAt(page, "cell-2-3", listening);
-    await studio.hears(page, "ben");
-    await sleep(refusedAtMs + 500 - Date.now());
-    const latecomer = await studio.page(t);
-    await latecomer.evaluate((given) => probe.listen(given), listening);
-    await eventually("a refusal", () => latecomer.evaluate(() => probe.states.includes("ended: token_expired")));
+  timedTest(
+    `on ${transport}, a listener and a speaker outlive their tokens and their servers, but not their room`,
+    async (t) => {
+      const room = await studio.room();
+      await cluster.run("floor", "grant", room, "ben");
+      const page = await studio.page(t);
+      const refusedAtMs = Date.now() + 10_000;
+      const options = async (nodes: string[], name: string, role: string) => ({
+        url: await Promise.all(nodes.map((node) => cluster.url(node))),
+        token: await cluster.tokenUntil(refusedAtMs, room, name, role),
+        transport,
+      });
+      // On WebSocket any server of the cell could take over with no receipt.
+      const [lost, next] =
+        transport === "webrtc" ? [["cell-2-3"], "cell-2-1"] : [["cell-2-1", "cell-2-2", "cell-2-3"], "cell-1-1"];
+      const listening = await options(["cell-2-3", next], "fan", "listener");
+      await timed(async () => {
+        await page.evaluate((given) => probe.speak(given), await options(["cell-1-3", "cell-1-1"], "ben", "speaker"));
+        await studio.listenAt(page, "cell-2-3", listening);
+        await studio.hears(page, "ben");
+      });
+      await sleep(refusedAtMs + 500 - Date.now());
+      const latecomer = await studio.page(t);
+      await latecomer.evaluate((given) => probe.listen(given), listening);
+      await eventually("a refusal", () => latecomer.evaluate(() => probe.states.includes("ended: token_expired")));
 
-    await Promise.all([...lost, "cell-1-3"].map((node) => cluster.signal(node, "SIGKILL")));
-    t.after(() => cluster.run("up"));
-    const servers = () => page.evaluate(() => `${probe.listener?.status?.server} ${probe.speaker?.status?.server}`);
-    const wanted = new RegExp(`^${next.slice(0, -1)}[12] cell-1-[12]$`); // each may be at its URL's neighbour
-    await eventually("other servers", async () => wanted.test(await servers()));
-    // The way that is left was let in by the token, so only a second one shows that the receipt works.
-    await eventually("a new second way", () => page.evaluate(() => probe.speaker?.status?.standby));
-    await studio.hears(page, "ben");
+      await Promise.all([...lost, "cell-1-3"].map((node) => cluster.signal(node, "SIGKILL")));
+      t.after(() => cluster.run("up"));
+      const servers = () => page.evaluate(() => `${probe.listener?.status?.server} ${probe.speaker?.status?.server}`);
+      const wanted = new RegExp(`^${next.slice(0, -1)}[12] cell-1-[12]$`); // each may be at its URL's neighbour
+      await eventually("other servers", async () => wanted.test(await servers()));
+      // The way that is left was let in by the token, so only a second one shows that the receipt works.
+      await eventually("a new second way", () => page.evaluate(() => probe.speaker?.status?.standby));
+      await studio.hears(page, "ben");
 
-    await cluster.run("room", "end", room);
-    await eventually("the end", () => page.evaluate(() => probe.states.includes("ended: room_ended")));
-  });
+      await cluster.run("room", "end", room);
+      await eventually("the end", () => page.evaluate(() => probe.states.includes("ended: room_ended")));
+    },
+  );
 }
 
 for (const transport of ["webrtc", "websocket"] as const) {
@@ -205,48 +220,55 @@ for (const transport of ["webrtc", "websocket"] as const) {
   });
 }
 
-test("a second WHIP encoder takes over when the first dies", async (t) => {
+timedTest("a second WHIP encoder takes over when the first dies", async (t) => {
   const room = await studio.room();
   const first = await studio.cast(t, room, "ana", "cell-1-1");
-  const page = await frameCounter(t, room, "cell-2-1");
-  await studio.cast(t, room, "ana", "cell-1-2");
-  await eventually("the second encoder", () => cluster.metric("cell-1-2", /ingest_speakers/));
-  const waited = await moreFrames(page, 150);
-  assert.equal((waited.at(-1)?.sequence ?? 0) - (waited[0]?.sequence ?? 0), waited.length - 1, "the first stays on");
+  await timed(async () => {
+    const page = await frameCounter(t, room, "cell-2-1");
+    await studio.cast(t, room, "ana", "cell-1-2");
+    await eventually("the second encoder", () => cluster.metric("cell-1-2", /ingest_speakers/));
+    const waited = await moreFrames(page, 150);
+    assert.equal((waited.at(-1)?.sequence ?? 0) - (waited[0]?.sequence ?? 0), waited.length - 1, "the first stays on");
 
-  first.kill("SIGKILL");
-  const frames = (await moreFrames(page, 50)).slice(waited.length - 1);
-  const gapMs = longestStepMs(frames.map((frame) => frame.atMs));
-  t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
-  assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
+    first.kill("SIGKILL");
+    const frames = (await moreFrames(page, 50)).slice(waited.length - 1);
+    const gapMs = longestStepMs(frames.map((frame) => frame.atMs));
+    t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
+    assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
+  });
 });
 
-test("the same RTP sent to two nodes loses no frame when one dies", async (t) => {
-  const room = await studio.room();
+async function registerRtp(room: string, node: string): Promise<number> {
   const headers = { Authorization: `Bearer ${await cluster.token(room, "ana", "speaker")}` };
-  const register = async (node: string) =>
-    fetch(`${await cluster.url(node)}/v1/rtp/7?twin=true`, { method: "PUT", headers });
-  const twins = ["cell-1-3", "cell-2-3"];
-  assert.equal((await register("cell-1-3")).status, 403, "RTP is off by default");
+  return (await fetch(`${await cluster.url(node)}/v1/rtp/7?twin=true`, { method: "PUT", headers })).status;
+}
 
+test("RTP is off by default", async () => {
+  assert.equal(await registerRtp(await studio.room(), "cell-1-3"), 403);
+});
+
+timedTest("the same RTP sent to two nodes loses no frame when one dies", async (t) => {
+  const room = await studio.room();
+  const twins = ["cell-1-3", "cell-2-3"];
   await cluster.allowRtpFromLoopback();
   await Promise.all(twins.map((node) => cluster.signal(node, "SIGKILL")));
   await cluster.run("up");
-  for (const node of twins) assert.equal((await register(node)).status, 201);
+  for (const node of twins) assert.equal(await registerRtp(room, node), 201);
 
   const ports = await Promise.all(twins.map((node) => cluster.port(node)));
   const splitter = createSocket("udp4", (packet) => ports.map((port) => splitter.send(packet, port + 6, "127.0.0.1")));
   await new Promise<void>((resolve) => splitter.bind(0, "127.0.0.1", resolve));
   const ffmpeg = studio.ana.sendByRtp(7, splitter.address().port);
   t.after(() => ffmpeg.kill("SIGKILL") && splitter.close());
-  const page = await frameCounter(t, room, "cell-2-1");
 
-  await studio.kill(t, "cell-1-3");
-  const sequences = (await moreFrames(page, 100)).map((frame) => frame.sequence);
-  assert.deepEqual(
-    sequences,
-    sequences.map((_, i) => (sequences[0] ?? 0) + i),
-  );
+  let steps: number[] = [];
+  await timed(async () => {
+    const page = await frameCounter(t, room, "cell-2-1");
+    await studio.kill(t, "cell-1-3");
+    const frames = await moreFrames(page, 100);
+    steps = frames.slice(1).map(({ sequence }, i) => sequence - (frames[i]?.sequence ?? 0));
+    assert.deepEqual(new Set(steps), new Set([1]));
+  }).finally(() => assert.ok(Math.min(...steps) > 0, "a frame came twice, or out of order"));
 });
 
 test("the room page works by keyboard on a phone, and shows names as text", async (t) => {

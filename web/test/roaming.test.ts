@@ -8,6 +8,7 @@ import { HAS_OWN_NETWORK, openPhone, runInOwnNetwork } from "./support/phone.js"
 import { WINDOW_SAMPLES } from "./support/speech.js";
 import { Studio } from "./support/studio.js";
 import { TcpProxy } from "./support/tcp-proxy.js";
+import { timed, timedTest } from "./support/timed.js";
 
 const LONGEST_SILENCE_MS = 1000;
 const ROUND_TRIP_MS = 50;
@@ -38,49 +39,56 @@ if (HAS_OWN_NETWORK) {
     (await TcpProxy.open(t, await studio.cluster.port(node), ROUND_TRIP_MS)).url;
 
   for (const transport of [undefined, "websocket"] as const) {
-    test(`a listener on ${transport ?? "webrtc"} hears again within a second, and says what happened`, async (t) => {
-      const { cluster } = studio;
-      const room = await studio.room();
-      const ffmpeg = studio.ana.sendHum(await cluster.url("cell-1-1"), await cluster.token(room, "ana", "speaker"));
-      t.after(() => ffmpeg.kill("SIGKILL"));
-      const { page, leaveWifi } = await openPhone(t, studio);
-      const options = { url: await far(t, "cell-2-1"), token: await cluster.token(room, "fan"), transport };
-      await page.evaluate((given) => probe.listen(given), options);
-      await eventually("two seconds of hum", async () => {
-        const loudness = await page.evaluate((samples) => probe.record(125, samples), WINDOW_SAMPLES);
-        return loudness.slice(10).every((level) => level >= FAINTEST);
-      });
-      const transportNow = () => page.evaluate(() => probe.listener?.transport);
-      assert.equal(await transportNow(), transport ?? "webrtc");
+    timedTest(
+      `a listener on ${transport ?? "webrtc"} hears again within a second, and says what happened`,
+      async (t) => {
+        const { cluster } = studio;
+        const room = await studio.room();
+        const ffmpeg = studio.ana.sendHum(await cluster.url("cell-1-1"), await cluster.token(room, "ana", "speaker"));
+        t.after(() => ffmpeg.kill("SIGKILL"));
+        const { page, leaveWifi } = await openPhone(t, studio);
+        const options = { url: await far(t, "cell-2-1"), token: await cluster.token(room, "fan"), transport };
+        await page.evaluate((given) => probe.listen(given), options);
+        await eventually("two seconds of hum", async () => {
+          const loudness = await page.evaluate((samples) => probe.record(125, samples), WINDOW_SAMPLES);
+          return loudness.slice(10).every((level) => level >= FAINTEST);
+        });
+        const transportNow = () => page.evaluate(() => probe.listener?.transport);
+        assert.equal(await transportNow(), transport ?? "webrtc");
 
-      const size = { windows: RECORDED_MS / WINDOW_MS, samples: WINDOW_SAMPLES };
-      const recording = page.evaluate(({ windows, samples }) => probe.record(windows, samples), size);
-      await sleep(1000);
-      leaveWifi();
+        await timed(async () => {
+          const size = { windows: RECORDED_MS / WINDOW_MS, samples: WINDOW_SAMPLES };
+          const recording = page.evaluate(({ windows, samples }) => probe.record(windows, samples), size);
+          await sleep(1000);
+          leaveWifi();
 
-      const silences = silencesMs(await recording);
-      t.diagnostic(`the silences were ${silences.join(", ")} ms`);
-      assert.ok(Math.max(...silences) < LONGEST_SILENCE_MS, `the silences were ${silences} ms`);
-      assert.deepEqual(await page.evaluate(() => probe.states), ["connected", "reconnecting", "connected"]);
-      assert.equal(await transportNow(), transport ?? "webrtc");
-    });
+          const silences = silencesMs(await recording);
+          t.diagnostic(`the silences were ${silences.join(", ")} ms`);
+          assert.ok(Math.max(...silences) < LONGEST_SILENCE_MS, `the silences were ${silences} ms`);
+          assert.deepEqual(await page.evaluate(() => probe.states), ["connected", "reconnecting", "connected"]);
+        });
+        assert.equal(await transportNow(), transport ?? "webrtc");
+      },
+    );
   }
 
-  test("a listener on webrtc notices within a second though nobody speaks", async (t) => {
+  timedTest("a listener on webrtc notices within a second though nobody speaks", async (t) => {
     const token = await studio.cluster.token(await studio.room(), "fan");
     const { page, leaveWifi } = await openPhone(t, studio);
     await page.evaluate((given) => probe.listen(given), { url: await far(t, "cell-2-1"), token });
     await eventually("a standby", () => page.evaluate(() => probe.listener?.status?.standby));
 
-    leaveWifi();
+    await timed(async () => {
+      leaveWifi();
 
-    const hasNoticed = () => page.evaluate(() => probe.states.includes("reconnecting"));
-    await eventually("the listener to notice", hasNoticed, LONGEST_SILENCE_MS);
+      const hasNoticed = () => page.evaluate(() => probe.states.includes("reconnecting"));
+      await eventually("the listener to notice", hasNoticed, LONGEST_SILENCE_MS);
+    });
     await eventually("a new seat", () => page.evaluate(() => probe.states.at(-1) === "connected"));
   });
 
   for (const transport of [undefined, "webrtc"] as const) {
-    test(`a caster on ${transport ?? "both transports"} is heard again within a second`, async (t) => {
+    timedTest(`a caster on ${transport ?? "both transports"} is heard again within a second`, async (t) => {
       const { cluster } = studio;
       const room = await studio.room();
       const ear = await Ear.at(t, studio, room, "cell-2-1");
@@ -91,11 +99,13 @@ if (HAS_OWN_NETWORK) {
         page.evaluate(() => probe.speaker?.status?.standby && probe.speaker.transport === "webrtc");
       await eventually("both ways", isSettled);
 
-      const gapMs = await ear.longestGapMs(async () => {
-        leaveWifi();
-        await ear.hearsMore(100);
-        await eventually("both ways again", isSettled);
-      });
+      const gapMs = await timed(() =>
+        ear.longestGapMs(async () => {
+          leaveWifi();
+          await ear.hearsMore(100);
+          await eventually("both ways again", isSettled);
+        }),
+      );
       t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
       const check = () => assert.ok(gapMs < LONGEST_SILENCE_MS, `the gap was ${gapMs} ms`);
       // Its new offers are answered in time, but Chromium takes about 2 s to connect WebRTC on a new network.

@@ -3,6 +3,7 @@ import { after, before, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually, sleep } from "./support/cluster.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 
 const PROMISED_GAP_MS = 500;
 const FRAME_MS = 20;
@@ -43,51 +44,55 @@ function protectedAwayFrom(page: Page, lost: string): Promise<string> {
 }
 
 /** Returns the listener's new server. */
-async function survives(t: TestContext, page: Page, lost: string, fault: () => Promise<unknown>): Promise<string> {
-  const from = await page.evaluate(() => probe.decodedAtMs.length - 1);
-  await fault();
-  const next = await protectedAwayFrom(page, lost);
-  const timesMs = await page.evaluate((first) => [...probe.decodedAtMs.slice(first), performance.now()], from);
-  const gapMs = Math.max(...timesMs.slice(1).map((timeMs, i) => timeMs - (timesMs[i] ?? 0)));
-  t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
-  assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
-  await studio.hears(page, "ana");
-  assert.deepEqual(await page.evaluate(() => probe.states), ["connected"]);
-  return next;
+function survives(t: TestContext, page: Page, lost: string, fault: () => Promise<unknown>): Promise<string> {
+  return timed(async () => {
+    const from = await page.evaluate(() => probe.decodedAtMs.length - 1);
+    await fault();
+    const next = await protectedAwayFrom(page, lost);
+    const timesMs = await page.evaluate((first) => [...probe.decodedAtMs.slice(first), performance.now()], from);
+    const gapMs = Math.max(...timesMs.slice(1).map((timeMs, i) => timeMs - (timesMs[i] ?? 0)));
+    t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
+    assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
+    await studio.hears(page, "ana");
+    assert.deepEqual(await page.evaluate(() => probe.states), ["connected"]);
+    return next;
+  });
 }
 
-test("a WebSocket listener plays on when its server is killed, and again when the next one is", async (t) => {
+timedTest("a WebSocket listener plays on when its server is killed, and again when the next one is", async (t) => {
   const page = await listener(t);
-  const second = await survives(t, page, FIRST, () => studio.cluster.signal(FIRST, "SIGKILL"));
+  const second = await survives(t, page, FIRST, () => studio.kill(t, FIRST));
   await studio.cluster.run("up");
   await survives(t, page, second, () => studio.kill(t, second));
 });
 
-test("a WebSocket listener plays on when its server falls silent", async (t) => {
+timedTest("a WebSocket listener plays on when its server falls silent", async (t) => {
   const page = await listener(t);
   t.after(() => studio.cluster.signal(FIRST, "SIGCONT"));
   await survives(t, page, FIRST, () => studio.cluster.signal(FIRST, "SIGSTOP"));
 });
 
-test("a WebSocket listener asks its standby when only it has lost its server", async (t) => {
+timedTest("a WebSocket listener asks its standby when only it has lost its server", async (t) => {
   const page = await listener(t);
   const deafen = () => probe.listening && Object.assign(probe.listening, { onmessage: null }).url;
   await survives(t, page, FIRST, () => page.evaluate(deafen));
 });
 
-test("a pause in speech moves no WebSocket listener", async (t) => {
+timedTest("a pause in speech moves no WebSocket listener", async (t) => {
   const page = await studio.page(t);
   const token = await studio.cluster.token(await studio.room(), "fan", "listener");
   const url = await studio.cluster.url(FIRST);
-  await studio.listenAt(page, FIRST, { url, token, transport: "websocket" });
-  await protectedAwayFrom(page, "");
-  await sleep(3000);
-  assert.equal(await protectedAwayFrom(page, ""), FIRST);
+  await timed(async () => {
+    await studio.listenAt(page, FIRST, { url, token, transport: "websocket" });
+    await protectedAwayFrom(page, "");
+    await sleep(3000);
+    assert.equal(await protectedAwayFrom(page, ""), FIRST);
+  });
 });
 
-test("a WebSocket listener whose clock is set forward learns the server's anew at once", async (t) => {
+timedTest("a WebSocket listener whose clock is set forward learns the server's anew at once", async (t) => {
   const page = await listener(t);
-  const unusable = await page.evaluate(() => probe.stepClock());
+  const unusable = await timed(() => page.evaluate(() => probe.stepClock()));
   assert.ok(unusable * FRAME_MS < PROMISED_GAP_MS, `${unusable} frames came before the answer`);
   await studio.hears(page, "ana");
 });

@@ -3,6 +3,7 @@ import { after, before, type TestContext, test } from "node:test";
 import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { openConsole, press } from "./support/operator.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 import { Visitor } from "./support/visitor.js";
 
 let studio: Studio;
@@ -122,26 +123,27 @@ test("a voice is told who is talking, though its server has no listener of the r
   await eventually("ana to be talking", () => page.evaluate(() => probe.speaker?.status?.stage?.[0]?.talking));
 });
 
-test("a voice whose link has expired while it waited hears the others and not itself, until it stops listening", async (t) => {
-  const room = await studio.room();
-  const url = await cluster.url("cell-1-1");
-  const encoder = studio.ana.sendHum(url, await cluster.token(room, "ana", "speaker"));
-  t.after(() => encoder.kill("SIGKILL"));
-  const refusedAtMs = Date.now() + 10_000;
-  const ben = await arrive(
-    t,
-    "Ben",
-    `${url}/#token=${await cluster.tokenUntil(refusedAtMs, room, "guest", "speaker")}`,
-  );
-  const cy = await arrive(t, "Cy", `${url}/#token=${await cluster.token(room, "guest", "speaker")}`);
-  const own = studio.ben.sendByWhip(url, await cluster.token(room, ben.participant, "speaker"));
-  t.after(() => own.kill("SIGKILL"));
-  await sleep(refusedAtMs + 100 - Date.now());
+timedTest(
+  "a voice whose link has expired while it waited hears the others and not itself, until it stops listening",
+  async (t) => {
+    const room = await studio.room();
+    const url = await cluster.url("cell-1-1");
+    const encoder = studio.ana.sendHum(url, await cluster.token(room, "ana", "speaker"));
+    t.after(() => encoder.kill("SIGKILL"));
+    const refusedAtMs = Date.now() + 10_000;
+    const ben = await timed(async () =>
+      arrive(t, "Ben", `${url}/#token=${await cluster.tokenUntil(refusedAtMs, room, "guest", "speaker")}`),
+    );
+    const cy = await arrive(t, "Cy", `${url}/#token=${await cluster.token(room, "guest", "speaker")}`);
+    const own = studio.ben.sendByWhip(url, await cluster.token(room, ben.participant, "speaker"));
+    t.after(() => own.kill("SIGKILL"));
+    await sleep(refusedAtMs + 100 - Date.now());
 
-  await cluster.run("stage", room, "ana", ben.participant, cy.participant);
+    await cluster.run("stage", room, "ana", ben.participant, cy.participant);
 
-  await ben.visitor.sees(/ana.*, Ben.*, Cy/);
-  await Promise.all([ben.hears("hum, no speech"), cy.hears("hum, speech")]);
-  await cy.visitor.press("Stop listening");
-  await cy.hears("no hum");
-});
+    await ben.visitor.sees(/ana.*, Ben.*, Cy/);
+    await Promise.all([ben.hears("hum, no speech"), cy.hears("hum, speech")]);
+    await cy.visitor.press("Stop listening");
+    await cy.hears("no hum");
+  },
+);

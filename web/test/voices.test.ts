@@ -4,6 +4,7 @@ import type { Page } from "playwright-core";
 import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { Ear } from "./support/ear.js";
 import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
 import { Visitor } from "./support/visitor.js";
 
 const PROMISED_GAP_MS = 500;
@@ -46,21 +47,23 @@ test("a voice on a server outside its room's cells is told who is talking", asyn
   await eventually("ana to be talking", () => page.evaluate(() => probe.monitor?.status?.stage?.[0]?.talking), 5000);
 });
 
-test("a monitor plays on when its server freezes", async (t) => {
+timedTest("a monitor plays on when its server freezes", async (t) => {
   const page = await monitor(t);
-  const from = await playsMore(page);
-  t.after(() => cluster.signal(ENTRANCE, "SIGCONT"));
+  await timed(async () => {
+    const from = await playsMore(page);
+    t.after(() => cluster.signal(ENTRANCE, "SIGCONT"));
 
-  await cluster.signal(ENTRANCE, "SIGSTOP");
+    await cluster.signal(ENTRANCE, "SIGSTOP");
 
-  await playsMore(page);
-  const timesMs = await page.evaluate((first) => probe.decodedAtMs.slice(first), from);
-  const gapMs = Math.max(...timesMs.slice(1).map((atMs, i) => atMs - (timesMs[i] ?? 0)));
-  t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
-  assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
+    await playsMore(page);
+    const timesMs = await page.evaluate((first) => probe.decodedAtMs.slice(first), from);
+    const gapMs = Math.max(...timesMs.slice(1).map((atMs, i) => atMs - (timesMs[i] ?? 0)));
+    t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
+    assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
+  });
 });
 
-test("a caster and its monitor leave a server that gets SIGTERM before it stops", async (t) => {
+timedTest("a caster and its monitor leave a server that gets SIGTERM before it stops", async (t) => {
   const room = await studio.room();
   const ear = await Ear.at(t, studio, room, "cell-2-3");
   const page = await studio.page(t);
@@ -73,11 +76,13 @@ test("a caster and its monitor leave a server that gets SIGTERM before it stops"
     }),
   );
 
-  const gapMs = await ear.longestGapMs(() => stop(t, server));
+  await timed(async () => {
+    const gapMs = await ear.longestGapMs(() => stop(t, server));
 
-  t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
-  assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
-  assert.deepEqual(await page.evaluate(() => probe.states), ["connected"]);
+    t.diagnostic(`the gap was ${gapMs.toFixed(0)} ms`);
+    assert.ok(gapMs < PROMISED_GAP_MS, `the gap was ${gapMs} ms`);
+    assert.deepEqual(await page.evaluate(() => probe.states), ["connected"]);
+  });
 });
 
 test("a server with nothing but a monitor waits for that to leave", async (t) => {
@@ -92,17 +97,19 @@ test("a server with nothing but a monitor waits for that to leave", async (t) =>
   assert.deepEqual(await page.evaluate(() => probe.states), []);
 });
 
-test("the room page blames only the server that was killed, though the speaker was there too", async (t) => {
+timedTest("the room page blames only the server that was killed, though the speaker was there too", async (t) => {
   const link = `${await cluster.url(ENTRANCE)}/#token=${await cluster.token(await studio.room(), "guest", "speaker")}`;
   const [ann, fan] = [await Visitor.open(t, studio.browser, link), await Visitor.open(t, studio.browser, link)];
   await ann.press("Take the floor");
   await fan.listensAt(ENTRANCE);
   await fan.hearsSpeech();
 
-  await studio.kill(t, ENTRANCE);
+  await timed(async () => {
+    await studio.kill(t, ENTRANCE);
 
-  await fan.sees(/moved from/);
-  for (let look = 0; look < 50; look++, await sleep(100)) assert.match(await fan.text(), /moved from cell-1-3/);
+    await fan.sees(/moved from/);
+    for (let look = 0; look < 50; look++, await sleep(100)) assert.match(await fan.text(), /moved from cell-1-3/);
+  });
 });
 
 /** A server that somebody still depends on takes 20 s to stop. */

@@ -5,6 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { type Span, steady } from "./stalls.js";
 
 const LEEWAY_S = 60;
 
@@ -105,7 +106,7 @@ lane = '${lane}'
   async allowRtpFromLoopback(): Promise<void> {
     const file = join(this.dir, "cluster.toml");
     const text = await readFile(file, "utf8");
-    await writeFile(file, text.replaceAll("demo_backend", 'rtp_from = ["127.0.0.0/8"]\ndemo_backend'));
+    await writeFile(file, text.replace(/(rtp_from.*\n)?demo_backend/g, 'rtp_from = ["127.0.0.0/8"]\ndemo_backend'));
   }
 
   async stop(): Promise<void> {
@@ -118,11 +119,18 @@ lane = '${lane}'
   }
 }
 
-/** Polls until the probe returns something true, and returns that. */
+/** Polls until the probe returns something true, and returns that. A poll during which the machine stalled uses up no time. */
 export async function eventually<T>(what: string, probe: () => Promise<T>, limitMs = 20_000): Promise<NonNullable<T>> {
-  for (const endMs = performance.now() + limitMs; performance.now() < endMs; await sleep(100)) {
-    const result = await probe();
-    if (result) return result;
+  for (let leftMs = limitMs; leftMs > 0; ) {
+    const polls: Span[] = [];
+    for (const endMs = Date.now() + leftMs; Date.now() < endMs; ) {
+      const fromMs = Date.now();
+      const result = await probe();
+      if (result) return result;
+      await sleep(100);
+      polls.push({ fromMs, toMs: Date.now() });
+    }
+    for (const { fromMs, toMs } of await steady(polls)) leftMs -= toMs - fromMs;
   }
   throw new Error(`waited ${limitMs} ms in vain for ${what}`);
 }

@@ -1,9 +1,10 @@
 // Runs the test files: side by side where each can have cores and ports of its own, and otherwise one after another.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readdirSync, readFileSync, statSync } from "node:fs";
+import { readdirSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { WEB } from "./cluster.js";
+import { allowedCores } from "./cores.js";
 
 /** For a cluster, a browser and an encoder, all in real time, beside nodes and commands that are starting. */
 const CORES_EACH = 6;
@@ -14,14 +15,6 @@ const FIRST_PORT = Number(process.env.STAGECAST_TEST_PORT ?? 14_000);
 
 /** A file gets 15 minutes, and no process that it has left can hold the run up after that. */
 const TEST_OPTIONS = ["--test", "--test-reporter=spec", "--test-timeout=900000", "--test-force-exit"];
-
-function allowedCores(): number[] {
-  const list = /Cpus_allowed_list:\s*(\S+)/.exec(readFileSync("/proc/self/status", "utf8"))?.[1] ?? "0";
-  return list.split(",").flatMap((range) => {
-    const [first = 0, last = first] = range.split("-").map(Number);
-    return Array.from({ length: last - first + 1 }, (_, i) => first + i);
-  });
-}
 
 const folder = join(WEB, "build/test");
 // The largest take longest, so they go first.
