@@ -834,6 +834,12 @@ components:
       type: object
       properties:
         room: { $ref: "#/components/schemas/Room" }
+        holder:
+          type: object
+          description: Whom listeners hear, and so whom `air` is about. During a cue, the room's `floor` and `stage` already name the successor.
+          properties:
+            speaker: { type: string }
+            stage: { type: array, items: { $ref: "#/components/schemas/StageVoice" } }
         air: { $ref: "#/components/schemas/Air" }
         unprotected: { $ref: "#/components/schemas/Unprotected" }
         bitrate_kbit: { type: integer, description: "kbit/s of its audio in the last few seconds, without headers. Each listener is sent that much." }

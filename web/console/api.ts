@@ -74,8 +74,16 @@ export interface Recording {
   trouble: string;
 }
 
+/** One speaker, or a stage with its voices. */
+export interface Holder {
+  speaker: string;
+  stage: Voice[];
+}
+
 export interface RoomNow {
   room: Room;
+  /** Whom listeners hear. During a cue, the room's floor already names the successor. */
+  holder: Holder;
   air: "on_air" | "late" | "silent" | "lost" | "none" | "unknown";
   unprotected: boolean;
   bitrate_kbit: number;
@@ -126,16 +134,18 @@ export function path(parts: TemplateStringsArray, ...values: (string | number)[]
 
 /** A write that is sent again under its key applies once, and gets its first answer. */
 export async function call<T>(method: string, target: string, body?: object, key?: string): Promise<T> {
+  const outcome = method === "GET" ? "" : ", so the change may or may not have been made";
   const response = await fetch(target, {
     method,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, ...(key && { "Idempotency-Key": key }) },
     body: body ? JSON.stringify(body) : null,
     signal: AbortSignal.timeout(method === "GET" ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS),
   }).catch(() => {
-    const outcome = method === "GET" ? "" : ", so the change may or may not have been made";
     throw new Error(`${location.host} does not answer${outcome}`);
   });
-  const answer = await response.json();
+  const answer = await response.json().catch(() => {
+    throw new Error(`Something between here and ${location.host} answered ${response.status}${outcome}`);
+  });
   if (!response.ok) throw new ApiError(response.status, answer.message);
   return answer;
 }

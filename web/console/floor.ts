@@ -1,12 +1,12 @@
 import { ApiError, call, path, type Room, type RoomNow, readAgain } from "./api.js";
 import { ask, type Question } from "./dialogs.js";
 import { legible } from "./names.js";
-import { holders, people } from "./stage.js";
+import { grantee, people } from "./stage.js";
 
 function holderOf(room: Room): string {
-  if (room.cue_at_ms) return `A hand-off to ${holders(room)} is cued, and any holder is heard until then.`;
-  if (room.stage.length > 0) return `The stage of ${holders(room)} has it now.`;
-  return room.floor.speaker ? `${holders(room)} has it now.` : "It is free.";
+  if (room.cue_at_ms) return `A hand-off to ${grantee(room)} is cued, and any holder is heard until then.`;
+  if (room.stage.length > 0) return `The stage of ${grantee(room)} has it now.`;
+  return room.floor.speaker ? `${grantee(room)} has it now.` : "It is free.";
 }
 
 /**

@@ -1,6 +1,6 @@
 import { ApiError, call, path, type Recording, type Room, readAgain } from "./api.js";
 import { ask } from "./dialogs.js";
-import { legible } from "./names.js";
+import { legible, searchKey } from "./names.js";
 import { find } from "./page.js";
 import { button, type Column, count, fill, toned } from "./table.js";
 
@@ -10,7 +10,8 @@ const FETCHED = 100;
 const search = find<HTMLInputElement>("#search");
 
 function state({ state, file, awaited, trouble }: Recording): HTMLElement {
-  if (state === "recording" || state === "finishing") return toned(trouble ? "warn" : "good", state);
+  if (state === "recording" || state === "finishing")
+    return trouble ? toned("warn", "in trouble") : toned("good", state);
   if (file.whole) return toned("good", "whole");
   const causes = [
     file.missing_frames > 0 && `lacks ${count(file.missing_frames, "frame")}`,
@@ -47,7 +48,7 @@ export function showRecordings(recordings: Recording[]): void {
     ["Trouble", ({ trouble }) => toned("bad", trouble)],
   ];
   const found = recordings
-    .filter(({ room }) => room.toLowerCase().includes(search.value.trim().normalize().toLowerCase()))
+    .filter(({ room }) => searchKey(room).includes(searchKey(search.value.trim())))
     .sort((a, b) => Number(b.trouble !== "") - Number(a.trouble !== ""));
   find("#recorded").hidden = found.length === 0;
   fill(find("#recordings"), columns, found.slice(0, SHOWN));

@@ -6,7 +6,7 @@ import { legible } from "./names.js";
 import { find, refreshNow, say } from "./page.js";
 import { recordButton } from "./recordings.js";
 import { canBeJoined } from "./seats.js";
-import { askForStage, holders, people } from "./stage.js";
+import { askForStage, grantee, isCuedInVain, nameOf, people } from "./stage.js";
 import { button, type Column, count, element, fill, toned } from "./table.js";
 
 const PAGE = 10;
@@ -28,6 +28,13 @@ function air({ air, listeners, room, unprotected }: RoomNow): HTMLElement {
 
 function reach(now: RoomNow, cluster: Cluster): HTMLElement {
   return canBeJoined(now.room, cluster) ? air(now) : toned("bad", `${air(now).textContent}; nobody can join`);
+}
+
+function floorOf(now: RoomNow): string | HTMLElement {
+  const holder = nameOf(now.holder) || "free";
+  if (!now.room.cue_at_ms) return holder;
+  const both = `${holder}; ${grantee(now.room)} is cued`;
+  return isCuedInVain(now) ? toned("warn", `${both}, but not connected`) : both;
 }
 
 function bitrate(now: RoomNow): string | HTMLElement {
@@ -66,7 +73,7 @@ function controls(now: RoomNow): HTMLElement {
   const { floor } = now.room;
   const name = legible(now.room.name);
   const pass = button("Pass floor", `Pass the floor of ${name}`, () => askToPassFloor(latest(now)));
-  const stage = button("Stage", `Set the stage of ${name}`, () => askForStage(latest(now)));
+  const stage = button("Stage", `Set the stage of ${name}`, () => askForStage(() => latest(now)));
   const free = button("Free floor", `Free the floor of ${name}`, () => askToFreeFloor(latest(now)));
   const record = recordButton(() => latest(now).room);
   const end = button("End", `End ${name}`, () => askForEnd(latest(now)));
@@ -94,7 +101,7 @@ export function showRooms({ rooms, next, silent_cells }: Overview, cluster: Clus
   const columns: Column<RoomNow>[] = [
     ["Room", ({ room }) => legible(room.name)],
     ["Air", (now) => reach(now, cluster)],
-    ["Floor", ({ room }) => (holders(room) || "free") + (room.cue_at_ms ? " (cued)" : "")],
+    ["Floor", floorOf],
     ["Connected speakers", (now) => people(now).map(legible).join(", ")],
     ["Listeners", ({ listeners }) => (silent_cells.length === 0 ? listeners : atLeast(listeners))],
     ["Bitrate", bitrate],

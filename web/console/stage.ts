@@ -1,10 +1,21 @@
-import { ApiError, call, path, type Room, type RoomNow, readAgain, type Speaker, type Voice } from "./api.js";
+import {
+  ApiError,
+  call,
+  type Holder,
+  path,
+  type Room,
+  type RoomNow,
+  readAgain,
+  type Speaker,
+  type Voice,
+} from "./api.js";
 import { ask } from "./dialogs.js";
 import { legible } from "./names.js";
 import { type Fields, find } from "./page.js";
 import { type Column, element, fill, toned } from "./table.js";
 
 const STAGE = "@stage";
+const SPEAKERS_LISTED = 10;
 const PLACES = [1, 2, 3, 4];
 
 function air({ participant, air }: Speaker, stage: Voice[]): HTMLElement {
@@ -29,10 +40,21 @@ export function people({ speakers }: RoomNow): string[] {
   return speakers.filter((name) => name !== STAGE);
 }
 
-/** Who has a room's floor. It is empty if nobody has. */
-export function holders({ floor, stage }: Room): string {
+/** It is empty if nobody has the floor. */
+export function nameOf({ speaker, stage }: Holder): string {
   const voices = stage.map(({ participant, muted }) => legible(participant) + (muted ? " (muted)" : ""));
-  return voices.join(" + ") || legible(floor.speaker);
+  return voices.join(" + ") || legible(speaker);
+}
+
+/** Whom the floor was last given to. During a cue that is the successor. */
+export function grantee({ floor, stage }: Room): string {
+  return nameOf({ speaker: floor.speaker, stage });
+}
+
+/** Whether a speaker is cued who is known not to be connected. */
+export function isCuedInVain({ room, speakers }: RoomNow): boolean {
+  const isListWhole = speakers.length < SPEAKERS_LISTED;
+  return room.cue_at_ms !== 0 && room.stage.length === 0 && isListWhole && !speakers.includes(room.floor.speaker);
 }
 
 function input(label: string, properties: Partial<HTMLInputElement>): HTMLElement {
@@ -66,16 +88,13 @@ function isSame(one: unknown, other: unknown): boolean {
 }
 
 /** Until the dialog closes. */
-function watchSpeakers(target: string): void {
+function watchSpeakers(target: string, shown: () => RoomNow): void {
   let isOpen = true;
   const look = async () => {
-    const seen = await Promise.all([
-      call<{ speakers: Speaker[] }>("GET", `${target}/speakers`),
-      call<Room>("GET", target),
-    ]).catch((error: Error) => error);
+    const seen = await call<{ speakers: Speaker[] }>("GET", `${target}/speakers`).catch((error: Error) => error);
     if (!isOpen) return;
     if (seen instanceof Error) showSpeakers([], [], `The speakers are unknown: ${seen.message}`);
-    else showSpeakers(seen[0].speakers, seen[1].stage);
+    else showSpeakers(seen.speakers, shown().holder.stage);
     setTimeout(look, 1000);
   };
   showSpeakers([], []);
@@ -85,16 +104,20 @@ function watchSpeakers(target: string): void {
   void look();
 }
 
-export function askForStage(shown: RoomNow): void {
-  const { room } = shown;
+/** `shown` gives the room as the page shows it at that moment. */
+export function askForStage(shown: () => RoomNow): void {
+  const { room, holder } = shown();
+  const heard = nameOf(holder) ? `Now it is with ${nameOf(holder)}` : "It is free now";
   const target = path`/v1/rooms/${room.name}`;
   let voices: Voice[] = [];
-  find("#connected").replaceChildren(...people(shown).map((name) => new Option(name, name)));
-  find("#stage .voices").replaceChildren(...PLACES.map((place) => row(place, room.stage[place - 1])));
+  find("#connected").replaceChildren(...people(shown()).map((name) => new Option(name, name)));
+  find("#stage .voices").replaceChildren(
+    ...PLACES.map((place) => row(place, (room.stage.length > 0 ? room : holder).stage[place - 1])),
+  );
   ask({
     dialog: "stage",
     title: `The stage of ${legible(room.name)}`,
-    explanation: `These voices get the floor together, and are mixed. ${holders(room) ? `Now it is with ${holders(room)}.` : "It is free now."}`,
+    explanation: `These voices get the floor together, and are mixed. ${heard}${room.cue_at_ms ? `, and ${grantee(room)} is cued` : ""}.`,
     async change(field) {
       voices = voicesIn(field);
       const now = await readAgain(room);
@@ -110,5 +133,5 @@ export function askForStage(shown: RoomNow): void {
       return isSame(stage, voices) && !floor.pending;
     },
   });
-  watchSpeakers(target);
+  watchSpeakers(target, shown);
 }

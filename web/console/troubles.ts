@@ -22,10 +22,10 @@ function about<T extends { name: string }>(parts: T[], test: (part: T) => boolea
   return names.length === 0 ? [] : [line(some(names))];
 }
 
-function whyDead({ room: { floor, stage }, air }: RoomNow): string {
+function whyDead({ holder: { speaker, stage }, air }: RoomNow): string {
   if (stage.length > 0 && stage.every(({ muted }) => muted)) return "every voice of its stage is muted";
   const sound = air === "late" ? "sends audio that comes late" : "has sent only silence for over 10 s";
-  return `${stage.length > 0 ? "its stage" : legible(floor.speaker)} ${air === "lost" ? "is not connected" : sound}`;
+  return `${stage.length > 0 ? "its stage" : legible(speaker)} ${air === "lost" ? "is not connected" : sound}`;
 }
 
 function lostVoices(rooms: RoomNow[]): string[] {

@@ -17,11 +17,18 @@ function randomText(length: number): string {
   return Array.from({ length }, () => Math.floor(36 * Math.random()).toString(36)).join("");
 }
 
+/** A reload keeps it, so that a voice keeps its place on the stage. A copy of the tab, which copies its storage, does not. */
+function tabPart(): string {
+  const [arrival] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  const kept = arrival?.type === "reload" ? stored("sessionStorage", "tab") : undefined;
+  return kept ?? stored("sessionStorage", "tab", randomText(2)) ?? "";
+}
+
 /**
- * The relay knows a participant by name alone, so each visit adds this to the name that was typed. The demo backend
+ * The relay knows a participant by name alone, so each tab adds this to the name that was typed. The demo backend
  * knows a removed visitor again by the part that the browser keeps.
  */
-const TAG = ` #${stored("localStorage", "browser") ?? stored("localStorage", "browser", randomText(4))}${randomText(2)}`;
+const TAG = ` #${stored("localStorage", "browser") ?? stored("localStorage", "browser", randomText(4))}${tabPart()}`;
 
 /** Throws for a name that the relay would refuse. */
 export function tagged(name: string): string {

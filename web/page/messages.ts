@@ -48,6 +48,8 @@ export function describeWait(cause: RelayError): string {
 export const PLAYS_ON =
   "You still hear the room, but no server can tell this page who speaks. Keep it open: it keeps trying.";
 
+export const WANTED_ON_AIR = "You are wanted on air. To speak from this page, press Take the floor.";
+
 export const PROMPTING = "Your browser is asking whether this page may use the microphone. Allow it to take the floor.";
 
 export const NO_MONITOR = `You cannot hear the other voices, since this link is no longer valid. ${ASK_FOR_A_LINK}`;

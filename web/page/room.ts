@@ -1,3 +1,4 @@
+import { MAX_AGE_MS } from "../src/gate.js";
 import {
   type ConnectionState,
   Listener,
@@ -12,12 +13,22 @@ import { Backstage, type Pass } from "./backstage.js";
 import { rememberedName } from "./identity.js";
 import { readInvitation } from "./invitation.js";
 import { LevelMeter } from "./level.js";
-import { describeProblem, describeWait, NO_MONITOR, OUT_OF_TOUCH, PLAYS_ON, PROMPTING } from "./messages.js";
+import {
+  describeProblem,
+  describeWait,
+  NO_MONITOR,
+  OUT_OF_TOUCH,
+  PLAYS_ON,
+  PROMPTING,
+  WANTED_ON_AIR,
+} from "./messages.js";
 import { RouteNews } from "./route-news.js";
+import { Servers } from "./servers.js";
 import {
   describeVoices,
   type Headline,
   isMuted,
+  isWanted,
   listenersHeadline,
   speakersHeadline,
   speakersNotice,
@@ -31,6 +42,14 @@ const STATES: Record<ConnectionState, string> = {
   reconnecting: "Reconnecting…",
   ended: "Not connected",
 };
+
+/** The statuses that show a refusal to hold no longer. */
+const OUTDATED_BY: Record<string, (status: Status) => boolean> = {
+  stage_on_air: (status) => !status.stage || isOnStage(status),
+  unreachable: () => true,
+};
+
+const REVIEW_EVERY_MS = 3000;
 
 const heard = new LevelMeter();
 const spoken = new LevelMeter();
@@ -49,15 +68,20 @@ let speakersPass: Pass | undefined;
 let visit = new AbortController();
 /** Why the last attempt to connect failed. */
 let setback: RelayError | undefined;
-let hearsAudio = false;
 let isPrompting = false;
+/** The reason of the problem that is shown, if it is the relay's. */
+let refusal = "";
 let hasRoomEnded = false;
+/** From capture to play, as last measured. */
+let latencyMs: number | undefined;
+/** Until then, what the listener plays may be the visitor's own voice. */
+let echoUntilMs = 0;
 /** From a press of Stop listening until the next of Listen. Not even the other voices of a stage are played then. */
 let wantsSilence = false;
 let outdatesProblem: ((status: Status) => boolean) | undefined;
 const news = { listen: new RouteNews(true), speak: new RouteNews(false) };
 
-const presses = { onPress: () => show("problem", ""), onChange: render, onProblem: showProblem };
+const presses = { onPress: clearProblem, onChange: render, onProblem: showProblem };
 const listening = new Toggle(
   element("listen"),
   { labels: ["Listen", "Stop listening"], isOn: () => listener !== undefined, start: listen, stop: stopListening },
@@ -79,9 +103,22 @@ function show(id: string, text: string): void {
 }
 
 function showProblem(error: unknown, isOutdatedBy?: typeof outdatesProblem): void {
-  outdatesProblem = isOutdatedBy;
-  hasRoomEnded ||= error instanceof RelayError && error.reason === "room_ended";
+  refusal = error instanceof RelayError ? error.reason : "";
+  outdatesProblem = isOutdatedBy ?? OUTDATED_BY[refusal];
+  hasRoomEnded ||= refusal === "room_ended";
   show("problem", describeProblem(error));
+}
+
+function clearProblem(): void {
+  refusal = "";
+  show("problem", "");
+}
+
+/** No status comes to a page that is not connected, so it asks whether a server is back. */
+async function reviewUnreachable(): Promise<void> {
+  const isBack = refusal === "unreachable" && (await new Servers().find().catch(() => false));
+  if (isBack && refusal === "unreachable") clearProblem();
+  setTimeout(reviewUnreachable, REVIEW_EVERY_MS);
 }
 
 function render(): void {
@@ -90,7 +127,7 @@ function render(): void {
   const onAir = status?.onAir === true;
   const state = stateOf(client);
   const { name, words } = headline(state, status);
-  if (status && outdatesProblem?.(status)) show("problem", "");
+  if (status && outdatesProblem?.(status)) clearProblem();
   document.body.classList.toggle("on-air", onAir && !isMuted(status));
   show("holder", name ? (backstage?.nameOf(name) ?? name) : "");
   show("doing", words);
@@ -114,7 +151,8 @@ function render(): void {
   if (status || !client) tendMonitor(status);
   if (monitor) monitor.audio.muted = wantsSilence || !isVoice;
   // Speakers would hear their own echo. A voice whose monitor was refused has only the mix.
-  if (listener) listener.audio.muted = isVoice && monitor ? monitor.state !== "ended" : onAir;
+  const hasEcho = onAir || performance.now() < echoUntilMs;
+  if (listener) listener.audio.muted = isVoice && monitor ? monitor.state !== "ended" : hasEcho;
 }
 
 /**
@@ -138,7 +176,8 @@ function stateOf(client: Listener | Speaker | undefined): ConnectionState {
 }
 
 function headline(state: ConnectionState, status: Status | undefined): Headline {
-  if (state === "ended") return { words: hasRoomEnded ? "The show is over" : "Press Listen" };
+  if (state === "ended" && hasRoomEnded) return { words: "The show is over" };
+  if (state === "ended") return { words: refusal === "removed" ? "Not in the room" : "Press Listen" };
   if (!status) return { words: turn ? "You may be on air" : "…" };
   return turn ? speakersHeadline(status) : listenersHeadline(status);
 }
@@ -148,8 +187,9 @@ function notice(state: ConnectionState, status: Status | undefined): string {
   if (state === "ended") return "";
   if (isVoice && !wantsSilence && monitor?.state === "ended" && !listener) return NO_MONITOR;
   if (status && turn) return status.onAir ? news.speak.text : speakersNotice(status);
+  if (status && speakersPass && isWanted(status) && !speaking.isStarting) return WANTED_ON_AIR;
   if (status) return news.listen.text;
-  if (!turn && hearsAudio) return PLAYS_ON;
+  if (!turn && latencyMs !== undefined) return PLAYS_ON;
   if (setback) return describeWait(setback);
   return state === "reconnecting" ? OUT_OF_TOUCH : "";
 }
@@ -204,7 +244,7 @@ function stopListening(): void {
   wantsSilence = listener?.state !== "ended";
   listener?.close();
   listener = undefined;
-  hearsAudio = false;
+  latencyMs = undefined;
   heard.watch(undefined);
 }
 
@@ -241,6 +281,7 @@ async function speak(): Promise<void> {
 }
 
 function stopSpeaking(): void {
+  if (turn?.speaker.status?.onAir) echoUntilMs = performance.now() + Math.max(latencyMs ?? 0, MAX_AGE_MS);
   turn?.close();
   turn = undefined;
   spoken.watch(undefined);
@@ -275,10 +316,10 @@ setInterval(() => {
 }, 50);
 // A status grows stale with no event to say so.
 setInterval(render, 250);
+void reviewUnreachable();
 setInterval(async () => {
-  const latencyMs = await listener?.latencyMs();
+  latencyMs = await listener?.latencyMs();
   show("latency", latencyMs === undefined ? "–" : `${Math.round(latencyMs)} ms`);
-  hearsAudio = latencyMs !== undefined;
 }, 1000);
 
 try {

@@ -1,4 +1,5 @@
 import type { Status } from "../src/index.js";
+import { isOnStage } from "../src/monitor.js";
 
 /** What the stage says: a name, if it is about somebody else, and the page's own words. */
 export interface Headline {
@@ -32,6 +33,11 @@ export function listenersHeadline(status: Status): Headline {
   if (!speaker) return { words: "Nobody" };
   const isAway = speakerState === "lost" && performance.now() - seen.sinceMs > CONNECTS_WITHIN_MS;
   return { name: speaker, words: isAway ? "(not connected)" : "has the floor" };
+}
+
+/** Whether the visitor has the floor, alone or on a stage, or is about to get it. */
+export function isWanted(status: Status): boolean {
+  return (status.handOff ?? status).speaker === status.participant || isOnStage(status);
 }
 
 export function isMuted(status: Status): boolean {

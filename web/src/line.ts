@@ -34,6 +34,8 @@ export interface Status {
   speakerState: "connected" | "lost" | "none" | "unknown";
   /** How old the room's last frame was when it left the server. */
   ageMs: number;
+  /** When the server sent this status, on its own clock. */
+  sentMs?: number;
   /** For a WebRTC listener: how many packets this server has sent it. */
   packets?: number;
   /** With that: the last one's RTP timestamp, less its time on the speaker's clock, which is the same at every server. */

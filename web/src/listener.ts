@@ -16,7 +16,7 @@ import { Splice } from "./splice.js";
 import { type Transport, Transports } from "./transports.js";
 import { watchUdp } from "./udp-watch.js";
 import { baseUrls } from "./urls.js";
-import { delayMeter, negotiate, packetsReceived, peerConnection, readings } from "./webrtc.js";
+import { arrivals, delayMeter, negotiate, peerConnection, readings } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
 const SPREAD_MS = 3000;
@@ -135,7 +135,7 @@ export class Listener extends Keeper {
       link.stream = new MediaStream([receiver.track]);
       link.receiver = receiver;
       watchOrderedPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
-      watchUdp(link, () => packetsReceived(peer));
+      watchUdp(link, () => arrivals(peer));
       const takeReading = readings(peer);
       link.takeReading = async () => {
         const reading = await takeReading();

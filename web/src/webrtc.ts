@@ -1,6 +1,7 @@
 import type { Link } from "./link.js";
 import { type Reading, RtpReader } from "./quality.js";
 import { RelayError } from "./relay-error.js";
+import type { Arrivals } from "./udp-watch.js";
 
 /** ICE and DTLS take four round trips, and the server may wait 400 ms for its standby. */
 const CONNECT_MS = 3000;
@@ -54,8 +55,9 @@ export function delayMeter(peer: RTCPeerConnection): () => Promise<number | unde
   };
 }
 
-export async function packetsReceived(peer: RTCPeerConnection): Promise<number> {
-  return (await inbound(peer)).packetsReceived ?? 0;
+export async function arrivals(peer: RTCPeerConnection): Promise<Arrivals> {
+  const { packetsReceived = 0, timestamp = 0, lastPacketReceivedTimestamp = -Infinity } = await inbound(peer);
+  return { count: packetsReceived, quietMs: timestamp - lastPacketReceivedTimestamp };
 }
 
 export function readings(peer: RTCPeerConnection): () => Promise<Reading> {

@@ -33,6 +33,7 @@ test("a removed visitor cannot take the floor: not at once, after a reload, or u
   await troll.sees(/Troll #/);
   await cluster.run("room", "remove", room, await troll.page.locator("#identity").innerText());
   await troll.sees(/You were removed/);
+  assert.doesNotMatch(await troll.text(), /Press Listen/);
 
   const rename = () => troll.page.getByLabel("Your name").fill("Angel");
   for (const ruse of [async () => {}, () => troll.page.reload(), rename]) {
@@ -106,6 +107,17 @@ test("a name outlives a reload, and one that the relay would refuse gets plain a
   await name.fill("Zo\ufffd");
   await zoe.press("Listen");
   await zoe.sees(/character that cannot be shown/);
+});
+
+test("the news that no server answers goes when one does", async (t) => {
+  const fan = await visit(t, await cluster.token(await studio.room(), "guest"));
+  await fan.page.route(/v1\/servers/, (route) => route.abort());
+  await fan.press("Listen");
+  await fan.sees(/No server answers/);
+
+  await fan.page.unrouteAll();
+
+  await eventually("the news to go", async () => !(await fan.text()).includes("No server answers"));
 });
 
 test("up prints a new link when given the cluster's own port and size, and refuses others", async () => {

@@ -87,6 +87,73 @@ timedTest("so does a speaker that is bound to the grant from before the cue", as
   await eventually("ana to be on air", () => page.evaluate(() => probe.speaker?.status?.onAir));
 });
 
+timedTest("a holder whose cue is called off is never told that it is off air", async (t) => {
+  const { ann, bo, grant } = await show(t);
+  const headlines = await ann.recordHeadlines();
+  for (let round = 0; round < 4; round++) {
+    await timed(async () => {
+      await grant(bo.id, 5000);
+      await ann.sees(/on air for \d s more/);
+      await grant(ann.id);
+      await ann.sees(/You are on air(?! for)/);
+      await sleep(1000);
+      assert.doesNotMatch(await headlines(), /not on air|Waiting/);
+    });
+  }
+});
+
+timedTest("a cued visitor who takes the floor and leaves it again does not cut the holder off", async (t) => {
+  const { room, ann, bo, grant } = await show(t);
+  await timed(async () => {
+    await grant(bo.id, 5000);
+    await bo.sees(/You get the floor in \d s.*press Take the floor/s);
+    await bo.press("Take the floor");
+    await bo.sees(/You go on air in \d s/);
+    await bo.press("Leave the floor");
+    await bo.sees(/Ann\s+has the floor(?! for)/);
+  });
+
+  await (await Ear.at(t, studio, room, "cell-1-2")).hearsMore(100);
+  assert.ok(await ann.hasOpenMicrophone());
+});
+
+test("a voice that reloads its page keeps its place on the stage", async (t) => {
+  const { room, ann, bo } = await show(t);
+  await (await putter(t, room))("stage", { voices: [{ participant: ann.id }, { participant: bo.id }] });
+  await bo.sees(/You are wanted on air/);
+  await bo.page.reload();
+
+  await bo.press("Take the floor");
+
+  await bo.sees(/You are on air/);
+});
+
+timedTest("a speaker who also listens stays muted until their last words have been played", async (t) => {
+  const { ann } = await show(t);
+  const player = await ann.page.evaluateHandle(() => {
+    const all: HTMLAudioElement[] = [];
+    window.Audio = class extends Audio {
+      constructor() {
+        super();
+        all.push(this);
+      }
+    };
+    return all;
+  });
+  await ann.press("Listen");
+  await ann.sees(/\d+ ms/);
+
+  await timed(async () => {
+    const mutedMs = await player.evaluate(async ([audio]) => {
+      const leftMs = performance.now();
+      document.getElementById("speak")?.click();
+      while (audio?.muted) await new Promise((resolve) => setTimeout(resolve, 10));
+      return performance.now() - leftMs;
+    });
+    assert.ok(mutedMs >= 400, `it was muted for ${mutedMs} ms`);
+  });
+});
+
 timedTest("a listener who is cued sees a countdown, and Take the floor does not cut that short", async (t) => {
   const { ann, bo, grant } = await show(t);
   await timed(async () => {
@@ -167,6 +234,11 @@ test("Take the floor does not end a stage", async (t) => {
 
   await bo.sees(/A stage has the floor/);
   await bo.sees(/cy, di/);
+
+  await cluster.run("floor", "revoke", room);
+
+  await bo.sees(/Nobody/);
+  assert.doesNotMatch(await bo.text(), /A stage has the floor/);
 });
 
 test("a room that ends while the microphone's prompt is open is said to have ended", async (t) => {

@@ -1,5 +1,9 @@
 package com.stagecast.relay.cli.admin;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
@@ -9,7 +13,9 @@ import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.Spelling;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -91,13 +97,15 @@ final class CellCheck {
     /** @param build the one that every node must run, or empty for any one */
     List<String> faultsAfter(Baseline before, String build) {
         List<String> faults = faults();
-        List<String> builds = nodes.stream()
-                .map(NodeInfo::build)
-                .filter(each -> !each.isEmpty())
-                .distinct()
-                .toList();
-        if (builds.size() > 1 || (!build.isEmpty() && !builds.equals(List.of(build)))) {
-            faults.add("its nodes run " + String.join(" and ", builds)
+        Map<String, String> namesByBuild = nodes.stream()
+                .filter(node -> !node.build().isEmpty())
+                .collect(groupingBy(NodeInfo::build, LinkedHashMap::new, mapping(NodeInfo::name, joining(", "))));
+        if (namesByBuild.size() > 1
+                || (!build.isEmpty() && !namesByBuild.keySet().equals(Set.of(build)))) {
+            faults.add("its nodes run "
+                    + namesByBuild.entrySet().stream()
+                            .map(each -> each.getKey() + " (" + each.getValue() + ")")
+                            .collect(joining(" and "))
                     + (build.isEmpty() ? "" : ", and should all run " + build));
         }
         boolean isShowOver = before.heardElsewhere()

@@ -146,7 +146,8 @@ class CellCheckTest {
                 server("w3", Health.DOWN, "", 0, WELL),
                 server(Joined.nameOf(new byte[32]), Health.DOWN, "", 5000, WELL));
 
-        assertThat(check.faultsAfter(BEFORE, "")).containsExactly("w3 is not up", "its nodes run new and old");
+        assertThat(check.faultsAfter(BEFORE, ""))
+                .containsExactly("w3 is not up", "its nodes run new (w1) and old (w2)");
     }
 
     @Test

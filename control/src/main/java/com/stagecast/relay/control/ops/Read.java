@@ -74,6 +74,7 @@ public sealed interface Read<A> extends Request<A> {
     /**
      * A room at this moment.
      *
+     * @param holder whom its listeners hear. During a cue, the room's floor already names the successor
      * @param unprotected whether all of its holder's audio comes in through one machine
      * @param bitrateKbit of its audio in the last few seconds, without headers
      * @param speakers the first ten of those who are connected
@@ -81,12 +82,16 @@ public sealed interface Read<A> extends Request<A> {
      */
     record RoomNow(
             RoomInfo room,
+            Holder holder,
             Air air,
             boolean unprotected,
             int bitrateKbit,
             long listeners,
             List<String> speakers,
             List<String> lostVoices) {}
+
+    /** One speaker, or a stage with its voices. The speaker is empty if the floor is free. */
+    record Holder(String speaker, List<StageVoice> stage) {}
 
     /** Unless it is {@code current}, this member hears neither of the room's brokers, and it is the last that was known. */
     record SpeakerPage(List<Speaker> speakers, String next, Air air, boolean unprotected, boolean current) {}

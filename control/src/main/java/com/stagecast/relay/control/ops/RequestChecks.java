@@ -160,9 +160,10 @@ public final class RequestChecks {
     }
 
     private static List<StageVoice> voices(List<StageVoice> given) {
+        require(!given.isEmpty(), "a stage needs a voice; to end it, revoke the floor");
         require(
-                !given.isEmpty() && given.size() <= Stage.MAX_VOICES,
-                "a stage has 1 to " + Stage.MAX_VOICES + " voices; to end it, revoke the floor");
+                given.size() <= Stage.MAX_VOICES,
+                given.size() + " voices are too many; a stage has at most " + Stage.MAX_VOICES);
         List<StageVoice> voices = given.stream()
                 .map(voice -> new StageVoice(person(voice.participant()), voice.gainDb(), voice.muted()))
                 .toList();

@@ -216,10 +216,31 @@ final class DemoBackend implements AutoCloseable {
         if (now instanceof Answer.Ok<RoomInfo> ok) {
             Floor floor = ok.value().floor();
             if (floor.speaker().equals(visitor.participant()) && (grant == 0 || grant == floor.grant())) {
-                return api().call(new Write.RevokeFloor(visitor.room(), floor.grant()));
+                return ok.value().cueAtMs() == 0
+                        ? api().call(new Write.RevokeFloor(visitor.room(), floor.grant()))
+                        : callOffCue(ok.value());
             }
         }
         return now;
+    }
+
+    /** A cued visitor does not hold the floor yet, so it stays with whoever does. */
+    private Answer<RoomInfo> callOffCue(RoomInfo room) {
+        Answer<Read.Overview> answer = api().call(new Read.GetOverview(room.name(), 0, 1));
+        if (!(answer instanceof Answer.Ok<Read.Overview> ok)
+                || ok.value().rooms().isEmpty()) {
+            return new Answer.Failed<>(Problem.UNAVAILABLE, "the room's holder is not known");
+        }
+        Read.Holder holder = ok.value().rooms().getFirst().holder();
+        long grant = room.floor().grant();
+        if (!holder.stage().isEmpty()) {
+            return api().call(new Write.SetStage(room.name(), holder.stage(), grant));
+        }
+        // The cue may have come due meanwhile.
+        return holder.speaker().isEmpty()
+                        || holder.speaker().equals(room.floor().speaker())
+                ? api().call(new Write.RevokeFloor(room.name(), grant))
+                : api().call(new Write.GrantFloor(room.name(), holder.speaker(), grant));
     }
 
     private synchronized ApiClient api() {

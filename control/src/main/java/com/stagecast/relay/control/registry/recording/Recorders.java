@@ -176,6 +176,10 @@ public final class Recorders {
                 .collect(Collectors.joining(". "));
         if (state.catalog().nodes(Role.RECORDER).isEmpty()) {
             trouble = "the cluster has no recorder left. Add one";
+        } else if (!trouble.isEmpty()
+                && !entry.isStopped()
+                && entry.recorders().stream().noneMatch(this::isUp)) {
+            trouble = "nothing is being recorded, as far as the registry can tell: " + trouble;
         }
         RecordingInfo last = state.recordings().files().get(entry.id());
         if (last != null) {

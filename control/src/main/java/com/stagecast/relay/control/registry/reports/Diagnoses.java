@@ -17,6 +17,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -139,7 +140,7 @@ public final class Diagnoses {
             findings.add(lane(each, Lane.B));
         }
         findings.add(seat(each.room, each.assignment, each.view.of(each.servers)));
-        if (findings.getLast().ok()) {
+        if (!each.assignment.server().isEmpty()) {
             findings.add(server(each.assignment, each.servers));
             findings.addAll(each.link);
         }
@@ -154,6 +155,10 @@ public final class Diagnoses {
         }
         if (floor.speaker().isEmpty()) {
             return new Finding("floor", false, "Nobody has the floor.");
+        }
+        Stage stage = fences.asHeard(room).stageWithFloor();
+        if (!stage.isEmpty() && stage.voices().stream().allMatch(Stage.Voice::muted)) {
+            return new Finding("floor", false, "A stage has the floor, and all its voices are muted.");
         }
         Floor holder = fences.holderUnderCue(room);
         if (holder != null) {
@@ -205,6 +210,12 @@ public final class Diagnoses {
     private Finding seat(Room room, Read.Assignment found, List<ClusterInfo.CellInfo> cells) {
         if (!found.server().isEmpty()) {
             return new Finding("seat", true, "Seated on " + found.server() + " in " + found.cell() + ".");
+        }
+        if (fences.asHeard(room).stageWithFloor().voice(found.participant()) != null) {
+            return new Finding(
+                    "seat",
+                    true,
+                    "On the stage. A voice needs no seat, since it hears the others through its monitor.");
         }
         var removed = catalog.removedParticipant(room.id(), found.participant());
         String detail;

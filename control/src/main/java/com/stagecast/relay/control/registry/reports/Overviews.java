@@ -161,6 +161,7 @@ final class Overviews {
         Room room = state.fences().asHeard(recorded);
         return new Read.RoomNow(
                 state.infoOf(recorded),
+                new Read.Holder(room.floor().speaker(), state.infoOf(room).stage()),
                 attendance.air(room),
                 attendance.isUnprotected(room),
                 attendance.kbitPerS(room),
@@ -174,7 +175,7 @@ final class Overviews {
     }
 
     private List<String> lostVoices(Room room) {
-        return room.stage().voices().stream()
+        return room.stageWithFloor().voices().stream()
                 .filter(voice -> !voice.muted() && attendance.air(room, voice.participant()) == Read.Air.LOST)
                 .map(Stage.Voice::participant)
                 .toList();
