@@ -123,7 +123,7 @@ async function reviewUnreachable(): Promise<void> {
 
 function render(): void {
   const client = turn?.speaker ?? listener;
-  const status = client?.status;
+  const status = (turn ?? listener)?.status;
   const onAir = status?.onAir === true;
   const state = stateOf(client);
   const { name, words } = headline(state, status);

@@ -28,6 +28,8 @@ export class Turn {
   #isAnswered = false;
   /** The last status that showed our grant in force. */
   #held: { atMs: number; inHandOff: boolean } | undefined;
+  /** When a status last showed us on air during a hand-off. */
+  #onAirInHandOffMs = -Infinity;
   #yieldingSinceMs: number | undefined;
   /** On the wall clock, which goes on while the device sleeps. The wait for the first status counts too. */
   #toldAtMs = Date.now();
@@ -46,6 +48,14 @@ export class Turn {
       onState: events.onState,
       onStatus: (now) => this.#onStatus(now),
     });
+  }
+
+  /** When a cue is called off, a server may report once between our old grant and our new one. That is no time off air. */
+  get status(): Status | undefined {
+    const { status } = this.speaker;
+    const isOursNext = status && (status.handOff ?? status).speaker === status.participant;
+    const isBetweenGrants = isOursNext && performance.now() - this.#onAirInHandOffMs < IN_TOUCH_MS;
+    return isBetweenGrants ? { ...status, onAir: true } : status;
   }
 
   async takeFloor(): Promise<void> {
@@ -89,6 +99,7 @@ export class Turn {
   #onStatus(status: Status): void {
     const nowMs = performance.now();
     this.#toldAtMs = Date.now();
+    if (status.onAir && status.handOff) this.#onAirInHandOffMs = nowMs;
     this.#yieldingSinceMs = status.yielding ? (this.#yieldingSinceMs ?? nowMs) : undefined;
     const isOurs = !status.handOff && status.speaker === status.participant;
     // A grant to the holder changes nothing, so a later one of ours means that the floor was lost in between.
