@@ -160,6 +160,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A large simulation runs on islands](decisions/simulation-on-islands.md)
 - [A review of the tests that were eased for 0.4.0](decisions/review-of-eased-tests.md)
 
+- [Browser tests on a busy host](decisions/browser-tests-on-a-busy-host.md)
+
 ## Measurements
 
 - [A crowd of WHEP players on one core](measurements/a-crowd-of-whep-players.md)

@@ -25,7 +25,8 @@ class FailedTransferTest {
             group.write("before");
 
             RaftServer.Division leader = group.leader().ratis();
-            assertThatThrownBy(() -> transferToAGoneFollower(leader)).hasRootCauseInstanceOf(NullPointerException.class);
+            assertThatThrownBy(() -> transferToAGoneFollower(leader))
+                    .hasRootCauseInstanceOf(NullPointerException.class);
 
             group.write("after");
             assertThat(group.settledLines()).startsWith("before", "after");
@@ -44,7 +45,12 @@ class FailedTransferTest {
         leaderState.setAccessible(true);
         start.setAccessible(true);
         var request = new TransferLeadershipRequest(
-                ClientId.randomId(), leader.getId(), leader.getGroup().getGroupId(), 0, RaftPeerId.valueOf("gone"), 1000);
+                ClientId.randomId(),
+                leader.getId(),
+                leader.getGroup().getGroupId(),
+                0,
+                RaftPeerId.valueOf("gone"),
+                1000);
         start.invoke(transfers, leaderState.invoke(role), request);
     }
 }

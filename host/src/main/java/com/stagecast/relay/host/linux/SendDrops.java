@@ -17,7 +17,8 @@ public final class SendDrops {
     public static long count() throws IOException {
         // A kernel that was started without IPv6 lacks that file.
         return count(
-                Files.readAllLines(Path.of("/proc/net/snmp")), Files.exists(IPV6) ? Files.readAllLines(IPV6) : List.of());
+                Files.readAllLines(Path.of("/proc/net/snmp")),
+                Files.exists(IPV6) ? Files.readAllLines(IPV6) : List.of());
     }
 
     /** IPv4's file has a row of names and a row of values, and IPv6's a name and a value in each line. */

@@ -61,9 +61,7 @@ public final class XdpSocket implements AutoCloseable {
             socket.requestBuffers(2 * FRAMES * FRAME_BYTES);
             frames = registerFrames(FRAMES);
             for (int ring : new int[] {XDP_UMEM_FILL_RING, XDP_UMEM_COMPLETION_RING, XDP_TX_RING}) {
-                Syscall.check(
-                        socket.set(SOL_XDP, ring, FRAMES),
-                        "make an AF_XDP ring");
+                Syscall.check(socket.set(SOL_XDP, ring, FRAMES), "make an AF_XDP ring");
             }
             transmit = mapRing(1, FRAMES * DESCRIPTOR_BYTES, XDP_PGOFF_TX_RING);
             completion = mapRing(3, FRAMES * Long.BYTES, XDP_UMEM_PGOFF_COMPLETION_RING);
@@ -164,10 +162,7 @@ public final class XdpSocket implements AutoCloseable {
         int queue = 0;
         long result;
         do {
-            argument.bytes()
-                    .putShort(0, (short) AF_XDP)
-                    .putShort(2, XDP_COPY)
-                    .putInt(4, interfaceIndex);
+            argument.bytes().putShort(0, (short) AF_XDP).putShort(2, XDP_COPY).putInt(4, interfaceIndex);
             argument.bytes().putInt(8, queue++).putInt(12, 0);
             result = Syscall.BIND.call(socket.fd(), argument.address(), 16);
         } while (result == -EBUSY);

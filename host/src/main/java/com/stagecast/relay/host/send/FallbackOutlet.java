@@ -91,8 +91,7 @@ final class FallbackOutlet implements Outlet {
 
     private void open(long nowNs) {
         try {
-            XdpOutlet outlet =
-                    XdpOutlet.open(path.device(socket.localAddress()), socket, counters, numberedHops);
+            XdpOutlet outlet = XdpOutlet.open(path.device(socket.localAddress()), socket, counters, numberedHops);
             xdp = new TestedXdp(path, socket, outlet, udp, udpProbeId);
             openAtNs = nowNs;
         } catch (IOException e) {

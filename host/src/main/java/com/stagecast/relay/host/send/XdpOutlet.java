@@ -46,11 +46,7 @@ final class XdpOutlet implements Outlet {
         full = counters.dropped("xdp_ring_full");
     }
 
-    static XdpOutlet open(
-            NetworkInterface device,
-            Socket socket,
-            Counters counters,
-            List<NextHops.Hop> numbered)
+    static XdpOutlet open(NetworkInterface device, Socket socket, Counters counters, List<NextHops.Hop> numbered)
             throws IOException {
         if (device.getHardwareAddress() == null || device.getMTU() < MIN_MTU) {
             throw new IOException(

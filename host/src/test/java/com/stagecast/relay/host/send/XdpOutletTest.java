@@ -49,8 +49,8 @@ class XdpOutletTest {
         try (MachineLoop loop = MachineLoop.bind(
                 "near",
                 new Address(0, 0, 0),
-                (Socket socket, Counters _) -> XdpOutlet.open(
-                        NetworkInterface.getByName("near"), socket, counters, new ArrayList<>()))) {
+                (Socket socket, Counters _) ->
+                        XdpOutlet.open(NetworkInterface.getByName("near"), socket, counters, new ArrayList<>()))) {
             Probe replies = loop.start(_ -> Probe.silent());
             Probe sharedReplies = Probe.silent();
             Port shared = loop.ask(() -> openSecondPort(loop, sharedReplies)).join();

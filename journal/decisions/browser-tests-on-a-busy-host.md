@@ -1,0 +1,35 @@
+# Browser tests on a busy host
+
+Seven browser tests failed in one run of CI while the hypervisor withheld up to a third of the CPU. A test that times sound in Chromium cannot tell a stalled machine from a gap.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Run a failed test again | It would hide a bug that shows in one run of ten |
+| Void any test during which the machine stalled | Most of the 130 tests have no limit on time, and some last a minute. In the trace of stolen time, 3.6% of the seconds of a host that has lost over 3 cores of 8 have a stall, so a minute is rarely clean |
+| Void only the part of a test that depends on real time | Chosen. `timed` marks that part, and the suite's watchdog decides, whatever the result |
+
+A void run begins again, for up to five minutes, and a test that never gets a steady run fails. Each run is a subtest, so that its clean-up runs before the next.
+We first meant to rerun void tests by name from the runner. But Node reports the others as skipped, which CI forbids, and each rerun would have needed a new cluster.
+
+Duplicates and order are checked outside the timed part, so they count in a void run too. `eventually` keeps its limits, but does not count a poll in which the machine stalled.
+That is what the tests that recognise speech needed: each poll records 2.4 s.
+
+## Twins in simulated time
+
+| Limit in a real browser | Twin |
+|---|---|
+| 500 ms for a WebSocket listener or a monitor whose server is killed or frozen, or whose clock steps | `gaps.test.ts`, whose standby plays only when it is asked to, the slower case |
+| 1 s after a change of network | `gaps.test.ts`, with the same round trip of 50 ms |
+| 2.5 s until a page knows that all servers are frozen | `gaps.test.ts` |
+| 500 ms for a caster whose node fails | `speaker.test.ts` for the client, and the simulated tests of sources for the brokers |
+| 25 ms skipped in a move on WebRTC | `hold-back.test.ts` |
+| 500 ms for a stock player, and for a second encoder | The simulated WHEP and WHIP tests, since no client of ours takes part |
+
+Chromium's own jitter buffer and ICE have no twin.
+
+## What it costs
+
+We stopped all four cores of the tests for 150 to 700 ms about every 20 s, which is worse than any host in the trace. `sockets.test.ts` passed.
+Its longest test, with two timed parts of about 8 s each, needed five runs and 151 s. The other timed tests in it needed one run each.
