@@ -1,6 +1,6 @@
 # Fencing a player that has no clock
 
-A cell of 51,000 mixed clients [failed](../measurements/failed/mixed-cell.json) with two fenced frames: a WHEP player played the last speaker 7.6 ms after another had first played the next.
+A cell of 51,000 mixed clients [failed](../measurements/failed/mixed-cell.json.gz) with two fenced frames: a WHEP player played the last speaker 7.6 ms after another had first played the next.
 A stock player cannot drop a frame by its age, so for it the promise holds where audio leaves the server. Was that a real overlap? The run cannot say, because both the server and the judge were wrong.
 
 ## The server

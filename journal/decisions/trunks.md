@@ -76,7 +76,7 @@ the tunnel took over a core, and a thread that fell behind had its listeners ask
 | The same | 6, on the last six cores | 2,212 ms | void, and worse for listeners. The network's kernel threads run on the last two cores, at a lower priority |
 | 24 of 6 cores for servers, and 24 of 8 for listeners | 6, on the first six cores | 168 ms | it counts: the relay failed |
 
-The reports of [the first](../measurements/failed/trunks-240k-shared-hosts.json) and [the last](../measurements/failed/trunks-240k.json) are kept. The last run also had the new failover, so it does not say that sharing would still fail. In a cell of 200,000 on 28 hosts of its own, the lag was 42 ms and a key exchange waited 41 ms.
+The reports of [the first](../measurements/failed/trunks-240k-shared-hosts.json.gz) and [the last](../measurements/failed/trunks-240k.json.gz) are kept. The last run also had the new failover, so it does not say that sharing would still fail. In a cell of 200,000 on 28 hosts of its own, the lag was 42 ms and a key exchange waited 41 ms.
 
 ## Stalls
 

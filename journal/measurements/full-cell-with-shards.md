@@ -135,10 +135,10 @@ Neither was void, and neither broke a promise about order, age, fencing, joins o
 |---|---|---|---|
 | Seconds until all hear | 2.9 | 2.5 | **5.6** |
 
-[That run](failed/stampede-full-cell-fifth.json) failed its limit of 5 s. Its worst gap was 348 ms, so the gaps of 1.1 s did not come back.
+[That run](failed/stampede-full-cell-fifth.json.gz) failed its limit of 5 s. Its worst gap was 348 ms, so the gaps of 1.1 s did not come back.
 The last listener was sent on four times. One door took 900 ms to answer it, so it then waited 2 s for its first probe, which went to a dead server.
 
-[A fifth of the night](failed/night-at-a-fifth.json) had four cells of eight servers, a final of 120,000 and 10,000 rooms. The rig played it well. It delivered 99.9996% with a worst gap of 398 ms, and a lost region's listeners heard again in 1.7 s.
+[A fifth of the night](failed/night-at-a-fifth.json.gz) had four cells of eight servers, a final of 120,000 and 10,000 rooms. The rig played it well. It delivered 99.9996% with a worst gap of 398 ms, and a lost region's listeners heard again in 1.7 s.
 It failed two limits. One cell's latency was 274 ms at p99, and a hand-off was silent for 1,379 ms when the registry's leader was killed.
 
 ## The sixth question

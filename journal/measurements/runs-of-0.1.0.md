@@ -23,7 +23,7 @@ Run in turn with c754019, 69f3693 joined 1,710, 3,014, 2,614 and 2,409 a second 
 
 One run each, of [this scenario](../../docs/results/final-0.1.0.toml). The bundled one had 141 machines with 690 cores, most of which played listeners or carried the machines' tunnelled network.
 
-| | [Bundled](../../docs/results/final-0.1.0.json) | [One frame a datagram](../../docs/results/final-unbundled.json) |
+| | [Bundled](../../docs/results/final-0.1.0.json.gz) | [One frame a datagram](../../docs/results/final-unbundled.json.gz) |
 |---|---|---|
 | Listeners; how many crossed a network hop | 150,000; all | 100,000; 9,746 |
 | Frames a datagram, repairs included | 2.8 | 1.0 |
@@ -49,7 +49,7 @@ four requests were refused, and the three that enlarged the cluster were each me
 
 Each column is one run, and the machines differ, so they do not compare builds. The tenth has four servers with 5,000 listeners each.
 
-| Until the last listener hears (limit 5 s, goal 3 s) | [At 6608c9a](failed/stampede-full-cell-mixed.json) | A tenth of it, at 5f147d8 before a rebase | [At 83d86b2](failed/stampede-full-cell.json), and at 41e3a99 |
+| Until the last listener hears (limit 5 s, goal 3 s) | [At 6608c9a](failed/stampede-full-cell-mixed.json.gz) | A tenth of it, at 5f147d8 before a rebase | [At 83d86b2](failed/stampede-full-cell.json.gz), and at 41e3a99 |
 |---|---|---|---|
 | Machines; cores | 102; 488 | 11; 52 | 153; 789 |
 | Listeners on other machines than their servers | 53% | 43% | all |
@@ -68,9 +68,9 @@ A run is void when its simulated clients fall 200 ms behind, or one [waits 500 m
 
 | Scenario | Listeners; how many crossed the network | Commit | Result |
 |---|---|---|---|
-| The final's sequence, bundled | 240,000; all | 2377208 | The machines were out of CPU and network from about 185,000: 96.5% delivered, gaps of 10 s; void ([report](failed/final-240k.json)) |
-| The same | 200,000; all | 19b2091 | The slowest listeners' machines fell 1.5 s behind: 99.996% delivered, a gap of 1 s; void ([report](failed/final-200k.json)) |
-| The same | 150,000; all | 2f3aabb | **Failed:** after the rejoin one phone had a gap of 2.2 s, and one took 16.8 s to hear. 83d86b2 changed the SDK for it ([report](failed/final-150k.json)) |
+| The final's sequence, bundled | 240,000; all | 2377208 | The machines were out of CPU and network from about 185,000: 96.5% delivered, gaps of 10 s; void ([report](failed/final-240k.json.gz)) |
+| The same | 200,000; all | 19b2091 | The slowest listeners' machines fell 1.5 s behind: 99.996% delivered, a gap of 1 s; void ([report](failed/final-200k.json.gz)) |
+| The same | 150,000; all | 2f3aabb | **Failed:** after the rejoin one phone had a gap of 2.2 s, and one took 16.8 s to hear. 83d86b2 changed the SDK for it ([report](failed/final-150k.json.gz)) |
 | The same, one frame a datagram | 100,000; 9,484 | d9dd233 | Met every limit, but the cluster was started too late; void |
 | The same, bundled | 100,000; all | ced1b51 | Passed: gap 413 ms. One cell missed 3,805 frames while a broker was replaced, for a cause that we did not find |
 | The same | 30,000; all | bae5a57 | Passed: gap 402 ms, no frame lost |

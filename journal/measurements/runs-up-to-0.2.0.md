@@ -17,7 +17,7 @@ rejoins and a cell lost. Every listener is the SDK with its own datagrams, which
 
 ### The final
 
-[The run that passed](../../docs/results/final.json) had 256 machines of 8 cores: 120 with two voice servers each, 121 for listeners, 12 for directories and bridges, and 3 for the registry, brokers and speakers.
+[The run that passed](../../docs/results/final.json.gz) had 256 machines of 8 cores: 120 with two voice servers each, 121 for listeners, 12 for directories and bridges, and 3 for the registry, brokers and speakers.
 Voice servers had a heap of 512 MiB and directories 1 GiB, touched at the start. No host [stalled](../../docs/drills-on-hosts.md#stalls). Bold figures missed their goals.
 
 | | Measured | Limit; goal |
@@ -41,16 +41,16 @@ The [whole plot](../../docs/results/final.html) names the faults. These runs did
 
 | Run | Result |
 |---|---|
-| [The same build and machines, started too soon](failed/final-started-early.json) | Void: some nodes were not ready, and the cut came outside its window. The worst listener got **97.9%** of its frames. It met the other limits, with a gap of 440 ms and a rejoin of 4.5 s |
-| [An earlier build, with 14,300 listeners on a host](failed/final-84-listener-hosts.json) | Void: one host's network fell 4 s behind in the rejoin, and its listeners had gaps of 22 s. One of their joins had no answer for over 10 s. Until then the worst gap was 474 ms |
-| [600,000 beside 10,000 rooms](failed/final-with-rooms.json) with 140,000 more, on 144 voice servers and 173 machines ([scenario](failed/final-with-rooms.toml)) | Void, and **far outside the limits:** 93% delivered, gaps of 18 s, p99 322 ms and a rejoin of 8.1 s. Order, fencing and records held. The brokers' machines of 4 cores were full, and the final shared their losses |
+| [The same build and machines, started too soon](failed/final-started-early.json.gz) | Void: some nodes were not ready, and the cut came outside its window. The worst listener got **97.9%** of its frames. It met the other limits, with a gap of 440 ms and a rejoin of 4.5 s |
+| [An earlier build, with 14,300 listeners on a host](failed/final-84-listener-hosts.json.gz) | Void: one host's network fell 4 s behind in the rejoin, and its listeners had gaps of 22 s. One of their joins had no answer for over 10 s. Until then the worst gap was 474 ms |
+| [600,000 beside 10,000 rooms](failed/final-with-rooms.json.gz) with 140,000 more, on 144 voice servers and 173 machines ([scenario](failed/final-with-rooms.toml)) | Void, and **far outside the limits:** 93% delivered, gaps of 18 s, p99 322 ms and a rejoin of 8.1 s. Order, fencing and records held. The brokers' machines of 4 cores were full, and the final shared their losses |
 
 ### A full cell's stampede
 
 In `scenarios/stampede-full-cell.toml`, 200,000 listeners of 40 servers rejoin at once with no goodbye. Servers are two to a machine of 8 cores, and 20 more play the listeners.
 These are single runs, of builds shortly before that of the final.
 
-| Until the last listener hears (limit 5 s, goal 3 s) | [The scenario](failed/stampede-half-replaced.json) | Shorter variants of it |
+| Until the last listener hears (limit 5 s, goal 3 s) | [The scenario](failed/stampede-half-replaced.json.gz) | Shorter variants of it |
 |---|---|---|
 | A plain rejoin | 3.3 s | 3.1 s; 4.1 s with 30% on phones and one machine empty |
 | With the directory's leader killed | 2.8 s | |
@@ -186,7 +186,7 @@ The runs followed each other on an otherwise idle virtual machine of 32 cores. N
 `scenarios/mixed-cell.toml` has 51,000 listeners, 30% of them on lossy phone links, and 20 voice servers at three frames a packet, which adds up to 40 ms. It has three hand-offs, and kills a broker, a bridge and a voice server.
 It ran on [58 machines](../../docs/drills-on-hosts.md) without trunks: 8 cores for each voice server, and 8 for every 1,700 listeners. They were the steadiest of 65 in a test of 10 s beforehand.
 
-[The run](../../docs/results/mixed-cell.json) **passed,** with 223,830,059 frames checked and no violation. The voice servers used 17 cores in all.
+[The run](../../docs/results/mixed-cell.json.gz) **passed,** with 223,830,059 frames checked and no violation. The voice servers used 17 cores in all.
 
 | | Listeners | Worst gap, ms | Latency at p99, ms | Delivered outside faults |
 |---|---|---|---|---|
@@ -196,8 +196,8 @@ It ran on [58 machines](../../docs/drills-on-hosts.md) without trunks: 8 cores f
 
 The worst listener got 99.7%. The broker and the bridge cost no frame, and 813 were lost 3 s after the voice server's death. Settled listeners on clean links had gaps of up to 254 ms, where the goal is 200.
 
-Two runs on untested machines **failed.** In [one](failed/mixed-cell-slow-host.json), on nearly the same build, a host of 1,700 listeners stalled. They had gaps of up to 1,242 ms, 21,084 late frames, and one that counted as fenced within the clocks' error.
-The other hosts' listeners had gaps of at most 361 ms and no late frame. [The other run](failed/mixed-cell.json) counted two fenced frames, and [led to a fix](../decisions/fencing-a-stock-player.md) of both the server and the judge.
+Two runs on untested machines **failed.** In [one](failed/mixed-cell-slow-host.json.gz), on nearly the same build, a host of 1,700 listeners stalled. They had gaps of up to 1,242 ms, 21,084 late frames, and one that counted as fenced within the clocks' error.
+The other hosts' listeners had gaps of at most 361 ms and no late frame. [The other run](failed/mixed-cell.json.gz) counted two fenced frames, and [led to a fix](../decisions/fencing-a-stock-player.md) of both the server and the judge.
 
 ## Memory
 
@@ -375,7 +375,7 @@ These are three rounds of a million frames, on a busy machine. No phone has been
 Each frame leaves 260 to 310 bytes of garbage, the `Frame` that the application gets included. Decrypting it allocates nothing.
 
 A drill's listener, with its link model and judge, costs 12 to 13 µs for a datagram of three frames in [trunks](../../docs/drills-on-hosts.md#trunks), 16 to 17 with a socket of its own, and 6 KB of heap.
-That is the CPU time of the clients' threads in steady play, on rented virtual machines, in one run each of `trunks-agree.toml`. The two runs agree in what listeners heard: [with](../../docs/results/trunks-with.json), [without](../../docs/results/trunks-without.json).
+That is the CPU time of the clients' threads in steady play, on rented virtual machines, in one run each of `trunks-agree.toml`. The two runs agree in what listeners heard: [with](../../docs/results/trunks-with.json.gz), [without](../../docs/results/trunks-without.json.gz).
 A key exchange takes 135 µs. [The journal](../decisions/trunks.md) has the profile, and what was tried.
 
 ## Each role in the final

@@ -94,5 +94,5 @@ These ran alone, between those rounds:
 | `control-restarts`, three times | Failed, failed, passed. Control was back in 6.66, 4.90 and 5.50 s. In the failed runs, 83 and 12 hand-offs took 5 s or more | 48, with the next row |
 | `four-websocket`, once | Failed, with a gap of 679 ms from second 60.07. The cause was not looked for | |
 
-`mixed` was not run, for lack of time. The only run of many rooms beside a final on many machines is still [one of 0.2.0](failed/final-with-rooms.json), with 600,000 listeners and 10,000 rooms.
+`mixed` was not run, for lack of time. The only run of many rooms beside a final on many machines is still [one of 0.2.0](failed/final-with-rooms.json.gz), with 600,000 listeners and 10,000 rooms.
 It was void, delivered 93% and had gaps of 18 s, because the small rooms overloaded the brokers' machines of 4 cores.

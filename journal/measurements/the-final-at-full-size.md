@@ -1,6 +1,6 @@
 # The final at its full size, and the stampede that was in its way
 
-A cell of 200,000 took 9.9 s to rejoin, with gaps of 1,751 ms ([report](failed/trunks-one-cell-latest.json); [10.9 s](failed/trunks-one-cell.json) a build earlier).
+A cell of 200,000 took 9.9 s to rejoin, with gaps of 1,751 ms ([report](failed/trunks-one-cell-latest.json.gz); [10.9 s](failed/trunks-one-cell.json.gz) a build earlier).
 Every voice machine was 90% busy, so we had put it down to CPU. Now it takes 3.1 to 4.5 s, and 1.2 million have [passed](runs-up-to-0.2.0.md#the-final).
 
 ## Finding the cause

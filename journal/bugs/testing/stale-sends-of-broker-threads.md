@@ -14,4 +14,4 @@ A sender now tells its own thread's `Env` that frames come next, and a role's th
 `StaleSendTest` has a dead bridge, which must be seen to get audio until its lease ends, and a dead broker, which must get none. Before the fix, four threads gave 12.2 s for the broker.
 CI now runs the demo, in the `rehearsal` suite.
 
-Every `stale_send_s` of a real run in which a broker with several threads lost a peer is suspect, such as the 19.9 s in [a fifth of the night](../../measurements/failed/night-at-a-fifth.json).
+Every `stale_send_s` of a real run in which a broker with several threads lost a peer is suspect, such as the 19.9 s in [a fifth of the night](../../measurements/failed/night-at-a-fifth.json.gz).
