@@ -61,7 +61,7 @@ public final class HostPlan {
         for (int i = 0; i < groupSize(hosts); i++) {
             layout.add("registry-" + (i + 1), hosts.get(i), "", Lane.A, false, List.of(Role.REGISTRY));
         }
-        addBrokers(layout, hosts, Math.min(apart >= 3 ? apart : hosts.size(), BROKERS), laneOfBridge);
+        addBrokers(layout, hosts, Math.min(hosts.size(), BROKERS), laneOfBridge);
         for (int i = 1; records && i <= 2; i++) {
             int at = cellHosts.size() - i;
             layout.add(

@@ -21,15 +21,16 @@ import org.junit.jupiter.api.Test;
 
 class HostPlanTest {
     @Test
-    void givesEachLaneASpareOnSevenHosts() {
-        List<InetAddress> seven = IntStream.rangeClosed(1, 7)
-                .mapToObj(host -> InetAddress.ofLiteral("10.0.0." + host))
-                .toList();
-
-        assertThat(HostPlan.deal(seven, 2, 100, 7000))
-                .filteredOn(Node::spare)
-                .extracting(Node::lane)
-                .containsExactly(Lane.A, Lane.B);
+    void givesEachLaneASpareOnFourHostsOrMore() {
+        for (int cells = 1; cells <= 6; cells++) {
+            for (int hosts = Math.max(4, 2 * cells); hosts < 40; hosts++) {
+                assertThat(plan(hosts, cells).seeds())
+                        .as("%d cells on %d hosts", cells, hosts)
+                        .filteredOn(Node::spare)
+                        .extracting(Node::lane)
+                        .containsExactly(Lane.A, Lane.B);
+            }
+        }
     }
 
     @Test
