@@ -144,11 +144,14 @@ final class FanOutBench {
         long fromNs = System.nanoTime() + Timing.SECOND / 2;
         long untilNs = fromNs + trial.seconds() * Timing.SECOND;
         crowd.count(fromNs, untilNs);
+        Testbed.sleepUntil(fromNs);
+        ThreadTimes threadsBefore = ThreadTimes.of(testbed.server().pid());
         Reading spent = spentBetween(fromNs, untilNs);
+        String threads = ThreadTimes.of(testbed.server().pid()).describeSince(threadsBefore, spent.timeNs());
         Testbed.sleepUntil(untilNs + Timing.MAX_AGE_NS);
         Scrape after = testbed.scrape(Testbed.SERVER);
         double dropped = testbed.network().droppedAudio().perSecondSince(droppedBefore) * trial.seconds();
-        return report(
+        return threads + report(
                 crowd, dropped == 0 ? 0 : Math.round(dropped * framesInEach(before, after)), spent, before, after);
     }
 

@@ -80,12 +80,14 @@ final class Testbed implements AutoCloseable {
             startServer(i);
         }
         for (String name : file.names()) {
-            if (!name.startsWith(SERVER)) {
+            if (name.equals(Neighbours.PREFIX + 1)) {
+                nodes.start(name, Jvm.LOADED.running(Neighbours.class).owned());
+            } else if (!name.startsWith(SERVER) && !name.startsWith(Neighbours.PREFIX)) {
                 nodes.start(name, (name.equals(OTHER_SERVER) ? voiceJvm() : Jvm.LOADED).owned());
             }
         }
         nodes.found();
-        nodes.awaitReady(READY_WITHIN);
+        nodes.awaitReady(READY_WITHIN, List.of(Neighbours.PREFIX + 1));
         String admin = mint(minter, "bench", "", Claims.Access.ADMIN);
         try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
             IntStream.range(0, trial.rooms()).parallel().forEach(room -> openRoom(api, room));
@@ -148,7 +150,7 @@ final class Testbed implements AutoCloseable {
     }
 
     List<Node> servers() {
-        return file.nodes(Role.VOICE).stream().map(NodeConfig::node).toList();
+        return file.nodes(Role.VOICE).stream().map(NodeConfig::node).filter(node -> !node.name().startsWith(Neighbours.PREFIX)).toList();
     }
 
     /** Those that this process's listeners call. */
@@ -174,6 +176,10 @@ final class Testbed implements AutoCloseable {
 
     long cpuNs(String node) {
         return nodes.cpuTime(node).toNanos();
+    }
+
+    Process server() {
+        return Objects.requireNonNull(server);
     }
 
     long liveHeapBytes(String node) throws IOException {
@@ -212,7 +218,7 @@ final class Testbed implements AutoCloseable {
 
     private static ClusterFile layOut(Trial trial, Network network) throws IOException {
         InetAddress ip = network.nodesIp();
-        Layout layout = new Layout(FreePorts.forNodes(NODES), trial.listeners() + trial.wave())
+        Layout layout = new Layout(FreePorts.forNodes(NODES + trial.server().neighbours()), trial.listeners() + trial.wave())
                 .add(SERVER, network.serverIp(), CELL, Lane.A, false, List.of(Role.VOICE))
                 .add("control", ip, CELL, Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY))
                 .add(BROKER, ip, "", Lane.A, false, List.of(Role.BROKER))
@@ -224,6 +230,9 @@ final class Testbed implements AutoCloseable {
         }
         if (trial.standbys()) {
             layout.withSeats(trial.otherSeats()).add(OTHER_SERVER, ip, CELL, Lane.A, false, List.of(Role.VOICE));
+        }
+        for (int i = 1; i <= trial.server().neighbours(); i++) {
+            layout.withSeats(1).add(Neighbours.PREFIX + i, ip, CELL, Lane.A, false, List.of(Role.VOICE));
         }
         // The other server only supplies standbys, and bundles so as to leave the load's cores to the listeners.
         VoiceTuning cheapest = new VoiceTuning(trial.hasBystanders() ? 4 : 3, VoiceTuning.AUTO, "");

@@ -40,6 +40,7 @@ public record Trial(
         boolean rush,
         String peer,
         List<String> serverOptions,
+        ServerPlan server,
         Joins joins,
         @Nullable CrowdPlan crowd) {
 
@@ -63,6 +64,7 @@ public record Trial(
                 false,
                 "",
                 List.of(),
+                ServerPlan.ALONE,
                 joins,
                 null);
     }
@@ -119,6 +121,6 @@ public record Trial(
     }
 
     VoiceTuning tuning() {
-        return new VoiceTuning(framesPerDatagram, VoiceTuning.AUTO, xdp ? Network.SERVER_INTERFACE : "");
+        return new VoiceTuning(framesPerDatagram, server.threads(), xdp ? Network.SERVER_INTERFACE : "");
     }
 }

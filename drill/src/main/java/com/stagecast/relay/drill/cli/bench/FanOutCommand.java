@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli.bench;
 
+import com.stagecast.relay.drill.bench.ServerPlan;
 import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.CrowdPlan;
 import com.stagecast.relay.drill.bench.Trial;
@@ -109,6 +110,15 @@ final class FanOutCommand implements Callable<Integer> {
             description = "Deal the listeners round this many rooms, all speaking.")
     private int rooms = 1;
 
+    @Option(names = "--threads", paramLabel = "N", description = "The server's send_threads (default: by its cores).")
+    private int threads;
+
+    @Option(
+            names = "--neighbours",
+            paramLabel = "N",
+            description = "Add this many voice servers of one seat to the cell, all in one process.")
+    private int neighbours;
+
     @Option(names = "-J", paramLabel = "OPTION", description = "An option for the voice server's JVM.")
     private List<String> serverOptions = new ArrayList<>();
 
@@ -131,6 +141,7 @@ final class FanOutCommand implements Callable<Integer> {
         require(
                 !rush || (rooms == 1 && !memory && peer.isEmpty()),
                 "--rush is into one room: leave out --rooms, --memory and --peer");
+        require(threads >= 0 && neighbours >= 0, "--threads and --neighbours must be at least 0");
         Cpus allowed = Cpus.allowed();
         Cpus server = serverCpus.isEmpty()
                 ? new Cpus(allowed.numbers().subList(0, Math.clamp(servers, 1, allowed.count())))
@@ -156,6 +167,7 @@ final class FanOutCommand implements Callable<Integer> {
                 rush,
                 peer,
                 serverOptions,
+                new ServerPlan(threads, neighbours),
                 Trial.Joins.NONE,
                 crowdPlan(server)));
     }

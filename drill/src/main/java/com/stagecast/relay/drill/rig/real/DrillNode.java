@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.rig.real;
 
+import com.stagecast.relay.protocol.env.Env;
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.core.KeySet;
@@ -82,13 +84,18 @@ public final class DrillNode {
         }
     }
 
-    private Harness harness(Node self, List<Node> seeds, Order first) throws IOException {
+    /** Makes contexts with a node's credentials, for machines that its {@link RunningNode} does not run. */
+    public static Function<Env, NodeContext> contexts(ClusterDir dir, Node self, List<Node> seeds) throws IOException {
         KeySet keys = dir.keys(self.name()).read(self);
         Tokens tokens = new JwksTokens(Files.readString(dir.jwksFile()));
+        return env -> new NodeContext(env, self, new Keyring(keys), seeds, tokens);
+    }
+
+    private Harness harness(Node self, List<Node> seeds, Order first) throws IOException {
         Harness harness = new Harness(
                 self,
                 peer -> first.scale().oneWayNs(self.region(), peer.region()),
-                env -> new NodeContext(env, self, new Keyring(keys), seeds, tokens));
+contexts(dir, self, seeds));
         harness.meet(Harness.ports(seeds));
         harness.impose(first.conditions());
         return harness;
