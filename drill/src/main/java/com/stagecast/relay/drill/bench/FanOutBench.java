@@ -1,5 +1,9 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.drill.rig.real.Thief;
+import com.stagecast.relay.drill.scenario.StolenTime;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.protocol.listen.Request;
@@ -73,7 +77,7 @@ final class FanOutBench {
                 return report;
             }
             CompletableFuture<String> waved = CompletableFuture.supplyAsync(() -> joinInAWave(wave));
-            String report = measure(crowd);
+            String report = trial.server().stolenHost() == 0 ? measure(crowd) : measureWithTimeStolen(crowd);
             report = rushed + waved.join() + report;
             return trial.sendOnly() ? measureSendingAlone(crowd) + report : report;
         }
@@ -136,6 +140,37 @@ final class FanOutBench {
         Testbed.sleepUntil(startNs);
         int joined = wave.join(trial.wave(), trial.rooms(), 1_000_000);
         return String.format(Locale.ROOT, "wave_joined=%d wave_s=%.1f%n", joined, (System.nanoTime() - startNs) / 1e9);
+    }
+
+    /** Each run draws other stalls for the same seconds of the trace. */
+    private String measureWithTimeStolen(Crowd crowd) throws IOException {
+        long startNs = System.nanoTime();
+        StolenTime time = new StolenTime(trial.server().stolenHost(), 0, startNs, Long.MAX_VALUE / 2);
+        double byStandbys = -sumOfAll("standby_deliveries_total");
+        crowd.watch(new Victims(testbed));
+        List<String> troubles = new CopyOnWriteArrayList<>();
+        String report;
+        try (Thief _ = new Thief(testbed.server(), new Thief.Plan(time, 0, startNs), troubles::add)) {
+            report = measure(crowd);
+            byStandbys += sumOfAll("standby_deliveries_total");
+        }
+        if (!troubles.isEmpty()) {
+            throw new IOException(troubles.getFirst());
+        }
+        double frames = (System.nanoTime() - startNs) / 1e9 * Caster.FRAMES_PER_SECOND * trial.listeners();
+        return String.format(
+                        Locale.ROOT,
+                        "worst_gap_ms=%d standby_share=%.4f stall_seed=%d%n",
+                        crowd.worstGapNs(Ear::isWatched) / Timing.MS,
+                        byStandbys / frames,
+                        time.seed())
+                + report;
+    }
+
+    private double sumOfAll(String metric) {
+        return testbed.servers().stream()
+                .mapToDouble(server -> testbed.scrape(server.name()).sum(metric))
+                .sum();
     }
 
     private String measure(Crowd crowd) throws IOException {

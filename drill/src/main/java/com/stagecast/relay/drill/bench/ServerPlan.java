@@ -7,7 +7,8 @@ import com.stagecast.relay.server.config.VoiceTuning;
  *
  * @param threads how many serve its listeners, or {@link VoiceTuning#AUTO}
  * @param neighbours how many {@link Neighbours} its cell has
+ * @param stolenHost the machine whose stolen time it suffers while it is measured, from 1, or 0 for none
  */
-public record ServerPlan(int threads, int neighbours) {
-    static final ServerPlan ALONE = new ServerPlan(VoiceTuning.AUTO, 0);
+public record ServerPlan(int threads, int neighbours, int stolenHost) {
+    static final ServerPlan ALONE = new ServerPlan(VoiceTuning.AUTO, 0, 0);
 }

@@ -38,9 +38,7 @@ public interface Fleet {
      *
      * @param firstCore that of its first thread. The others take the numbers that follow
      */
-    default void steal(Node node, StolenTime time, int firstCore) {
-        throw new UnsupportedOperationException("stolen_time needs --sim");
-    }
+    void steal(Node node, StolenTime time, int firstCore);
 
     void disk(Node node, DiskAction action);
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli.bench;
 
+import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.drill.bench.ServerPlan;
 import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.CrowdPlan;
@@ -119,6 +120,13 @@ final class FanOutCommand implements Callable<Integer> {
             description = "Add this many voice servers of one seat to the cell, all in one process.")
     private int neighbours;
 
+    @Option(
+            names = "--stolen-time",
+            paramLabel = "HOST",
+            description = "Stop the server's threads as the cores of this machine of the trace were stopped (1 to "
+                    + StolenTime.HOSTS + "; 64 is the worst), and measure the gaps too.")
+    private int stolenHost;
+
     @Option(names = "-J", paramLabel = "OPTION", description = "An option for the voice server's JVM.")
     private List<String> serverOptions = new ArrayList<>();
 
@@ -142,6 +150,7 @@ final class FanOutCommand implements Callable<Integer> {
                 !rush || (rooms == 1 && !memory && peer.isEmpty()),
                 "--rush is into one room: leave out --rooms, --memory and --peer");
         require(threads >= 0 && neighbours >= 0, "--threads and --neighbours must be at least 0");
+        require(stolenHost >= 0 && stolenHost <= StolenTime.HOSTS, "--stolen-time must be from 1 to " + StolenTime.HOSTS);
         Cpus allowed = Cpus.allowed();
         Cpus server = serverCpus.isEmpty()
                 ? new Cpus(allowed.numbers().subList(0, Math.clamp(servers, 1, allowed.count())))
@@ -167,7 +176,7 @@ final class FanOutCommand implements Callable<Integer> {
                 rush,
                 peer,
                 serverOptions,
-                new ServerPlan(threads, neighbours),
+                new ServerPlan(threads, neighbours, stolenHost),
                 Trial.Joins.NONE,
                 crowdPlan(server)));
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.rig.real;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.drill.fault.Status;
@@ -26,6 +27,7 @@ final class NodeProcess {
     private volatile boolean started;
     private volatile boolean killed;
     private boolean paused;
+    private @Nullable Thief thief;
 
     /** {@code diedUnasked} is told why, on another thread. */
     NodeProcess(Process process, Consumer<String> diedUnasked) {
@@ -71,6 +73,14 @@ final class NodeProcess {
     void setPaused(boolean stop) {
         paused = stop;
         (stop ? Signal.STOP : Signal.CONTINUE).send(process);
+    }
+
+    /** In place of any earlier plan. */
+    void rob(Thief.Plan plan, Consumer<String> onTrouble) {
+        if (thief != null) {
+            thief.close();
+        }
+        thief = new Thief(process, plan, onTrouble);
     }
 
     /** After a pause, its threads go on using the disk until each has had a core or left its system call. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.rig.real;
 
+import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fault;
@@ -65,6 +66,8 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
 
         @Nullable
         NodeProcess dying;
+
+        Thief.@Nullable Plan theft;
     }
 
     public ProcessFleet(Scenario scenario, Layout layout, Premises premises) {
@@ -157,6 +160,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
                 tenant.life = new NodeProcess(
                         cluster.start(node.name(), disks.attach(node, premises.place(node, jvm(node)))),
                         how -> deaths.add(node.name() + " died unasked (" + how + "); see " + log(node)));
+                rob(tenant);
                 brief(tenant);
             }
         } catch (IOException e) {
@@ -198,6 +202,21 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
         if (tenant != null) {
             tenant.conditions = conditions;
             brief(tenant);
+        }
+    }
+
+    @Override
+    public void steal(Node node, StolenTime time, int firstCore) {
+        if (premises.isHere(node)) {
+            Tenant tenant = tenants.computeIfAbsent(node.name(), _ -> new Tenant());
+            tenant.theft = new Thief.Plan(time, firstCore, System.nanoTime());
+            rob(tenant);
+        }
+    }
+
+    private void rob(Tenant tenant) {
+        if (tenant.life != null && tenant.theft != null) {
+            tenant.life.rob(tenant.theft, troubles::add);
         }
     }
 
