@@ -1,5 +1,9 @@
 package com.stagecast.relay.host;
 
+import com.stagecast.relay.protocol.env.TurnLock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.host.linux.BootClock;
 import com.stagecast.relay.host.linux.Precedence;
 import com.stagecast.relay.host.linux.Waiter;
@@ -27,7 +31,11 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A thread that runs machines: it takes tasks from other threads, sleeps when it can, and measures itself. */
+/**
+ * A thread that runs machines: it takes tasks from other threads, sleeps when it can, and measures itself. The threads of
+ * {@linkplain #addSibling siblings} also run each other's turns, as their {@link TurnLock}s allow. "The loop's thread" is then
+ * whichever is in its turn.
+ */
 public abstract class Loop implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
     private static final int MAX_POSTED = 65_536;
@@ -36,6 +44,13 @@ public abstract class Loop implements AutoCloseable {
     private static final long BROKEN_NS = 2 * Timing.SECOND;
     private static final long STALL_WINDOW_NS = 60 * Timing.SECOND;
     private static final long HUNG_NS = 10 * Timing.SECOND;
+    private static final long LONG_TURN_NS = Timing.MS / 2;
+
+    /** While another thread is in its turn. That one wakes it, unless it ends the turn just as the nap begins. */
+    private static final long LOCKED_NAP_NS = Timing.MS;
+
+    /** A loop that is busier has long turns, for which its own thread is worth waking. */
+    private static final double LIGHT_LOAD = 0.3;
 
     private static final ThreadLocal<Loop> OF_THREAD = new ThreadLocal<>();
 
@@ -43,6 +58,7 @@ public abstract class Loop implements AutoCloseable {
     private final Counter worstStallUs;
     private final Counter loadPercent;
     private final Counter errors;
+    private final Counter helpedTurns;
     private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>(MAX_POSTED);
     private final Queue<Runnable> postedByItself = new ArrayDeque<>();
     private final Map<Machine, Long> failingSinceNs = new HashMap<>();
@@ -52,8 +68,16 @@ public abstract class Loop implements AutoCloseable {
     private final Precedence precedence = new Precedence(meter::load);
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final Set<Runnable> refusals = ConcurrentHashMap.newKeySet();
+    private final TurnLock lock = new TurnLock(BootClock.nowNs());
     private final Waiter waiter;
     private final Thread thread;
+    private volatile Loop[] siblings = {this};
+    private volatile long alarmNs;
+    private volatile long napsUntilNs;
+
+    /** The loop whose thread is in this one's turn. */
+    private @Nullable Loop runner;
+
     private volatile boolean closed;
     private volatile boolean ended;
     private volatile long lastTurnNs = BootClock.nowNs();
@@ -73,12 +97,16 @@ public abstract class Loop implements AutoCloseable {
         worstStallUs = counters.get("loop_worst_stall_us" + label);
         loadPercent = counters.get("loop_load_percent" + label);
         errors = counters.get("loop_errors_total");
+        helpedTurns = counters.get("loop_helped_turns_total");
         waiter = new Waiter(watchedFds);
         thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
     }
 
     /** Receives, calls {@link #runPosted}, ticks and sends. Returns when the next turn is due. */
     protected abstract long turn();
+
+    /** Sends what this thread has held back in a turn, which may have been a sibling's. */
+    protected void flush() {}
 
     /** Until when the watched descriptors need not wake the thread. */
     protected long gathersUntilNs() {
@@ -99,7 +127,7 @@ public abstract class Loop implements AutoCloseable {
         return counters;
     }
 
-    /** The share of the last moments, from 0 to 1, for which the thread was awake. */
+    /** The share of the last moments, from 0 to 1, for which the loop had work, or was late for it. */
     public double load() {
         return meter.load();
     }
@@ -118,6 +146,9 @@ public abstract class Loop implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        if (siblings.length > 1) {
+            lock.onTask(nowNs());
+        }
         Loop sender = OF_THREAD.get();
         if (sender == null || !sender.holdsWakeUps) {
             wakeForTasks();
@@ -132,13 +163,33 @@ public abstract class Loop implements AutoCloseable {
         }
     }
 
-    /** Until {@link #sendWakeUps}, this thread wakes no loop that it gives tasks, so that each wakes once for all of them. */
+    /** For the rest of this turn, its thread wakes no loop that it gives tasks, so that each wakes once for all of them. */
     protected final void holdWakeUps() {
-        holdsWakeUps = true;
+        runner().holdsWakeUps = true;
     }
 
-    protected final void sendWakeUps() {
-        holdsWakeUps = false;
+    /** Call it between the parts of a turn. */
+    protected final void sendWakeUpsIfLong() {
+        if (!runner().toWake.isEmpty() && nowNs() - lastTurnNs > LONG_TURN_NS) {
+            runner().wakeOthers();
+        }
+    }
+
+    /** From now on they and their other siblings run each other's turns. Both must have been started. */
+    protected final void addSibling(Loop other) {
+        Loop[] all = Stream.concat(Stream.of(siblings), Stream.of(other)).toArray(Loop[]::new);
+        for (Loop each : all) {
+            each.siblings = all;
+        }
+    }
+
+    /** The loop whose thread is in this one's turn. */
+    final Loop runner() {
+        Loop now = runner;
+        return now == null ? this : now;
+    }
+
+    private void wakeOthers() {
         while (!toWake.isEmpty()) {
             toWake.remove().wakeForTasks();
         }
@@ -179,7 +230,7 @@ public abstract class Loop implements AutoCloseable {
         }
         waiter.wake();
         try {
-            if (!isOnLoop()) {
+            if (!isOnLoop() && !Thread.currentThread().equals(thread)) {
                 thread.join(HUNG_NS / Timing.MS);
             }
         } catch (InterruptedException e) {
@@ -187,14 +238,15 @@ public abstract class Loop implements AutoCloseable {
         }
     }
 
-    /** Puts the loop's thread ahead of others on its core, if the process may. Call it on that thread. */
+    /** Puts the loop's thread ahead of others on its core, if the process may. Call it in a turn, before it has siblings. */
     protected final boolean takePrecedence() {
         return precedence.take();
     }
 
-    /** Has one more descriptor wake the thread, for good. Call it on that thread. */
+    /** Has one more descriptor wake the thread, for good. Call it in a turn. */
     protected final void watch(int fd) {
         waiter.watch(fd);
+        waiter.wake();
     }
 
     /** A loop that never sleeps for long may leave other threads' tasks for its next turn. Any thread calls it. */
@@ -204,7 +256,7 @@ public abstract class Loop implements AutoCloseable {
 
     /** Shows that a long turn is getting on. */
     final void advance() {
-        precedence.advance();
+        runner().precedence.advance();
     }
 
     protected final void startThread() {
@@ -212,7 +264,8 @@ public abstract class Loop implements AutoCloseable {
     }
 
     protected final boolean isOnLoop() {
-        return Thread.currentThread().equals(thread);
+        Loop now = runner; // A stale value cannot be the caller's, who cleared its own.
+        return now != null && Thread.currentThread().equals(now.thread);
     }
 
     protected final void runPosted() {
@@ -280,43 +333,129 @@ public abstract class Loop implements AutoCloseable {
         try (waiter;
                 precedence) {
             while (!closed) {
-                long dueNs = turn();
-                advance();
-                long endNs = nowNs();
-                stallNs = Math.max(stallNs, endNs - lastTurnNs);
-                if (meter.update(endNs)) {
-                    publish(endNs);
+                if (lock.tryLockAsOwner()) {
+                    runTurnOf(this);
+                    Loop next = keepOneWakeUp();
+                    finishTurnOf(this);
+                    if (next != null && !next.closed && next.lock.tryLock()) {
+                        runTurnOf(next);
+                        finishTurnOf(next);
+                    } else if (next != null) {
+                        next.wakeForTasks();
+                    }
                 }
-                sleepUntil(endNs, Math.min(dueNs, endNs + LoadMeter.WINDOW_NS));
+                sleepUntil(helpSiblings());
             }
         } catch (RuntimeException | Error e) {
-            failure.complete(e);
-            LOG.error("{} cannot go on", thread.getName(), e);
+            fail(e);
         } finally {
             closed = true;
+            while (!lock.tryLock()) {
+                LockSupport.parkNanos(LOCKED_NAP_NS);
+            }
+            runner = this;
             ended = true;
             refusals.forEach(Runnable::run);
             release();
         }
     }
 
-    private void sleepUntil(long fromNs, long dueNs) {
-        long wokeNs = fromNs;
-        if (dueNs > fromNs && postedByItself.isEmpty()) {
-            sleeping.set(true);
-            if (posted.isEmpty()) {
-                if (fromNs < gathersUntilNs()) {
-                    waiter.nap(Math.min(dueNs, gathersUntilNs()) - fromNs);
-                } else {
-                    waiter.await(dueNs - fromNs);
+    private void fail(Throwable cause) {
+        failure.complete(cause);
+        closed = true;
+        waiter.wake();
+        LOG.error("{} cannot go on", thread.getName(), cause);
+    }
+
+    /** Runs the turns that are overdue, and returns when to look again. */
+    private long helpSiblings() {
+        long helpAtNs = Long.MAX_VALUE;
+        for (Loop other : siblings) {
+            if (!other.equals(this) && !other.closed) {
+                if (other.lock.tryLockAsHelper(nowNs())) {
+                    other.helpedTurns.increment();
+                    runTurnOf(other);
+                    finishTurnOf(other);
                 }
-                // Oversleeping, as in a collector's pause, is a stall like any other.
-                wokeNs = Math.min(nowNs(), dueNs);
-                meter.slept(wokeNs - fromNs);
+                helpAtNs = Math.min(helpAtNs, other.lock.helpAtNs(nowNs()));
             }
-            sleeping.set(false);
         }
-        lastTurnNs = wokeNs;
+        return helpAtNs;
+    }
+
+    /**
+     * If the turn has left tasks for just one sleeping sibling, and this thread has nothing else to do, it takes that one's
+     * turn itself. To wake a thread, and be woken by its answer, costs several times as much as most such turns.
+     */
+    private @Nullable Loop keepOneWakeUp() {
+        Loop only = toWake.size() == 1 ? toWake.element() : null;
+        boolean keeps = only != null
+                && only.siblings == siblings
+                && only.sleeping.get()
+                && only.load() < LIGHT_LOAD
+                && lock.dueNs() > nowNs();
+        return keeps ? toWake.remove() : null;
+    }
+
+    /** This thread has taken that loop's lock, and gives it up. */
+    private void runTurnOf(Loop loop) {
+        long dueNs = 0;
+        loop.runner = this;
+        try {
+            dueNs = loop.measuredTurn();
+        } catch (RuntimeException | Error e) {
+            loop.fail(e);
+        } finally {
+            loop.runner = null;
+            loop.lock.unlock(nowNs(), dueNs);
+        }
+    }
+
+    /** The system calls, which take longest, and so are made without the lock. */
+    private void finishTurnOf(Loop loop) {
+        holdsWakeUps = false;
+        wakeOthers();
+        if (loop.lock.dueNs() < loop.alarmNs && loop.sleeping.compareAndSet(true, false)) {
+            loop.waiter.wake();
+        }
+        flush();
+        precedence.advance();
+        loop.lock.onSent(nowNs());
+    }
+
+    private long measuredTurn() {
+        long startNs = nowNs();
+        meter.slept(lock.idledNs(startNs));
+        // Oversleeping, as in a collector's pause, is a stall like any other.
+        lastTurnNs = Math.min(startNs, lock.dueNs());
+        long dueNs = turn();
+        long endNs = nowNs();
+        stallNs = Math.max(stallNs, endNs - lastTurnNs);
+        if (meter.update(endNs)) {
+            publish(endNs);
+        }
+        napsUntilNs = gathersUntilNs();
+        return postedByItself.isEmpty() && posted.isEmpty() ? Math.min(dueNs, endNs + LoadMeter.WINDOW_NS) : endNs;
+    }
+
+    /** A helper that brings the next turn forward sees the alarm, or else is seen here. */
+    private void sleepUntil(long helpAtNs) {
+        alarmNs = Long.MAX_VALUE;
+        sleeping.set(true);
+        long nowNs = nowNs();
+        long untilNs = Math.min(lock.dueNs(), helpAtNs);
+        alarmNs = untilNs;
+        if (untilNs > nowNs && posted.isEmpty() && !lock.isLocked()) {
+            if (nowNs < napsUntilNs) {
+                waiter.nap(Math.min(untilNs, napsUntilNs) - nowNs);
+            } else {
+                waiter.await(untilNs - nowNs);
+            }
+        } else if (helpAtNs > nowNs && lock.isLocked()) {
+            alarmNs = Long.MAX_VALUE;
+            waiter.nap(Math.min(helpAtNs - nowNs, LOCKED_NAP_NS));
+        }
+        sleeping.set(false);
     }
 
     /** The worst stall covers the last one to two minutes, so that no scrape misses it and an alert can end. */

@@ -59,6 +59,9 @@ public final class MachineLoop extends Loop implements Env {
     /** One for all the ports that come and go, since its buffers would outlive each until a collection. */
     private final Outlet extrasOutlet;
 
+    /** This thread's, in whichever loop's turn it is. */
+    private final Outlet outlet;
+
     private final String name;
     private final Sending sending;
     private final List<MachineLoop> branches = new CopyOnWriteArrayList<>();
@@ -70,6 +73,7 @@ public final class MachineLoop extends Loop implements Env {
     private boolean isFirst;
     private long gatherUntilNs;
     private boolean behind;
+    private boolean mustFlushInTurn;
     private int atHand = -1;
     private long wasEmptyNs; // the socket of the datagram at hand
 
@@ -86,7 +90,8 @@ public final class MachineLoop extends Loop implements Env {
         this.sending = sending;
         this.extraSockets = extraSockets;
         defaultSource = socket.localAddress().isWildcard() ? DefaultSource.find() : null;
-        main = new Port(this, socket, sending.open(socket, counters()), true);
+        outlet = sending.open(socket, counters());
+        main = new Port(this, socket, Port.Kind.MAIN);
         extrasOutlet = Sending.UDP.open(socket, counters());
         socket.requestBuffers(bufferBytes);
         if (shared == null) {
@@ -161,7 +166,7 @@ public final class MachineLoop extends Loop implements Env {
             Socket socket = main.socket().share(1).getFirst();
             socket.requestBuffers(BUFFER_BYTES);
             socket.stampArrivals();
-            clients = new Port(this, socket, main.outlet(), false);
+            clients = new Port(this, socket, Port.Kind.MAIN);
             watch(socket.fd());
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
@@ -195,7 +200,10 @@ public final class MachineLoop extends Loop implements Env {
                     throw new AssertionError(
                             branch.name + " has ended", cause); // an error, so that it ends this loop too
                 }));
-        return new Branch(branch, machine -> branch.start(_ -> machine));
+        return new Branch(branch, machine -> {
+            branch.start(_ -> machine);
+            addSibling(branch);
+        });
     }
 
     @Override
@@ -211,7 +219,7 @@ public final class MachineLoop extends Loop implements Env {
     /** Opens another socket, for another machine that shares this thread. Call it on the loop's thread. */
     public Port open(Address local) throws IOException {
         Socket socket = Socket.udp(local);
-        Port port = add(new Port(this, socket, extrasOutlet, false));
+        Port port = add(new Port(this, socket, Port.Kind.EXTRA));
         extraSockets.add(socket);
         return port;
     }
@@ -221,7 +229,7 @@ public final class MachineLoop extends Loop implements Env {
      * datagrams at any time, so leave it to the loop to close.
      */
     public Port openForFanOut(int number) throws IOException {
-        Port port = add(new Port(this, Socket.udp(address().withPort(number)), main.outlet(), false));
+        Port port = add(new Port(this, Socket.udp(address().withPort(number)), Port.Kind.FAN_OUT));
         watch(port.socket().fd());
         fanningOut = Stream.concat(Stream.of(fanningOut), Stream.of(port)).toArray(Port[]::new);
         return port;
@@ -230,7 +238,7 @@ public final class MachineLoop extends Loop implements Env {
     /** The same port on each of this loop's branches, only to send from. Their threads end before it is closed. */
     public List<Env> onBranches(Port port) {
         return branches.stream()
-                .<Env>map(each -> new Port(each, port.socket(), each.main.outlet(), false))
+                .<Env>map(each -> new Port(each, port.socket(), Port.Kind.FAN_OUT))
                 .toList();
     }
 
@@ -318,22 +326,39 @@ public final class MachineLoop extends Loop implements Env {
                 receive(port);
             }
         }
-        sendWakeUps();
-        holdWakeUps();
+        sendWakeUpsIfLong();
         runPosted();
         workers.runResults();
-        sendWakeUps();
+        sendWakeUpsIfLong();
         workers.dispatch();
         long dueNs = tick(main);
         for (Port port : extras) {
             dueNs = Math.min(dueNs, tick(port));
         }
-        main.outlet().flush();
-        for (Port port : extras) {
-            port.outlet().flush();
+        extrasOutlet.flush();
+        if (mustFlushInTurn) {
+            mustFlushInTurn = false;
+            sendWakeUpsIfLong();
+            runner().flush();
         }
         workers.dispatch();
-        return Math.min(dueNs, workers.dueNs(nowNs()));
+        return behind ? nowNs() : Math.min(dueNs, workers.dueNs(nowNs()));
+    }
+
+    @Override
+    protected void flush() {
+        outlet.flush();
+    }
+
+    /** The outlet for what a port sends in this turn. */
+    Outlet outletOf(Port.Kind kind) {
+        mustFlushInTurn |= kind == Port.Kind.FAN_OUT;
+        return kind == Port.Kind.EXTRA ? extrasOutlet : ((MachineLoop) runner()).outlet;
+    }
+
+    /** Siblings share a port. A helper sends from its own socket, since the other may be closed before it has flushed. */
+    Socket mainSocket() {
+        return ((MachineLoop) runner()).main.socket();
     }
 
     /** The others serve one client each, who must not be able to end the rest. */
@@ -391,7 +416,8 @@ public final class MachineLoop extends Loop implements Env {
     @Override
     protected void release() {
         branches.forEach(Loop::close);
-        main.close(); // before the other ports, since its outlet may still send for them
+        outlet.close(); // before the ports, since it may still send for them
+        main.close();
         if (clients != null) {
             clients.close();
         }

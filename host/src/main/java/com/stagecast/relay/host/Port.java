@@ -22,20 +22,26 @@ public final class Port implements Env, AutoCloseable {
     private final MachineLoop loop;
     private final Socket socket;
     private final Address address;
-    private final Outlet outlet;
-    private final boolean ownsOutlet;
+    private final Kind kind;
     private final Counter sentBytes;
     private final Counter kernelDrops;
     private @Nullable Machine machine;
     private long kernelDropsCounted;
     private boolean open = true;
 
-    Port(MachineLoop loop, Socket socket, Outlet outlet, boolean ownsOutlet) {
+    enum Kind {
+        /** The role's own port. Its datagrams leave after the turn, so a stall may reorder them, as a network may. */
+        MAIN,
+        /** It shares that port's outlet. Its datagrams leave within the turn, since stock players rely on their order. */
+        FAN_OUT,
+        EXTRA
+    }
+
+    Port(MachineLoop loop, Socket socket, Kind kind) {
         this.loop = loop;
         this.socket = socket;
         address = socket.localAddress();
-        this.outlet = outlet;
-        this.ownsOutlet = ownsOutlet;
+        this.kind = kind;
         sentBytes = loop.counters().get("udp_sent_bytes_total");
         kernelDrops = loop.counters().dropped("kernel_receive_buffer");
     }
@@ -61,9 +67,6 @@ public final class Port implements Env, AutoCloseable {
             open = false;
             machine = null;
             loop.forget(this);
-            if (ownsOutlet) {
-                outlet.close();
-            }
             socket.close();
         }
     }
@@ -90,7 +93,7 @@ public final class Port implements Env, AutoCloseable {
         } else if (open) {
             loop.advance();
             sentBytes.add(length);
-            outlet.send(socket, Hairpin.route(to), datagram, 0, length);
+            loop.outletOf(kind).send(sendingSocket(), Hairpin.route(to), datagram, 0, length);
         }
     }
 
@@ -101,7 +104,7 @@ public final class Port implements Env, AutoCloseable {
         } else if (open) {
             loop.advance();
             sentBytes.add((long) copies.length() * copies.count());
-            outlet.send(socket, copies);
+            loop.outletOf(kind).send(sendingSocket(), copies);
         }
     }
 
@@ -134,8 +137,8 @@ public final class Port implements Env, AutoCloseable {
         return socket;
     }
 
-    Outlet outlet() {
-        return outlet;
+    private Socket sendingSocket() {
+        return kind == Kind.MAIN ? loop.mainSocket() : socket;
     }
 
     @Nullable

@@ -1,5 +1,7 @@
 package com.stagecast.relay.sim;
 
+import java.util.Iterator;
+import java.util.ArrayList;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
@@ -28,7 +30,7 @@ public final class SimProcess implements Env {
     private static final int SOCKET_BUFFER_DATAGRAMS = 2048;
 
     /** How much later than asked a timer fires. It also keeps a machine that is always due from stopping time. */
-    private static final long TIMER_SLACK_NS = 50_000;
+    static final long TIMER_SLACK_NS = 50_000;
 
     /** What a real loop reads from its socket between two ticks, at most. */
     private static final int INPUTS_PER_TURN = 256;
@@ -39,7 +41,7 @@ public final class SimProcess implements Env {
     private static final long NONE_AT_HAND = -1;
 
     private final World world;
-    private final Core core;
+    private final Core ownCore;
     private final Random random;
     private final SimProcess root;
     private final Counters counters;
@@ -47,6 +49,12 @@ public final class SimProcess implements Env {
     private final Queue<Runnable> backlog = new ArrayDeque<>();
     private final long driftPpm;
     private List<SimProcess> branches = List.of();
+
+    /** That of the thread which runs its turn. */
+    private Core core;
+
+    private Siblings.@Nullable Member sibling;
+    private @Nullable List<Outgoing> heldBack;
     private boolean readsNodesFirst;
     private boolean readsNodesAgain;
     private Address address;
@@ -67,11 +75,17 @@ public final class SimProcess implements Env {
     private boolean paused;
     private boolean dead;
 
+    record Outgoing(Address to, byte[] datagram) {}
+
+    /** What a turn has left to send, and when in the world's time the next is due. */
+    record Turn(List<Outgoing> datagrams, long dueNs) {}
+
     SimProcess(World world, Address address, Random random) {
         this.world = world;
         root = this;
         counters = new Counters();
-        core = new Core(world);
+        ownCore = new Core(world);
+        core = ownCore;
         this.address = address;
         this.random = random;
         clockOffsetNs = random.nextLong(1000 * Timing.SECOND, 1_000_000 * Timing.SECOND);
@@ -82,7 +96,8 @@ public final class SimProcess implements Env {
         this.root = root;
         world = root.world;
         counters = root.counters;
-        core = new Core(world);
+        ownCore = new Core(world);
+        core = ownCore;
         address = root.address;
         random = new Random(root.random.nextLong());
         driftPpm = root.driftPpm;
@@ -98,6 +113,7 @@ public final class SimProcess implements Env {
     @Override
     public List<Branch> branch(int count) {
         branches.forEach(SimProcess::kill);
+        sibling = null;
         branches = Stream.generate(() -> new SimProcess(this)).limit(count).toList();
         return branches.stream().map(each -> new Branch(each, each::run)).toList();
     }
@@ -146,7 +162,9 @@ public final class SimProcess implements Env {
     public void resume() {
         paused = false;
         branches.forEach(SimProcess::resume);
-        if (root.datagramCostNs > 0) {
+        if (sibling != null) {
+            sibling.onInput(false);
+        } else if (root.datagramCostNs > 0) {
             awaitCore();
         } else {
             enter(() -> {
@@ -158,7 +176,21 @@ public final class SimProcess implements Env {
 
     /** Takes its core away in these times of the world, which are in order and apart. Its branches keep theirs. */
     public void setStalls(Stream<Stall> stalls) {
-        core.setStalls(stalls.iterator());
+        Iterator<Stall> each = stalls.iterator();
+        if (each.hasNext() && root.sibling == null && !root.branches.isEmpty()) {
+            root.joinSiblings();
+        }
+        ownCore.setStalls(each);
+    }
+
+    private void joinSiblings() {
+        List<SimProcess> all = Stream.concat(Stream.of(this), branches.stream()).toList();
+        List<Siblings.Member> members =
+                Siblings.of(world, all, all.stream().map(each -> each.ownCore).toList());
+        for (int i = 0; i < all.size(); i++) {
+            all.get(i).sibling = members.get(i);
+            members.get(i).onInput(false);
+        }
     }
 
     /** Pauses for a while as a suspended device does: the monotonic clock stops too. */
@@ -227,11 +259,25 @@ public final class SimProcess implements Env {
             throw new AssertionError("a datagram of " + length + " bytes would be fragmented");
         }
         byte[] copy = Arrays.copyOf(datagram, length);
-        if (root.datagramCostNs > 0) {
+        if (heldBack != null) {
+            core.spend(root.datagramCostNs / Siblings.PARTS_OF_A_SEND);
+            heldBack.add(new Outgoing(to, copy));
+            if (heldBack.size() == Siblings.MOST_HELD_BACK) {
+                sendOn(core, heldBack);
+                heldBack.clear();
+            }
+        } else if (root.datagramCostNs > 0) {
             core.spend(root.datagramCostNs);
             world.after(core.aheadNs(), () -> transmit(to, copy));
         } else {
             transmit(to, copy);
+        }
+    }
+
+    void sendOn(Core sender, List<Outgoing> datagrams) {
+        for (Outgoing each : datagrams) {
+            sender.spend(root.datagramCostNs - root.datagramCostNs / Siblings.PARTS_OF_A_SEND);
+            world.after(sender.aheadNs(), () -> transmit(each.to(), each.datagram()));
         }
     }
 
@@ -243,7 +289,12 @@ public final class SimProcess implements Env {
 
     @Override
     public void post(Runnable task) {
-        world.after(0, () -> enter(task));
+        world.after(0, () -> {
+            enter(task);
+            if (sibling != null && isRunnable()) {
+                sibling.onInput(true);
+            }
+        });
     }
 
     @Override
@@ -258,7 +309,7 @@ public final class SimProcess implements Env {
 
     @Override
     public double load() {
-        return Math.max(root.load, core.load());
+        return Math.max(root.load, sibling == null ? core.load() : sibling.load());
     }
 
     @Override
@@ -318,6 +369,9 @@ public final class SimProcess implements Env {
         }
         if (paused) {
             queue.add(input);
+        } else if (sibling != null) {
+            queue.add(input);
+            sibling.onInput(false);
         } else if (awaitsCore || core.aheadNs() > 0) {
             queue.add(input);
             awaitCore();
@@ -336,7 +390,7 @@ public final class SimProcess implements Env {
 
     private void takeTurn() {
         awaitsCore = false;
-        if (!paused && !dead) {
+        if (isRunnable() && sibling == null) {
             run(backlog, INPUTS_PER_TURN);
             int clients = readsNodesAgain ? 0 : Math.min(fromClients.size(), INPUTS_PER_TURN);
             run(fromClients, clients);
@@ -349,6 +403,30 @@ public final class SimProcess implements Env {
                 awaitCore();
             }
         }
+    }
+
+    boolean isRunnable() {
+        return !paused && !dead;
+    }
+
+    boolean hasInput() {
+        return !backlog.isEmpty() || !fromClients.isEmpty();
+    }
+
+    /** For {@link Siblings}, who give it a core that is free. */
+    Turn takeTurnOn(Core runner) {
+        List<Outgoing> datagrams = new ArrayList<>();
+        core = runner;
+        heldBack = datagrams;
+        run(backlog, INPUTS_PER_TURN);
+        run(fromClients, INPUTS_PER_TURN);
+        behind = hasInput();
+        long dueNs = machine == null || dead ? Long.MAX_VALUE : machine.onTick();
+        long waitNs = behind ? 0 : Math.min(Math.max(dueNs, nowNs()) - nowNs(), Timing.SECOND);
+        long endNs = world.nowNs() + core.aheadNs();
+        heldBack = null;
+        core = ownCore;
+        return new Turn(datagrams, endNs + waitNs);
     }
 
     private static void run(Queue<Runnable> inputs, int most) {

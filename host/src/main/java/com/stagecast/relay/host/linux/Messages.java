@@ -32,8 +32,9 @@ public final class Messages {
     private static final int PAYLOAD = CONTROL + CONTROL_BYTES;
     private static final int SLOT_BYTES = 1408;
 
-    private final Memory memory = Memory.allocate(CAPACITY * (HEADER_BYTES + SLOT_BYTES));
-    private final ByteBuffer bytes = memory.bytes();
+    private final int capacity;
+    private final Memory memory;
+    private final ByteBuffer bytes;
     /** Frames come from the same few senders, whose addresses need not be allocated again. */
     private final @Nullable Address[] recentPeers = new Address[1024];
 
@@ -41,7 +42,14 @@ public final class Messages {
     private int count;
 
     public Messages() {
-        for (int i = 0; i < CAPACITY; i++) {
+        this(CAPACITY);
+    }
+
+    public Messages(int capacity) {
+        this.capacity = capacity;
+        memory = Memory.allocate(capacity * (HEADER_BYTES + SLOT_BYTES));
+        bytes = memory.bytes();
+        for (int i = 0; i < capacity; i++) {
             int header = i * HEADER_BYTES;
             long slot = memory.address() + slot(i);
             bytes.putLong(header, slot + PEER).putLong(header + MSG_IOV, slot).putLong(header + MSG_IOVLEN, 1);
@@ -56,7 +64,7 @@ public final class Messages {
         for (int i = 0; i < count; i++) {
             makeRoomToReceive(i);
         }
-        long result = Syscall.RECVMMSG.call(fd, memory.address(), CAPACITY, Syscall.MSG_DONTWAIT, 0, 0);
+        long result = Syscall.RECVMMSG.call(fd, memory.address(), capacity, Syscall.MSG_DONTWAIT, 0, 0);
         count = (int) Math.max(0, result);
         return count;
     }
@@ -146,7 +154,7 @@ public final class Messages {
         bytes.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, CONTROL_BYTES);
     }
 
-    private static int slot(int index) {
-        return CAPACITY * HEADER_BYTES + index * SLOT_BYTES;
+    private int slot(int index) {
+        return capacity * HEADER_BYTES + index * SLOT_BYTES;
     }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.host.linux;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 
@@ -16,7 +18,8 @@ public final class Waiter implements AutoCloseable {
 
     private final Memory memory = Memory.allocate(POLLS + MOST_POLLS * POLL_BYTES);
     private final int eventFd;
-    private int polls;
+    private final ReadWriteLock closing = new ReentrantReadWriteLock();
+    private volatile int polls;
     private boolean closed;
 
     public Waiter(int... watchedFds) throws IOException {
@@ -29,11 +32,11 @@ public final class Waiter implements AutoCloseable {
         }
     }
 
-    /** For the thread that sleeps. The descriptor must stay open for as long as it does. */
+    /** For one thread at a time. It counts from the next sleep, and the descriptor must stay open from then on. */
     public void watch(int fd) {
         int at = POLLS + polls * POLL_BYTES;
         memory.bytes().putInt(at, fd).putShort(at + 4, POLLIN);
-        polls++;
+        polls = 1 + (at - POLLS) / POLL_BYTES;
     }
 
     /** The timeout is exact to the kernel's timer slack, 50 µs by default. */
@@ -54,16 +57,23 @@ public final class Waiter implements AutoCloseable {
         }
     }
 
-    /** For any thread. The lock keeps a late caller from writing to a descriptor that has been reused. */
-    public synchronized void wake() {
-        if (!closed) {
-            Syscall.WRITE.call(eventFd, memory.address() + ONE, Long.BYTES);
+    /** For any thread. The lock keeps a late caller from writing to a descriptor that has been reused, and holds up no other. */
+    public void wake() {
+        closing.readLock().lock();
+        try {
+            if (!closed) {
+                Syscall.WRITE.call(eventFd, memory.address() + ONE, Long.BYTES);
+            }
+        } finally {
+            closing.readLock().unlock();
         }
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        closing.writeLock().lock();
         closed = true;
+        closing.writeLock().unlock();
         Syscall.CLOSE.call(eventFd, 0, 0);
     }
 }

@@ -32,7 +32,6 @@ final class FallbackOutlet implements Outlet {
     /** It outlives each self-test, since probes by UDP are still being answered when one fails. */
     private final long udpProbeId;
 
-    private final List<NextHops.Hop> numberedHops = new ArrayList<>();
     private Outlet inUse;
     private volatile @Nullable TestedXdp xdp;
     private long openAtNs;
@@ -91,7 +90,7 @@ final class FallbackOutlet implements Outlet {
 
     private void open(long nowNs) {
         try {
-            XdpOutlet outlet = XdpOutlet.open(path.device(socket.localAddress()), socket, counters, numberedHops);
+            XdpOutlet outlet = XdpOutlet.open(path.device(socket.localAddress()), socket, counters, path.hopNumbers);
             xdp = new TestedXdp(path, socket, outlet, udp, udpProbeId);
             openAtNs = nowNs;
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.host.send;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.stagecast.relay.host.linux.Netlink;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -52,18 +53,28 @@ final class NextHops implements AutoCloseable {
 
     private final Long2ObjectOpenHashMap<Entry> byDestination = new Long2ObjectOpenHashMap<>();
     private final Map<Netlink.Route, Hop> hops = new HashMap<>();
-    private final List<Hop> numbered;
+    private final Numbers numbers;
+    private final @Nullable Hop[] numbered = new Hop[RouteNote.MOST_HOPS + 1];
     private final Netlink kernel = new Netlink();
     private final int interfaceIndex;
     private final @Nullable Address source;
 
-    /** @param numbered the hops that the thread has numbered so far, to which this adds. Notes that name them outlive an outlet */
-    NextHops(int interfaceIndex, Address bound, List<Hop> numbered) throws IOException {
-        this.numbered = numbered;
-        for (Hop hop : numbered) {
-            hop.expiresNs = Long.MIN_VALUE;
-            hops.put(hop.route, hop);
+    /** The routes that have a number. A role's threads share them, since notes outlive an outlet, and helpers read them too. */
+    static final class Numbers {
+        private final CopyOnWriteArrayList<Netlink.Route> routes = new CopyOnWriteArrayList<>();
+
+        /** 0 once the numbers have run out. */
+        int of(Netlink.Route route) {
+            if (routes.size() < RouteNote.MOST_HOPS) {
+                routes.addIfAbsent(route);
+            }
+            int number = routes.indexOf(route) + 1;
+            return number > RouteNote.MOST_HOPS ? 0 : number;
         }
+    }
+
+    NextHops(int interfaceIndex, Address bound, Numbers numbers) throws IOException {
+        this.numbers = numbers;
         this.interfaceIndex = interfaceIndex;
         source = bound.isWildcard() ? null : bound.withPort(0);
     }
@@ -92,7 +103,8 @@ final class NextHops implements AutoCloseable {
     /** The same for a hop that was found earlier. */
     @Nullable
     Hop numbered(int number, long nowNs) {
-        return ifUsable(numbered.get(number - 1), nowNs);
+        Hop hop = numbered[number];
+        return ifUsable(hop != null ? hop : hops.computeIfAbsent(numbers.routes.get(number - 1), this::newHop), nowNs);
     }
 
     private @Nullable Hop ifUsable(Hop hop, long nowNs) {
@@ -113,11 +125,9 @@ final class NextHops implements AutoCloseable {
     }
 
     private Hop newHop(Netlink.Route route) {
-        if (numbered.size() == RouteNote.MOST_HOPS) {
-            return new Hop(0, route);
-        }
-        numbered.add(new Hop(numbered.size() + 1, route));
-        return numbered.getLast();
+        Hop hop = new Hop(numbers.of(route), route);
+        numbered[hop.number] = hop;
+        return hop;
     }
 
     private Entry lookUp(Address to, long nowNs) {

@@ -26,6 +26,7 @@ public final class ShortestPath implements Sending {
 
     final Supplier<List<Address>> witnesses;
     final Log log;
+    final NextHops.Numbers hopNumbers = new NextHops.Numbers();
     final Random random = new SecureRandom();
 
     private final String interfaceName;

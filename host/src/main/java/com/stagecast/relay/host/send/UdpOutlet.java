@@ -9,7 +9,7 @@ import com.stagecast.relay.protocol.env.Counters;
 
 /** Sends through ordinary sockets, a batch to each system call. */
 final class UdpOutlet implements Outlet {
-    private final Messages batch = new Messages();
+    private final Messages batch = new Messages(BATCH);
     private final Counter sent;
     private final Counter refused;
     private final Counter wrongFamily;
@@ -36,7 +36,7 @@ final class UdpOutlet implements Outlet {
             return;
         }
         batch.add(to, socket.isIpv4(), datagram, offset, length);
-        if (batch.count() == Messages.CAPACITY) {
+        if (batch.count() == BATCH) {
             flush();
         }
     }

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * They come from the ordinary socket's address, which still receives, and which sends whatever cannot go this way.
  */
 final class XdpOutlet implements Outlet {
-    private static final int BATCH = 64;
     private static final int MIN_MTU = 1280;
 
     final int interfaceIndex;
@@ -33,20 +32,20 @@ final class XdpOutlet implements Outlet {
     private boolean ordinaryHasSome;
 
     private XdpOutlet(
-            NetworkInterface device, XdpSocket xdp, Socket socket, Counters counters, List<NextHops.Hop> numbered)
+            NetworkInterface device, XdpSocket xdp, Socket socket, Counters counters, NextHops.Numbers numbers)
             throws IOException {
         this.xdp = xdp;
         interfaceIndex = device.getIndex();
         name = "AF_XDP on " + device.getName() + " (copy mode)";
         ordinary = new UdpOutlet(socket, counters);
         frame = new EthernetFrame(device.getHardwareAddress());
-        hops = new NextHops(device.getIndex(), socket.localAddress(), numbered);
+        hops = new NextHops(device.getIndex(), socket.localAddress(), numbers);
         sent = counters.get("xdp_sent_total");
         refused = counters.dropped("xdp_driver_refused");
         full = counters.dropped("xdp_ring_full");
     }
 
-    static XdpOutlet open(NetworkInterface device, Socket socket, Counters counters, List<NextHops.Hop> numbered)
+    static XdpOutlet open(NetworkInterface device, Socket socket, Counters counters, NextHops.Numbers numbers)
             throws IOException {
         if (device.getHardwareAddress() == null || device.getMTU() < MIN_MTU) {
             throw new IOException(
@@ -54,7 +53,7 @@ final class XdpOutlet implements Outlet {
         }
         XdpSocket xdp = new XdpSocket(device.getIndex());
         try {
-            return new XdpOutlet(device, xdp, socket, counters, numbered);
+            return new XdpOutlet(device, xdp, socket, counters, numbers);
         } catch (IOException e) {
             xdp.close();
             throw e;

@@ -50,7 +50,7 @@ class XdpOutletTest {
                 "near",
                 new Address(0, 0, 0),
                 (Socket socket, Counters _) ->
-                        XdpOutlet.open(NetworkInterface.getByName("near"), socket, counters, new ArrayList<>()))) {
+                        XdpOutlet.open(NetworkInterface.getByName("near"), socket, counters, new NextHops.Numbers()))) {
             Probe replies = loop.start(_ -> Probe.silent());
             Probe sharedReplies = Probe.silent();
             Port shared = loop.ask(() -> openSecondPort(loop, sharedReplies)).join();

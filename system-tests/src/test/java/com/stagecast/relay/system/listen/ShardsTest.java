@@ -1,5 +1,9 @@
 package com.stagecast.relay.system.listen;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.stagecast.relay.sim.Stall;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -111,6 +115,25 @@ class ShardsTest {
 
         assertThat(show.count("absences_total")).isZero();
         assertThat(show.mostMissed()).isZero();
+    }
+
+    /** The hub's thread is number 0. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "2", "0,1,2,3"})
+    void otherThreadsDoTheWorkOfThoseWhoseCoresStandStill(String threads) {
+        SimProcess hub = show.serverOf(show.seat(120, 20).getFirst()).process();
+        long nowNs = show.cluster.world().nowNs();
+        for (String thread : threads.split(",", -1)) {
+            SimProcess stalled = thread.equals("0") ? hub : hub.branches().get(Integer.parseInt(thread) - 1);
+            stalled.setStalls(Stream.of(new Stall(nowNs + 100 * Timing.MS, nowNs + 2 * Timing.SECOND)));
+        }
+
+        show.run(3000);
+
+        assertThat(show.count("absences_total")).isZero();
+        assertThat(show.worstGapMs()).isLessThanOrEqualTo(60);
+        assertThat(show.mostMissed()).isZero();
+        assertThat(show.moves()).isZero();
     }
 
     @Test
