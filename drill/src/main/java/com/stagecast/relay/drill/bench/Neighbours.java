@@ -1,5 +1,10 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.host.send.Sending;
+import com.stagecast.relay.host.send.Outlet;
+import com.stagecast.relay.drill.fault.Harness;
+import java.util.Set;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.drill.rig.real.DrillNode;
@@ -31,15 +36,37 @@ final class Neighbours {
         NodeMain.exitWithOwner();
         ClusterDir dir = new ClusterDir(Path.of(args[0]));
         List<Node> nodes = dir.read().seeds();
-        for (Node node : nodes) {
-            if (node.name().startsWith(PREFIX)) {
-                var contexts = DrillNode.contexts(dir, node, nodes);
-                MachineLoop.bind(node.name(), node.addressOf(Role.VOICE))
-                        .start(env -> new Drowsy(env, new VoiceServer(contexts.apply(env))));
-            }
+        List<Node> here =
+                nodes.stream().filter(node -> node.name().startsWith(PREFIX)).toList();
+        Set<Address> ports = Harness.ports(here).keySet();
+        Sending aloof = (socket, counters) -> new Aloof(Sending.UDP.open(socket, counters), ports);
+        for (Node node : here) {
+            var contexts = DrillNode.contexts(dir, node, nodes);
+            MachineLoop.bind(node.name(), node.addressOf(Role.VOICE), aloof)
+                    .start(env -> new Drowsy(env, new VoiceServer(contexts.apply(env))));
         }
         while (true) {
             LockSupport.park();
+        }
+    }
+
+    /** Sends nothing to the other neighbours. Their links to each other would take a core, and cost the measured server nothing. */
+    private record Aloof(Outlet real, Set<Address> neighbours) implements Outlet {
+        @Override
+        public void send(Socket from, Address to, byte[] datagram, int offset, int length) {
+            if (!neighbours.contains(to)) {
+                real.send(from, to, datagram, offset, length);
+            }
+        }
+
+        @Override
+        public void flush() {
+            real.flush();
+        }
+
+        @Override
+        public void close() {
+            real.close();
         }
     }
 

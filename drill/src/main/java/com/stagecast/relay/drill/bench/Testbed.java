@@ -81,7 +81,7 @@ final class Testbed implements AutoCloseable {
         }
         for (String name : file.names()) {
             if (name.equals(Neighbours.PREFIX + 1)) {
-                nodes.start(name, Jvm.LOADED.running(Neighbours.class).owned());
+                nodes.start(name, Jvm.LIGHT.with("-Xmn64m").running(Neighbours.class).owned());
             } else if (!name.startsWith(SERVER) && !name.startsWith(Neighbours.PREFIX)) {
                 nodes.start(name, (name.equals(OTHER_SERVER) ? voiceJvm() : Jvm.LOADED).owned());
             }
