@@ -21,6 +21,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [RTP twins are declared, and replayed audio is dropped where the lanes meet](decisions/rtp-twins.md)
 - [The operator sets the catalog's budget](decisions/catalog-budget.md)
 - [One hub and several shards in a voice server](decisions/hub-and-shards.md)
+- [Any awake thread runs an overdue turn](decisions/helping-a-stalled-thread.md)
 - [A broker on several cores](decisions/broker-threads.md)
 - [Main rooms get the spares](decisions/main-slots.md)
 - [The catalog for a million rooms](decisions/catalog-for-a-million-rooms.md)

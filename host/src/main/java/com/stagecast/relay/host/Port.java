@@ -1,7 +1,6 @@
 package com.stagecast.relay.host;
 
 import com.stagecast.relay.host.linux.Socket;
-import com.stagecast.relay.host.send.Outlet;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Copies;
 import com.stagecast.relay.protocol.env.Counter;

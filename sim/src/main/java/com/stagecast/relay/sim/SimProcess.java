@@ -1,7 +1,5 @@
 package com.stagecast.relay.sim;
 
-import java.util.Iterator;
-import java.util.ArrayList;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
@@ -12,7 +10,9 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;

@@ -1,18 +1,18 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.drill.rig.real.Thief;
-import com.stagecast.relay.drill.scenario.StolenTime;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.isolation.Network;
+import com.stagecast.relay.drill.rig.real.Thief;
+import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.config.VoiceTuning;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Measures one real voice server behind real brokers and bridges, with every listener checked. */
 final class FanOutBench {
@@ -186,8 +186,13 @@ final class FanOutBench {
         Testbed.sleepUntil(untilNs + Timing.MAX_AGE_NS);
         Scrape after = testbed.scrape(Testbed.SERVER);
         double dropped = testbed.network().droppedAudio().perSecondSince(droppedBefore) * trial.seconds();
-        return threads + report(
-                crowd, dropped == 0 ? 0 : Math.round(dropped * framesInEach(before, after)), spent, before, after);
+        return threads
+                + report(
+                        crowd,
+                        dropped == 0 ? 0 : Math.round(dropped * framesInEach(before, after)),
+                        spent,
+                        before,
+                        after);
     }
 
     /** A crowd's datagrams are counted where they are dropped, but only the server knows how many frames they held. */

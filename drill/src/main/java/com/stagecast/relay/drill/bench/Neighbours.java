@@ -1,13 +1,12 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.host.linux.Socket;
-import com.stagecast.relay.host.send.Sending;
-import com.stagecast.relay.host.send.Outlet;
-import com.stagecast.relay.drill.fault.Harness;
-import java.util.Set;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.rig.real.DrillNode;
+import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.host.send.Outlet;
+import com.stagecast.relay.host.send.Sending;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -20,6 +19,7 @@ import com.stagecast.relay.server.node.NodeMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /**

@@ -81,7 +81,9 @@ final class Testbed implements AutoCloseable {
         }
         for (String name : file.names()) {
             if (name.equals(Neighbours.PREFIX + 1)) {
-                nodes.start(name, Jvm.LIGHT.with("-Xmn64m").running(Neighbours.class).owned());
+                nodes.start(
+                        name,
+                        Jvm.LIGHT.with("-Xmn64m").running(Neighbours.class).owned());
             } else if (!name.startsWith(SERVER) && !name.startsWith(Neighbours.PREFIX)) {
                 nodes.start(name, (name.equals(OTHER_SERVER) ? voiceJvm() : Jvm.LOADED).owned());
             }
@@ -150,7 +152,10 @@ final class Testbed implements AutoCloseable {
     }
 
     List<Node> servers() {
-        return file.nodes(Role.VOICE).stream().map(NodeConfig::node).filter(node -> !node.name().startsWith(Neighbours.PREFIX)).toList();
+        return file.nodes(Role.VOICE).stream()
+                .map(NodeConfig::node)
+                .filter(node -> !node.name().startsWith(Neighbours.PREFIX))
+                .toList();
     }
 
     /** Those that this process's listeners call. */
@@ -218,7 +223,8 @@ final class Testbed implements AutoCloseable {
 
     private static ClusterFile layOut(Trial trial, Network network) throws IOException {
         InetAddress ip = network.nodesIp();
-        Layout layout = new Layout(FreePorts.forNodes(NODES + trial.server().neighbours()), trial.listeners() + trial.wave())
+        Layout layout = new Layout(
+                        FreePorts.forNodes(NODES + trial.server().neighbours()), trial.listeners() + trial.wave())
                 .add(SERVER, network.serverIp(), CELL, Lane.A, false, List.of(Role.VOICE))
                 .add("control", ip, CELL, Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY))
                 .add(BROKER, ip, "", Lane.A, false, List.of(Role.BROKER))

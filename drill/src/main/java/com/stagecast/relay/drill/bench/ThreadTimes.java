@@ -38,8 +38,9 @@ record ThreadTimes(Map<Kind, Used> byKind) {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + pid + "/task"))) {
             for (Path thread : threads) {
                 try {
-                    String[] fields =
-                            Files.readString(thread.resolve("schedstat")).strip().split(" ", -1);
+                    String[] fields = Files.readString(thread.resolve("schedstat"))
+                            .strip()
+                            .split(" ", -1);
                     byKind.merge(
                             Kind.of(Files.readString(thread.resolve("comm")).strip()),
                             new Used(Long.parseLong(fields[0]), Long.parseLong(fields[2])),

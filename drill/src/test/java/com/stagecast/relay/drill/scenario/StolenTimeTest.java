@@ -46,9 +46,10 @@ class StolenTimeTest {
         }
     }
 
+    /** The server has one thread, since another would run the turn for it. */
     @Test
     void aThreadRunsOnlyBetweenItsOwnStallsAlsoAfterARestart() {
-        Scenario scenario = Scenario.parse(SHOW + "hosts = [64, 0]\n");
+        Scenario scenario = Scenario.parse(SHOW.replaceAll("shards = [0-9]+", "shards = 1") + "hosts = [64, 0]\n");
         Theft theft = scenario.thefts().getFirst();
         try (SimRig rig = new SimRig(scenario.scale(), 1)) {
             rig.steal(theft);
@@ -57,15 +58,15 @@ class StolenTimeTest {
             rig.cluster().fleet().kill(slow.node());
             rig.cluster().fleet().start(slow.node());
             Stall stall = theft.ofMachine(0)
-                    .stalls(1)
+                    .stalls(0)
                     .filter(each -> each.toNs() - each.fromNs() > 20 * MS)
                     .findFirst()
                     .orElseThrow();
 
             List<Long> ranNs = new ArrayList<>();
             rig.runUntil(stall.fromNs() + MS);
-            slow.process().branches().getFirst().post(() -> ranNs.add(rig.nowNs()));
-            spared.process().branches().getFirst().post(() -> ranNs.add(rig.nowNs()));
+            slow.process().post(() -> ranNs.add(rig.nowNs()));
+            spared.process().post(() -> ranNs.add(rig.nowNs()));
             rig.runUntil(stall.toNs() + MS);
             assertThat(ranNs).containsExactly(stall.fromNs() + MS, stall.toNs());
         }

@@ -1,9 +1,9 @@
 package com.stagecast.relay.host.linux;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** Lets one thread sleep until one of some descriptors is readable, a time has passed, or another thread wakes it. */
 public final class Waiter implements AutoCloseable {

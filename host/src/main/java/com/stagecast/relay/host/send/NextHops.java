@@ -1,15 +1,14 @@
 package com.stagecast.relay.host.send;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.stagecast.relay.host.linux.Netlink;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of the kernel's own routing decisions for one interface. It asks again often enough to follow changes. */

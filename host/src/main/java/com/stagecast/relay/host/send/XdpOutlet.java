@@ -8,7 +8,6 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import java.io.IOException;
 import java.net.NetworkInterface;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

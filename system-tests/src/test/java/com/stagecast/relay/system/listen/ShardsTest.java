@@ -1,9 +1,5 @@
 package com.stagecast.relay.system.listen;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.stagecast.relay.sim.Stall;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -14,9 +10,13 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.Stall;
 import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voice servers whose listeners are spread over several threads. */
 class ShardsTest {

@@ -1,11 +1,11 @@
 package com.stagecast.relay.drill.cli.bench;
 
-import com.stagecast.relay.drill.scenario.StolenTime;
-import com.stagecast.relay.drill.bench.ServerPlan;
 import com.stagecast.relay.drill.bench.Bench;
 import com.stagecast.relay.drill.bench.CrowdPlan;
+import com.stagecast.relay.drill.bench.ServerPlan;
 import com.stagecast.relay.drill.bench.Trial;
 import com.stagecast.relay.drill.isolation.Cpus;
+import com.stagecast.relay.drill.scenario.StolenTime;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,7 +150,9 @@ final class FanOutCommand implements Callable<Integer> {
                 !rush || (rooms == 1 && !memory && peer.isEmpty()),
                 "--rush is into one room: leave out --rooms, --memory and --peer");
         require(threads >= 0 && neighbours >= 0, "--threads and --neighbours must be at least 0");
-        require(stolenHost >= 0 && stolenHost <= StolenTime.HOSTS, "--stolen-time must be from 1 to " + StolenTime.HOSTS);
+        require(
+                stolenHost >= 0 && stolenHost <= StolenTime.HOSTS,
+                "--stolen-time must be from 1 to " + StolenTime.HOSTS);
         Cpus allowed = Cpus.allowed();
         Cpus server = serverCpus.isEmpty()
                 ? new Cpus(allowed.numbers().subList(0, Math.clamp(servers, 1, allowed.count())))

@@ -1,7 +1,5 @@
 package com.stagecast.relay.drill.rig.real;
 
-import com.stagecast.relay.protocol.env.Env;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.core.KeySet;
@@ -12,6 +10,7 @@ import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.host.linux.Syscall;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.node.RunningNode;
 import java.io.BufferedReader;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The main class of a node in a drill: the production node, inside a {@link Harness} that obeys {@link Order}s. */
 public final class DrillNode {
@@ -93,9 +93,7 @@ public final class DrillNode {
 
     private Harness harness(Node self, List<Node> seeds, Order first) throws IOException {
         Harness harness = new Harness(
-                self,
-                peer -> first.scale().oneWayNs(self.region(), peer.region()),
-contexts(dir, self, seeds));
+                self, peer -> first.scale().oneWayNs(self.region(), peer.region()), contexts(dir, self, seeds));
         harness.meet(Harness.ports(seeds));
         harness.impose(first.conditions());
         return harness;

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.rig.real;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.drill.fault.Status;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One life of a {@link DrillNode}, as the drill that started it sees it. */
 final class NodeProcess {

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.rig.real;
 
-import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fault;
@@ -11,6 +10,7 @@ import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.drill.rig.UsageTotals;
 import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.NodeConfig;
 import com.stagecast.relay.server.local.Jvm;

@@ -1,7 +1,5 @@
 package com.stagecast.relay.drill.rig.real;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
 import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -14,6 +12,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
