@@ -95,6 +95,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Can a listener do with fewer failover mechanisms?](decisions/fewer-failovers.md)
 - [One slow host among many](decisions/a-gray-server.md)
 - [Nobody rests while a server idles](decisions/work-conserving-admission.md)
+- [No cliffs at the door](decisions/no-cliffs-at-the-door.md)
 
 ## Speed
 

@@ -22,8 +22,8 @@ final class Committer {
     /** No command is over 2 KiB, so an entry stays under 64. */
     private static final int FULL_ENTRY_BYTES = 62 << 10;
 
-    /** The whole windows of 64 voice servers, and as many reads again. */
-    private static final int MAX_QUEUED = 128 * DirectoryMessage.WINDOW;
+    /** All that 64 voice servers may have unanswered, and as many reads again. */
+    private static final int MAX_QUEUED = 128 * DirectoryMessage.MOST_UNANSWERED;
 
     /** An entry costs the group milliseconds of CPU however small it is, which a trickle of joins must not multiply. */
     private static final long PACE_NS = 25 * Timing.MS;
@@ -39,6 +39,7 @@ final class Committer {
     private int inFlight;
     private boolean isUrgent;
     private long nextEntryNs;
+    private long lastCommitNs;
     private long awaitedSinceNs = Long.MAX_VALUE;
 
     /** Hears how a command ended. If it has not been applied, it may still be. */
@@ -84,7 +85,8 @@ final class Committer {
             if (nowNs < nextEntryNs && queue.size() < CROWD && !(isUrgent && inFlight == 0)) {
                 return nextEntryNs;
             }
-            nextEntryNs = nowNs + PACE_NS;
+            // On a slow disk, entries that went out together would leave a pause in which nothing can.
+            nextEntryNs = nowNs + Math.max(PACE_NS, Math.min(lastCommitNs, STALLED_AFTER_NS * 2) / (MAX_IN_FLIGHT - 1));
             isUrgent = false;
             Writer entry = Command.newEntry();
             List<Done> waiting = new ArrayList<>();
@@ -99,6 +101,7 @@ final class Committer {
                 inFlight--;
                 boolean applied = outcome instanceof ReplicatedLog.Outcome.Applied;
                 if (applied) {
+                    lastCommitNs = env.nowNs() - nowNs;
                     awaitedSinceNs = inFlight == 0 ? Long.MAX_VALUE : env.nowNs();
                 }
                 env.counters()

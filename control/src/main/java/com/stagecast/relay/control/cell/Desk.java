@@ -50,7 +50,7 @@ final class Desk {
         final ServerLease lease;
         final long nonce;
         final Map<Long, Batch> early = new HashMap<>(); // overtook the one before
-        final Map<Long, Taken> recent = new HashMap<>(); // a window's worth, for when an answer is lost
+        final Map<Long, Taken> recent = new HashMap<>(); // for when an answer is lost
         long lastBatch;
         List<Seat.At> oldestNotice = List.of();
 
@@ -114,7 +114,13 @@ final class Desk {
 
     void announce(Link server) {
         ServerLease lease = table.lease(server.node());
-        send(server, new DirectoryMessage.Leading(lease == null ? 0 : lease.id(), lookout.recordedNs() / 1000));
+        Account account = accountOf(server);
+        send(
+                server,
+                new DirectoryMessage.Leading(
+                        lease == null ? 0 : lease.id(),
+                        lookout.recordedNs() / 1000,
+                        account == null ? 0 : account.lastBatch));
     }
 
     private @Nullable Account accountOf(Link server) {
@@ -216,7 +222,7 @@ final class Desk {
         tell(server, givenAway, DirectoryMessage.GivenAway::new);
         Taken taken = new Taken(new DirectoryMessage.Recorded(batch.lease(), batch.number(), verdicts), uncommitted);
         account.recent.put(++account.lastBatch, taken);
-        account.recent.remove(account.lastBatch - DirectoryMessage.WINDOW);
+        account.recent.remove(account.lastBatch - DirectoryMessage.MOST_UNANSWERED);
         return taken;
     }
 

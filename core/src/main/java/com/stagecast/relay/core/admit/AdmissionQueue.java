@@ -4,16 +4,16 @@ import com.stagecast.relay.core.Suspects;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.env.FairQueue;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Where joins wait for one thread's time or for a seat, before any costly work is done on them. Displaced listeners go before
- * newcomers, and within each kind the hosts take turns. It takes a join that it expects to reach within two seconds, at the rate
+ * newcomers, and within each kind the {@linkplain Waiting last heard from} goes first. It takes a join that it expects to reach within two seconds, at the rate
  * that it has lately kept, unless other servers would reach it much sooner. Any other is told to go there or to come back, and nothing
  * is remembered of it. So nobody rests outside unless every server has work for longer than that rest.
  */
@@ -54,8 +54,8 @@ public final class AdmissionQueue {
 
     private final Env env;
     private final Supplier<Passage> passage;
-    private final FairQueue<Place> displaced = new FairQueue<>();
-    private final FairQueue<Place> newcomers = new FairQueue<>();
+    private final Waiting<Place> displaced = new Waiting<>(place -> place.from.host());
+    private final Waiting<Place> newcomers = new Waiting<>(place -> place.from.host());
     private final SequencedSet<Place> underWay = new LinkedHashSet<>();
     private final ServiceRate rate = new ServiceRate();
     private final RetryDelay retry = new RetryDelay();
@@ -87,6 +87,11 @@ public final class AdmissionQueue {
 
         /** It has lost its place, and is to stay away for this long. */
         void turnAway(long forNs);
+
+        /** It has waited its time out here after losing a seat or another place, so its application is to be told. */
+        default void refuse() {
+            turnAway(ELSEWHERE);
+        }
     }
 
     /** The time in which a join is worked on. */
@@ -113,7 +118,8 @@ public final class AdmissionQueue {
             return ELSEWHERE;
         }
         int rivals = isDisplaced ? displaced.size() : size();
-        if (waitNs < LONGEST_WAIT_NS && rivals + ahead < MAX_WAITING) {
+        // Those at the workers are ahead of it too, and its own turn takes as long again.
+        if (provenNs(waitNs) + 2 * AT_WORKERS_NS < LONGEST_WAIT_NS && rivals + ahead < MAX_WAITING) {
             return 0;
         }
         turnedAway.increment();
@@ -121,8 +127,12 @@ public final class AdmissionQueue {
         return state().retryNs(turnedAway.value() * 79 % 128 / 128.0);
     }
 
-    /** Gives a place to a join from a proved address, or turns it away. Either may happen within this call. */
-    public void add(Address from, boolean isDisplaced, Join join) {
+    /**
+     * Gives a place to a join from a proved address, or turns it away. Either may happen within this call.
+     *
+     * @return what to run whenever its client shows that it still waits
+     */
+    public Runnable add(Address from, boolean isDisplaced, Join join) {
         long refusalNs = refusalNs(from, isDisplaced);
         if (refusalNs > 0) {
             join.turnAway(refusalNs);
@@ -136,10 +146,13 @@ public final class AdmissionQueue {
                 standsSinceNs = env.nowNs();
                 rate.restart(env.nowNs());
             }
-            retry.onAsked();
-            (isDisplaced ? displaced : newcomers).add(from.host(), new Place(from, join, env.nowNs()));
+            Waiting<Place> kind = isDisplaced ? displaced : newcomers;
+            Place place = new Place(from, join, env.nowNs());
+            kind.add(place);
             serve();
+            return () -> kind.onHeard(place);
         }
+        return () -> {};
     }
 
     /** About how long it will be until all who have a place now have had their turn, and no more than the longest wait. */
@@ -152,7 +165,7 @@ public final class AdmissionQueue {
     }
 
     public QueueState state() {
-        long fairWaitNs = Math.min(LONGEST_WAIT_NS, measuredWaitNs(displaced.size() + newcomers.hosts()));
+        long fairWaitNs = Math.min(LONGEST_WAIT_NS, provenNs(measuredWaitNs(displaced.size() + newcomers.hosts())));
         return new QueueState(
                 size(),
                 size() > 0 && isMeasured() ? rate.joinsIn(Timing.SECOND) : 0,
@@ -190,8 +203,16 @@ public final class AdmissionQueue {
     private void sweep(int mostKept, long nowNs) {
         long deadlineNs = passage.get() == Passage.SHUT ? LONGEST_WAIT_NS : DEADLINE_NS;
         int left = mostKept;
-        for (FairQueue<Place> kind : List.of(displaced, newcomers)) {
-            sendOn(kind.removeOldest(place -> nowNs - place.sinceNs >= deadlineNs));
+        Predicate<Place> isOverdue = place -> nowNs - place.sinceNs >= deadlineNs;
+        List<Place> letDownTwice = displaced.removeIf(isOverdue);
+        if (passage.get() == Passage.OPEN) {
+            sendOn(letDownTwice); // A refusal would take the workers' time from joins, and the doors tell of a flood.
+        } else {
+            turnedAway.add(letDownTwice.size());
+            letDownTwice.forEach(place -> place.join.refuse());
+        }
+        sendOn(newcomers.removeIf(isOverdue));
+        for (Waiting<Place> kind : List.of(displaced, newcomers)) {
             if (kind.size() > left) {
                 sendOn(kind.removeAllBut(left));
             }
@@ -201,8 +222,9 @@ public final class AdmissionQueue {
 
     /** How many are worth keeping. The rest were taken at a rate that it has not kept up, or would now do better elsewhere. */
     private int inReach() {
+        long reachNs = isFlooded() ? LONGEST_WAIT_NS : 2 * LONGEST_WAIT_NS;
         return isMeasured() && passage.get() != Passage.SHUT
-                ? rate.joinsIn(Math.min(soonerElsewhereNs(), DEADLINE_NS + LONGEST_WAIT_NS))
+                ? rate.joinsIn(Math.min(soonerElsewhereNs(), reachNs))
                 : MAX_WAITING;
     }
 
@@ -215,7 +237,14 @@ public final class AdmissionQueue {
         return isMeasured() ? rate.timeForNs(ahead) : 0;
     }
 
-    /** A queue that lasts cannot serve everybody, and those who have waited longest are the likeliest to have given up. */
+    /**
+     * The part of a forecast that will surely come true. A crowd's first moments slow the thread by up to half, so resting by the
+     * whole forecast would leave people outside while the queue runs dry.
+     */
+    private long provenNs(long forecastNs) {
+        return Math.clamp(env.nowNs() - standsSinceNs, forecastNs / 2, forecastNs);
+    }
+
     private boolean isFlooded() {
         return env.nowNs() - standsSinceNs >= DEADLINE_NS;
     }
@@ -230,6 +259,7 @@ public final class AdmissionQueue {
         boolean rests = isFlooded() && handOverNs == Long.MAX_VALUE && passage.get() == Passage.OPEN;
         QueueState state = state();
         for (int i = 0; i < lost.size(); i++) {
+            retry.onAsked();
             lost.get(i).join.turnAway(rests ? state.retryNs((double) i / lost.size()) : ELSEWHERE);
         }
     }
@@ -245,10 +275,10 @@ public final class AdmissionQueue {
         isServing = true;
         try {
             while (size() > 0 && mayStart()) {
-                Place next =
-                        !displaced.isEmpty() ? displaced.next() : isFlooded() ? newcomers.newest() : newcomers.next();
+                Place next = (displaced.size() > 0 ? displaced : newcomers).next();
                 underWay.add(next);
                 startedInStep++;
+                retry.onAsked();
                 retry.onServed();
                 next.start();
             }

@@ -18,8 +18,11 @@ import java.util.function.Function;
  * server reports all its seats, and then those that change. It numbers its batches, and the leader takes each once and in order.
  */
 public sealed interface DirectoryMessage {
-    /** How many batches a server may have sent, counting from the first that is unanswered. */
+    /** How many batches a server may have sent beyond those that the leader is known to have read. It protects the leader's socket. */
     int WINDOW = 32;
+
+    /** How many it may have sent, counting from the first that is unanswered. They keep a slow disk's pipeline full. */
+    int MOST_UNANSWERED = 4 * WINDOW;
 
     /** Leaves room in a datagram for the other fields of a message that lists seats. */
     int MAX_SEAT_BYTES = 1150;
@@ -66,8 +69,9 @@ public sealed interface DirectoryMessage {
      * The sender believes that it leads, and has this lease for the server, or 0.
      *
      * @param recordedUs on its own clock: the earliest that a live server's {@link Heartbeat} states
+     * @param received the number of the last batch that it has taken under that lease, answered or not
      */
-    record Leading(long lease, long recordedUs) implements DirectoryMessage {}
+    record Leading(long lease, long recordedUs, long received) implements DirectoryMessage {}
 
     /**
      * Asks for a lease in place of the one held. The leader first proves through the log that it still leads, and a server draws a
@@ -161,7 +165,8 @@ public sealed interface DirectoryMessage {
                         .u64(recordedUs)
                         .list(partners, (to, tag) -> to.varint(tag))
                         .varint(closedAt);
-            case Leading(long lease, long recordedUs) -> out.u8(2).varint(lease).u64(recordedUs);
+            case Leading(long lease, long recordedUs, long received) ->
+                out.u8(2).varint(lease).u64(recordedUs).varint(received);
             case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
             case Opened(long nonce, long lease) -> out.u8(4).u64(nonce).varint(lease);
             case Batch(long lease, long number, List<Seat.Report> seats) ->
@@ -200,7 +205,7 @@ public sealed interface DirectoryMessage {
                         in.u64(),
                         in.list(Reader::count),
                         in.varint());
-            case 2 -> new Leading(in.varint(), in.u64());
+            case 2 -> new Leading(in.varint(), in.u64(), in.varint());
             case 3 -> new Open(in.u64(), in.varint());
             case 4 -> new Opened(in.u64(), in.varint());
             case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.Report::read));

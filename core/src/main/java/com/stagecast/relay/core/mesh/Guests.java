@@ -4,6 +4,7 @@ import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Caller;
+import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ public interface Guests {
     long busyForNs(Caller caller, int opening);
 
     /** Where hellos with a token wait to be opened. Without one, each is opened at once. */
-    default @Nullable AdmissionQueue queue() {
+    default @Nullable AdmissionQueue queue(boolean hasReceipt) {
         return null;
     }
 
@@ -34,6 +35,9 @@ public interface Guests {
      * @param onChecked to be told whether somebody whom we trust has signed its token. With a {@link #queue} it must be, since that ends the turn
      */
     void onHello(Acceptor.Hello hello, Consumer<Boolean> onChecked);
+
+    /** Tells a client whose hello has waited in the {@link #queue} in vain that the server is overloaded. */
+    default void refuse(Session session) {}
 
     /** A client repeated its hello, so it may have missed the answer. Anybody can replay one. */
     void onHelloAgain(long session);

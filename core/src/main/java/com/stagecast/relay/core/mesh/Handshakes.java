@@ -103,11 +103,12 @@ final class Handshakes {
         Queued waiting = queued.get(id);
         if (knock == null) {
             env.counters().dropped("bad_cookie").increment();
-            Acceptor.Probe probe = new Acceptor.Probe(Caller.TICKET, false);
+            Acceptor.Probe probe = new Acceptor.Probe(Caller.TICKET);
             if (Acceptor.mayBeProbe(in) && guests != null && admits(from, id, probe, guests)) {
                 acceptor.offer(from, id, probe);
             }
         } else if (waiting != null) {
+            waiting.onHeard.run();
             waiting.onRepeat();
         } else if (knock.isRepeat()) {
             if (guests != null && knock.caller() != Caller.NODE) {
@@ -123,12 +124,12 @@ final class Handshakes {
     }
 
     private void take(Address from, long id, Acceptor.Knock knock, @Nullable Guests guests) {
-        AdmissionQueue queue = queueFor(knock.caller(), guests);
+        AdmissionQueue queue = queueFor(knock.probe(), guests);
         Consumer<Boolean> onChecked = passed -> suspects.onChecked(from, passed);
         if (guests != null && queue != null) {
             Queued hello = new Queued(from, id, knock, guests, queue);
             queued.put(id, hello);
-            queue.add(from, knock.probe().isDisplaced(), hello);
+            hello.onHeard = queue.add(from, knock.probe().isDisplaced(), hello);
             if (queued.containsKey(id) && !knock.probe().isDisplaced() && queue.waitNs() > QUEUED_SLACK_NS) {
                 hello.onRepeat(); // That saves its client the repeat.
             }
@@ -194,8 +195,8 @@ final class Handshakes {
         }
     }
 
-    private static @Nullable AdmissionQueue queueFor(Caller caller, @Nullable Guests guests) {
-        return guests != null && caller == Caller.TOKEN ? guests.queue() : null;
+    private static @Nullable AdmissionQueue queueFor(Acceptor.Probe probe, @Nullable Guests guests) {
+        return guests != null && probe.caller() == Caller.TOKEN ? guests.queue(probe.hasReceipt()) : null;
     }
 
     private boolean admits(Address from, long id, Acceptor.Probe probe, @Nullable Guests guests) {
@@ -210,7 +211,7 @@ final class Handshakes {
         } else {
             busyForNs = guests.busyForNs(caller, count);
         }
-        AdmissionQueue queue = queueFor(caller, guests);
+        AdmissionQueue queue = queueFor(probe, guests);
         if (busyForNs > 0) {
             env.counters().dropped("busy").increment();
         } else if (queue != null) {
@@ -231,6 +232,7 @@ final class Handshakes {
         private final AdmissionQueue queue;
         private final long deadlineNs = env.nowNs() + AdmissionQueue.DEADLINE_NS;
         private long toldUntilNs;
+        private Runnable onHeard = () -> {};
 
         Queued(Address from, long id, Acceptor.Knock knock, Guests guests, AdmissionQueue queue) {
             this.from = from;
@@ -268,6 +270,15 @@ final class Handshakes {
         public void turnAway(long forNs) {
             queued.remove(id);
             acceptor.busy(from, id, forNs, false);
+        }
+
+        /** A client that rests in a queue passes no {@code BUSY} on to its application, so this takes a sealed answer. */
+        @Override
+        public void refuse() {
+            open(knock, hello -> hello, opened -> {
+                queued.remove(id);
+                opened.ifPresent(hello -> guests.refuse(hello.session()));
+            });
         }
     }
 

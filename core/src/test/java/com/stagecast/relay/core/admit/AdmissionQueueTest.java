@@ -69,6 +69,51 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void joinsWhoseClientsStillWaitGoBeforeThoseThatHaveFallenSilent() {
+        passage = Passage.SHUT;
+        Visitor patient = new Visitor(host(1), false);
+        for (int n = 0; n < PER_SECOND; n++) {
+            new Visitor(host(n + 10), false);
+        }
+        patient.onHeard.run();
+        Visitor restarted = new Visitor(host(2), false);
+        passage = Passage.OPEN;
+        world.runFor(60 * MS);
+
+        assertThat(List.of(patient, restarted)).allMatch(Visitor::wasServed);
+    }
+
+    @Test
+    void aCrowdThatTakesLessThanTwoSecondsIsNotToldToRestThoughItsStartIsSlow() {
+        server.setWorkNs(2 * SECOND / PER_SECOND);
+        world.after(450 * MS, () -> server.setWorkNs(SECOND / PER_SECOND));
+        List<Visitor> crowd = new ArrayList<>();
+        for (int n = 0; n < 5 * PER_SECOND / 4; n++) {
+            crowd.add(new Visitor(host(n + 1), false));
+            world.runFor(MS);
+            assertThat(queue.state().welcome()).isEqualTo(1);
+        }
+        world.runFor(1500 * MS);
+
+        assertThat(crowd).allMatch(Visitor::wasServed);
+    }
+
+    @Test
+    void whoeverWaitsInVainASecondTimeIsRefusedAndNotOnlySentOn() {
+        passage = Passage.SHUT;
+        List<Visitor> refused = new ArrayList<>();
+        new Visitor(host(1), true) {
+            @Override
+            public void refuse() {
+                refused.add(this);
+            }
+        };
+        world.runFor(2100 * MS);
+
+        assertThat(refused).hasSize(1);
+    }
+
+    @Test
     void aHostThatFloodsWaitsOnlyBehindItself() {
         flood(1, _ -> host(1));
 
@@ -213,11 +258,12 @@ class AdmissionQueueTest {
     private class Visitor implements AdmissionQueue.Join {
         private final long cameNs = world.nowNs();
         final boolean wasRefusedAtOnce;
+        final Runnable onHeard;
         long waitedNs;
         long awayNs;
 
         Visitor(Address from, boolean isDisplaced) {
-            queue.add(from, isDisplaced, this);
+            onHeard = queue.add(from, isDisplaced, this);
             wasRefusedAtOnce = awayNs > 0;
         }
 

@@ -218,9 +218,7 @@ final class Visit implements ListenerEvents {
             refused = true;
             tally.count(Key.JOINS_REFUSED, nowNs, ear.who() + " was refused: " + cause);
         }
-        if (stage.scenario.events().stream().anyMatch(event -> event.isOverload() && event.atNs() <= nowNs)) {
-            ear.onOverload();
-        }
+        ear.onRefused(nowNs);
     }
 
     private void checkAnswered(long nowNs) {

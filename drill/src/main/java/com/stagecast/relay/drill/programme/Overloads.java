@@ -15,6 +15,8 @@ public final class Overloads {
 
     private final List<Span> throttles = new ArrayList<>();
 
+    private final List<Span> whole = new ArrayList<>(); // with the time to adapt
+
     private record Span(long fromNs, long toNs) {}
 
     /** A throttle ends by itself, and too large a crowd with the next relief. */
@@ -26,6 +28,8 @@ public final class Overloads {
                 long toNs = throttle ? event.atNs() + event.overNs() : reliefNs(scenario, event);
                 long coveredNs = spans.stream().mapToLong(Span::toNs).max().orElse(0);
                 spans.add(new Span(Math.max(fromNs, coveredNs), toNs));
+                // A relief may free too few seats, so a crowd that was too large explains any later refusal.
+                whole.add(new Span(event.atNs(), throttle ? toNs : Long.MAX_VALUE));
                 if (throttle) {
                     throttles.add(new Span(fromNs, toNs));
                 }
@@ -35,6 +39,15 @@ public final class Overloads {
 
     public boolean covers(long timeNs) {
         return covers(spans, timeNs);
+    }
+
+    /** Whether the relay may lack the means to seat somebody. Otherwise a refusal is its own doing, and the wait counts as any other. */
+    public boolean explainsRefusal(long timeNs) {
+        return covers(whole, timeNs);
+    }
+
+    public boolean hasBegun(long timeNs) {
+        return !whole.isEmpty() && timeNs >= whole.getFirst().fromNs;
     }
 
     public boolean isThrottled(long timeNs) {

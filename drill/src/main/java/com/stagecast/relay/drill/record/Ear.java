@@ -41,6 +41,7 @@ public final class Ear {
     private CellTally cell;
     private @Nullable ClientTally kind;
     private boolean isStockPlayer;
+    private boolean wasRefused;
     private long seatedNs = Long.MAX_VALUE;
     private long onServerSinceNs;
 
@@ -113,6 +114,13 @@ public final class Ear {
     /** Its wait for a first frame is one for a free seat. */
     public void onOverload() {
         waitsAs = Wait.Kind.OVERLOAD;
+    }
+
+    public void onRefused(long nowNs) {
+        wasRefused = true;
+        if (programme.overloads().explainsRefusal(nowNs)) {
+            onOverload();
+        }
     }
 
     public void onJoinDatagram(Reader datagram, long nowNs) {
@@ -390,9 +398,10 @@ public final class Ear {
         long stalledNs = Math.max(
                 link.stalledNs(startNs, nowNs, this::calmSpeechNs), host.measure(startNs, nowNs, this::calmSpeechNs));
         boolean neverHeard = !heard && calmSpeechNs(startNs, nowNs) - stalledNs >= NEVER_HEARD_NS;
-        if (kind == Wait.Kind.OVERLOAD) {
+        if (kind == Wait.Kind.OVERLOAD || (wasRefused && programme.overloads().hasBegun(nowNs))) {
             tally.overloadEndedNs = Math.max(tally.overloadEndedNs, nowNs);
-        } else if (neverHeard) {
+        }
+        if (neverHeard && kind != Wait.Kind.OVERLOAD) {
             tally.add(Sum.NEVER_HEARD, 1);
         } else if (kind == Wait.Kind.JOIN && (!cleanLink || programme.faultyNs(startNs, nowNs) > 0)) {
             kind = Wait.Kind.JOIN_IN_FAULT;

@@ -88,6 +88,21 @@ class SituationsTest {
         assertThat(report.value(Key.JOINS_WHILE_THROTTLED)).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2.5, false", "4, true"})
+    void aRefusalAfterAnOverloadHasEndedIsTheRelaysOwnDoing(double refusedAtS, boolean isTimed) {
+        Broadcast run =
+                new Broadcast(3, "[[events]]\nat_s = 2\nover_s = 1\ndo = 'throttle'\nmbit_s = 1\nqueue_ms = 50");
+        Ear ear = run.join(true);
+        ear.onRefused(Math.round(refusedAtS * SECOND));
+        ear.onSeated("cell-1-voice-1", "cell-1", 5 * SECOND);
+        run.play(ear, run.slotAt(5), run.endSlot);
+        Report report = run.judge();
+
+        assertThat(report.value(Key.FIRST_FRAME_S) > 1).isEqualTo(isTimed);
+        assertThat(report.value(Key.OVERLOAD_CLEARED_S)).isCloseTo(2, within(0.2));
+    }
+
     private static Incident crash(int fault, double atS, List<String> victims) {
         long atNs = Math.round(atS * SECOND);
         return new Incident(

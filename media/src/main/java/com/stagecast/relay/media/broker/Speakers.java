@@ -84,7 +84,7 @@ final class Speakers implements Guests {
     }
 
     @Override
-    public AdmissionQueue queue() {
+    public AdmissionQueue queue(boolean hasReceipt) {
         return queue;
     }
 

@@ -176,6 +176,10 @@ public final class Door {
         if (isDisplaced) {
             peers.onDisplaced(picked.isEmpty() && placement.size() > 0);
         }
+        if (picked.isEmpty() && placement.size() > 0 && cell.equals(locate.receiptCell())) {
+            // It needs no free seat if it replaces its own, which only the directory knows.
+            picked = narrow.apply(peers.placement(false)).pick(room.id(), listeners, Route.MAX_SERVERS, random);
+        }
         if (picked.isEmpty()) {
             Reason refusal = placement.size() > 0 ? Reason.OVERLOADED : Reason.UNAVAILABLE;
             foundFull.add(refusal == Reason.OVERLOADED ? 1 : 0);

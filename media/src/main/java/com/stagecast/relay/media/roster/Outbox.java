@@ -10,6 +10,7 @@ import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -35,7 +36,10 @@ final class Outbox {
     /** A part-filled batch waits this long after the one before, which keeps a stampede to few datagrams. */
     private static final long BATCH_INTERVAL_NS = 5 * Timing.MS;
 
-    private static final long RESEND_NS = 150 * Timing.MS;
+    /** Batches are repeated after twice the time that the last answer took, and after twice as long again each time, within these bounds. */
+    private static final long LEAST_RESEND_NS = 150 * Timing.MS;
+
+    private static final long LONGEST_RESEND_NS = Budgets.COMMIT_WAIT_NS / 4;
 
     /** About one batch. */
     private static final int OFFERED_AGAIN = 25;
@@ -77,6 +81,8 @@ final class Outbox {
     private long heartbeatAtNs;
     private long batchAtNs;
     private long resendAtNs;
+    private long resendNs = LEAST_RESEND_NS;
+    private long received; // the last batch that the leader has said it has
 
     /** Hears what the leader makes of the claims. */
     interface Hearer {
@@ -100,7 +106,7 @@ final class Outbox {
     }
 
     /** @param movedInNs when the first of its seats was taken by ticket, if any was */
-    private record Sent(Batch batch, long movedInNs) {}
+    private record Sent(Batch batch, long sentNs, long movedInNs) {}
 
     Outbox(Env env, Mesh mesh, String cell, ClaimTable claims, Hearer hearer) {
         this.env = env;
@@ -173,8 +179,9 @@ final class Outbox {
                     0); // With no lease it can seat nobody, so a leader that cannot reach it need not doubt its lists.
         }
         if (!unanswered.isEmpty() && now >= resendAtNs) {
-            resendAtNs = now + RESEND_NS;
-            unanswered.values().forEach(sent -> send(sent.batch()));
+            resendNs = Math.min(LONGEST_RESEND_NS, 2 * resendNs);
+            resendAtNs = now + resendNs;
+            unanswered.values().stream().limit(DirectoryMessage.WINDOW).forEach(sent -> send(sent.batch()));
         }
         if (now >= batchAtNs && maySend()) {
             batchAtNs = now + BATCH_INTERVAL_NS;
@@ -225,6 +232,7 @@ final class Outbox {
     private void onLeading(Link from, DirectoryMessage.Leading leading) {
         if (lease != 0 && leading.lease() == lease) {
             follow(from);
+            received = Math.max(received, leading.received());
             pending.forEach(seat -> changed.putIfAbsent(seat, true));
             pending.clear();
             hearer.onAllRecorded(from.clock().earliestLocalNs(leading.recordedUs(), env.nowNs()));
@@ -246,7 +254,8 @@ final class Outbox {
             return;
         }
         if (answer.number() == firstUnanswered()) {
-            resendAtNs = env.nowNs() + RESEND_NS;
+            resendNs = Math.clamp(2 * (env.nowNs() - sent.sentNs()), LEAST_RESEND_NS, LONGEST_RESEND_NS);
+            resendAtNs = env.nowNs() + resendNs;
         }
         unanswered.remove(answer.number());
         for (int i = 0; i < answer.verdicts().size(); i++) {
@@ -274,6 +283,8 @@ final class Outbox {
         lease = newLease;
         nonce = env.random().nextLong();
         lastNumber = 0;
+        received = 0;
+        resendNs = LEAST_RESEND_NS;
         caughtUpAt = Long.MAX_VALUE;
         heartbeatAtNs = 0;
         unanswered.clear();
@@ -298,7 +309,11 @@ final class Outbox {
     }
 
     private boolean maySend() {
-        return lease != 0 && hasNews() && lastNumber + 1 < firstUnanswered() + DirectoryMessage.WINDOW;
+        long answered = firstUnanswered() - 1;
+        return lease != 0
+                && hasNews()
+                && lastNumber < Math.max(answered, received) + DirectoryMessage.WINDOW
+                && lastNumber < answered + DirectoryMessage.MOST_UNANSWERED;
     }
 
     private List<Seat.Report> takeReports() {
@@ -331,7 +346,7 @@ final class Outbox {
 
     private void sendNew(List<Seat.Report> reports) {
         if (unanswered.isEmpty()) {
-            resendAtNs = env.nowNs() + RESEND_NS;
+            resendAtNs = env.nowNs() + resendNs;
         }
         long firstMovedInNs = Long.MAX_VALUE;
         for (Seat.Report report : reports) {
@@ -341,7 +356,7 @@ final class Outbox {
             }
         }
         Batch batch = new Batch(lease, ++lastNumber, reports);
-        unanswered.put(lastNumber, new Sent(batch, firstMovedInNs));
+        unanswered.put(lastNumber, new Sent(batch, env.nowNs(), firstMovedInNs));
         send(batch);
     }
 

@@ -116,9 +116,13 @@ public final class Peers {
         return seatsNotOwed() + deserted;
     }
 
-    /** Takes how many of the seated have probably gone. A crowd that rejoins must not wait for its own old seats to expire. */
+    /** Takes how many of the seated have probably gone. Their seats are offered, even by a server that is short of time. */
     public void setDeserted(int count) {
         deserted = count;
+    }
+
+    public int seatsTaken() {
+        return seatsTaken;
     }
 
     /** Whether this server's processor and network would bear more listeners. */
@@ -289,8 +293,8 @@ public final class Peers {
      * again: of seats, or of time. For the sake of time it takes no more than makes it as full as they are.
      */
     double reliefFrom(Node other) {
-        int spare = overworked || inUse() > seats ? seatsToSpare(other.name()) : 0;
-        if (inUse() > seats || spare <= 0) {
+        int spare = overworked || seatsTaken > seats ? seatsToSpare(other.name()) : 0;
+        if (seatsTaken > seats || spare <= 0) {
             return spare;
         }
         int taken = other.seats() - spare;
@@ -329,17 +333,20 @@ public final class Peers {
             reportAtNs = now + REPORT_NS; // After a stall there is a full socket to read, before any newcomer.
             stale = true;
         }
-        if (now >= reportAtNs || hasJustFilled() || (busy && seatsTaken > 0 && hasTime(self.name()))) {
+        if (now >= reportAtNs
+                || hasJustFilled()
+                || hasJustFoundSeats()
+                || (busy && seatsTaken > 0 && hasTime(self.name()))) {
             reportAtNs = now + REPORT_NS;
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
             takeStock();
-            int joins = offer(Math.min(seatsForNewcomers() - seatsTaken, room));
+            int joins = offer(Math.min(seatsForNewcomers() - seatsTaken, Math.max(room, deserted)));
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
             int tickets = Math.max(
-                    (int) ((seatsWithReserve - inUse()) * queue.room()),
-                    room > 0 || inUse() < seatsWithReserve ? 1 : 0);
+                    (int) ((seatsWithReserve - seatsTaken) * queue.room()),
+                    room > 0 || seatsTaken < seatsWithReserve ? 1 : 0);
             Load load = new Load(
-                    feedAlive, committing, busy, inUse(), joins, tickets, unseated.recent(now), queue, crowds());
+                    feedAlive, committing, busy, seatsTaken, joins, tickets, unseated.recent(now), queue, crowds());
             note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
             int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
@@ -369,8 +376,10 @@ public final class Peers {
         return last != null && last.load().forJoins() > 0;
     }
 
-    private int inUse() {
-        return Math.max(0, seatsTaken - deserted);
+    /** Those whom the doors have turned away ask again in 100 ms. */
+    private boolean hasJustFoundSeats() {
+        Report last = deserted > 0 && seatsTaken < seatsForNewcomers() ? reports.get(self.name()) : null;
+        return last != null && last.load().forJoins() == 0;
     }
 
     private void onNodes() {
@@ -385,7 +394,7 @@ public final class Peers {
     /** Those who sit in a reserve or on a draining server come before newcomers, so free seats are kept for them. */
     private void takeStock() {
         Map<Node, Integer> standingBy = new HashMap<>();
-        long freeHere = Math.max(0, seats - inUse());
+        long freeHere = Math.max(0, seats - seatsTaken);
         long free = freeHere;
         long owed = 0;
         int stray = 0;
@@ -420,7 +429,7 @@ public final class Peers {
     private void note(String node, Report report) {
         Report before = reports.put(node, report);
         stale |= before == null
-                || (before.load().forJoins() > 0 && report.load().forJoins() == 0)
+                || (before.load().forJoins() == 0) != (report.load().forJoins() == 0)
                 || before.load().serving() != report.load().serving()
                 || before.load().committing() != report.load().committing();
     }

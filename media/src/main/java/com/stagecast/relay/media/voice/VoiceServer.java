@@ -198,7 +198,7 @@ public final class VoiceServer implements Machine {
     private void step(long nowNs) {
         int seated = seats.table.count(Seat.State.SEATED);
         Strain strain = adapt(seated, nowNs);
-        admission.step(nowNs);
+        admission.step(connections.unanswered() + shards.total().unanswered(), nowNs);
         deadAir.step(nowNs);
         seats.survey.step(roster.peers().listenersHere(), sender.pace.wasRushed(), nowNs);
         round.step(nowNs);
@@ -243,7 +243,7 @@ public final class VoiceServer implements Machine {
         env.counters().get("joins_waiting").set(queues.waiting());
         Strain strain = sender.step(
                         Math.max(env.load(), threadPace.load(nowNs)),
-                        Math.max(0, seated - inShards.seated()),
+                        Math.max(0, seated - inShards.seated() - connections.held()),
                         Math.max(0, seats.table.count(Seat.State.JOINING) - inShards.joining()),
                         outlook,
                         nowNs)

@@ -36,6 +36,8 @@ class RosterTest implements Machine {
     private final NodeContext server = context(NODES.getLast());
     private final Mesh mesh = new Mesh(server, Role.VOICE);
     private final Roster roster = new Roster(server, mesh);
+    private boolean answersBatches = true;
+    private int batches;
     private Verdict verdict = Verdict.FULL;
     private DirectoryMessage.Heartbeat heartbeat;
 
@@ -54,6 +56,20 @@ class RosterTest implements Machine {
         assertThat(heartbeat.hasUnlisted()).isFalse();
     }
 
+    @Test
+    void repeatsABatchEverMoreRarelyWhileTheLeaderDoesNotAnswerIt() {
+        NodeContext member = context(NODES.getFirst());
+        ((SimProcess) member.env()).run(new Mesh(member, Role.DIRECTORY)).on(Topic.DIRECTORY, this::answer);
+        ((SimProcess) server.env()).run(this);
+        world.runFor(2 * SECOND);
+
+        answersBatches = false;
+        server.env().post(() -> roster.resume(1, "ana", 1000, null));
+        world.runFor(3 * SECOND);
+
+        assertThat(batches).isBetween(4, 7);
+    }
+
     @Override
     public void onDatagram(Address from, Reader datagram) {
         mesh.onDatagram(from, datagram);
@@ -70,10 +86,13 @@ class RosterTest implements Machine {
             case Batch batch -> new DirectoryMessage.Recorded(LEASE, batch.number(), List.of(verdict));
             case DirectoryMessage other -> {
                 heartbeat = (DirectoryMessage.Heartbeat) other;
-                yield new DirectoryMessage.Leading(LEASE, 0);
+                yield new DirectoryMessage.Leading(LEASE, 0, 0);
             }
         };
-        from.send(reply.write(new Writer()));
+        batches += reply instanceof DirectoryMessage.Recorded ? 1 : 0;
+        if (answersBatches || !(reply instanceof DirectoryMessage.Recorded)) {
+            from.send(reply.write(new Writer()));
+        }
     }
 
     private NodeContext context(Node node) {

@@ -9,20 +9,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's question to a door. It is padded, and no {@link Route} is longer, so a door amplifies nothing.
  *
- * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | displaced | zeros, to 400 or 800 bytes</pre>
+ * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | displaced | receipt's cell | zeros, to 400 or 800 bytes</pre>
  *
  * @param preferredCell empty to leave the choice to the door
  * @param isProbe whether it is twice as long, which pays for an {@code OFFER} from a door that names itself first
  * @param isDisplaced whether the listener says that it has lost a seat, and so is not to wait behind newcomers
+ * @param receiptCell the cell that may still hold its seat, and whose servers are then named even if they are full. Otherwise empty
  */
 public record Locate(
-        Purpose purpose, Step step, String room, String preferredCell, boolean isProbe, boolean isDisplaced) {
+        Purpose purpose,
+        Step step,
+        String room,
+        String preferredCell,
+        boolean isProbe,
+        boolean isDisplaced,
+        String receiptCell) {
     public static final int BYTES = 400;
 
     private static final int PURPOSE_AT = 1 + Long.BYTES + 1;
 
     public Locate(Purpose purpose, Step step, String room, String preferredCell) {
-        this(purpose, step, room, preferredCell, false, false);
+        this(purpose, step, room, preferredCell, false, false, "");
     }
 
     /** What the client is looking for. */
@@ -51,6 +58,7 @@ public record Locate(
                 .text(room)
                 .text(preferredCell)
                 .bool(isDisplaced)
+                .text(receiptCell)
                 .padTo(isProbe ? 2 * BYTES : BYTES);
     }
 
@@ -73,6 +81,7 @@ public record Locate(
                 in.text(),
                 in.text(),
                 in.limit() >= 2 * BYTES,
-                in.bool());
+                in.bool(),
+                in.text());
     }
 }

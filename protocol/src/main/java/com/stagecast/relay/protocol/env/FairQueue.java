@@ -69,26 +69,8 @@ public final class FairQueue<T> {
         return removed;
     }
 
-    /** Takes out all but those that would come first. */
-    public synchronized List<T> removeAllBut(int kept) {
-        FairQueue<T> first = new FairQueue<>();
-        while (size > 0 && first.size < kept) {
-            first.add(inTurn.element(), next());
-        }
-        List<T> removed = removeOldest(each -> true);
-        byHost.putAll(first.byHost);
-        inTurn.addAll(first.inTurn);
-        size = first.size;
-        return removed;
-    }
-
     public synchronized int size() {
         return size;
-    }
-
-    /** How many hosts have something waiting. */
-    public synchronized int hosts() {
-        return inTurn.size();
     }
 
     public boolean isEmpty() {

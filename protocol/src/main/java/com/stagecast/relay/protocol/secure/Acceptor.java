@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * nothing costly for an address until that address has echoed a cookie, and no answer is longer than its question.
  *
  * <pre>
- * PROBE | session (8) | version | caller | displaced | zeros, to 400 bytes
+ * PROBE | session (8) | version | caller | displaced | has a receipt | zeros, to 400 bytes
  * OFFER | session (8) | version | cookie (16) | certificate | exchange key (32) | its signature (64)
  * HELLO | session (8) | cookie (16) | caller | key share or ticket | encrypted body | tag (16)
  * BUSY  | session (8) | milliseconds to stay away (2) | queued
@@ -69,8 +69,20 @@ public final class Acceptor {
             long offeredNs,
             long arrivedNs) {}
 
-    /** Who calls, and whether it says that it has lost a seat. */
-    public record Probe(Caller caller, boolean isDisplaced) {}
+    /** Who calls, and whether it says that it has lost a seat, or has a receipt of this cell. */
+    public record Probe(Caller caller, boolean isDisplaced, boolean hasReceipt) {
+        public Probe(Caller caller) {
+            this(caller, false, false);
+        }
+
+        private static Probe of(Caller caller, int flags) {
+            return new Probe(caller, (flags & 1) != 0, (flags & 2) != 0);
+        }
+
+        private int flags() {
+            return (isDisplaced ? 1 : 0) | (hasReceipt ? 2 : 0);
+        }
+    }
 
     public Acceptor(Env env, Identity identity, byte[] cellKey) {
         this(env, identity, List.of(cellKey), Keys.random(env.random(), Keys.BYTES));
@@ -103,16 +115,16 @@ public final class Acceptor {
             throw new MalformedException("a probe is not padded");
         }
         in.u8(); // The offer states our version, whatever the caller's is.
-        return new Probe(in.choice(Caller.values()), in.bool());
+        return new Probe(in.choice(Caller.values()), in.bool(), in.bool());
     }
 
     public void offer(Address to, long id, Caller caller) {
-        offer(to, id, new Probe(caller, false));
+        offer(to, id, new Probe(caller));
     }
 
     public void offer(Address to, long id, Probe probe) {
         out.clear().u8(Datagram.OFFER).u64(id).u8(probe.caller().version());
-        out.raw(cookie(to, id, Math.floorDiv(env.nowNs(), Timing.MS), probe.isDisplaced()))
+        out.raw(cookie(to, id, Math.floorDiv(env.nowNs(), Timing.MS), probe.flags()))
                 .raw(showcase.forProbe(id));
         env.send(to, out.array(), out.length());
     }
@@ -133,10 +145,10 @@ public final class Acceptor {
         long nowMs = Math.floorDiv(env.nowNs(), Timing.MS);
         Reader stated = new Reader(cookie);
         long offeredMs = nowMs - ((nowMs - stated.u16()) & 0xffff);
-        boolean isDisplaced = stated.bool();
+        int flags = stated.u8();
         Caller caller = in.choice(Caller.values());
         boolean offered = offeredMs * Timing.MS / COOKIE_PERIOD_NS >= currentPeriod() - 1
-                && MessageDigest.isEqual(cookie, cookie(from, id, offeredMs, isDisplaced));
+                && MessageDigest.isEqual(cookie, cookie(from, id, offeredMs, flags));
         if (!offered && !(caller == Caller.TICKET && isVouched(from, id, cookie))) {
             return null;
         }
@@ -148,7 +160,7 @@ public final class Acceptor {
                 id,
                 cookie,
                 (offered ? offeredMs : nowMs) * Timing.MS,
-                new Probe(caller, offered && isDisplaced),
+                Probe.of(caller, offered ? flags : 0),
                 share,
                 copy);
     }
@@ -186,18 +198,12 @@ public final class Acceptor {
                 || MessageDigest.isEqual(cookie, Voucher.cookie(Voucher.issue(voucherKeyBefore, from), id));
     }
 
-    /** The low 16 bits of its time, which span more than its life, whether the caller is displaced, and a tag over that and all of the time. */
-    private byte[] cookie(Address address, long id, long offeredMs, boolean isDisplaced) {
-        byte[] context = new Writer()
-                .address(address)
-                .u64(id)
-                .u64(offeredMs)
-                .bool(isDisplaced)
-                .toBytes();
-        Writer cookie = new Writer()
-                .u16((int) (offeredMs & 0xffff))
-                .bool(isDisplaced)
-                .raw(Keys.derive(cookieKey, "cookie", context));
+    /** The low 16 bits of its time, which span more than its life, the probe's flags, and a tag over that and all of the time. */
+    private byte[] cookie(Address address, long id, long offeredMs, int flags) {
+        byte[] context =
+                new Writer().address(address).u64(id).u64(offeredMs).u8(flags).toBytes();
+        Writer cookie =
+                new Writer().u16((int) (offeredMs & 0xffff)).u8(flags).raw(Keys.derive(cookieKey, "cookie", context));
         return Arrays.copyOf(cookie.array(), COOKIE_BYTES);
     }
 

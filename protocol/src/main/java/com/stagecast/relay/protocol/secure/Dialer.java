@@ -40,14 +40,24 @@ public final class Dialer {
     private byte[] binding = new byte[0];
 
     /** What a hello says. The body is made from the handshake's binding, which a node signs. */
-    public record Greeting(Caller caller, @Nullable Ticket ticket, UnaryOperator<byte[]> body, boolean isDisplaced) {
+    public record Greeting(
+            Caller caller,
+            @Nullable Ticket ticket,
+            UnaryOperator<byte[]> body,
+            boolean isDisplaced,
+            boolean hasReceipt) {
         public Greeting(Caller caller, @Nullable Ticket ticket, UnaryOperator<byte[]> body) {
-            this(caller, ticket, body, false);
+            this(caller, ticket, body, false, false);
         }
 
         /** The same from a listener that has lost its seat, whom a busy server takes before newcomers. */
         public Greeting displaced() {
-            return new Greeting(caller, ticket, body, true);
+            return new Greeting(caller, ticket, body, true, hasReceipt);
+        }
+
+        /** The same from one that shows a receipt of the server's cell, and so may need no free seat. */
+        public Greeting withReceipt() {
+            return new Greeting(caller, ticket, body, isDisplaced, true);
         }
 
         public static Greeting withToken(byte[] body) {
@@ -85,17 +95,22 @@ public final class Dialer {
                 : probed == null ? Steering.clientId(env.random()) : probed.session();
         startedNs = probed == null ? env.nowNs() : probed.atNs();
         sendAtNs = probed == null ? 0 : env.nowNs() + FIRST_RETRY_NS;
-        message = probe(id, greeting.caller(), greeting.isDisplaced());
+        message = probe(id, new Acceptor.Probe(greeting.caller(), greeting.isDisplaced(), greeting.hasReceipt()));
     }
 
     /** The datagram that begins a handshake. */
     public static byte[] probe(long session, Caller caller, boolean isDisplaced) {
+        return probe(session, new Acceptor.Probe(caller, isDisplaced, false));
+    }
+
+    private static byte[] probe(long session, Acceptor.Probe probe) {
         return new Writer()
                 .u8(Datagram.PROBE)
                 .u64(session)
-                .u8(caller.version())
-                .choice(caller)
-                .bool(isDisplaced)
+                .u8(probe.caller().version())
+                .choice(probe.caller())
+                .bool(probe.isDisplaced())
+                .bool(probe.hasReceipt())
                 .padTo(Acceptor.PROBE_BYTES)
                 .toBytes();
     }

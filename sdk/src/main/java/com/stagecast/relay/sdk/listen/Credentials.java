@@ -6,6 +6,8 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Ticket;
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,15 @@ final class Credentials {
 
     byte[] receipt() {
         return receipt.clone();
+    }
+
+    /** The cell whose server signed the receipt, or empty if there is none. */
+    String receiptCell() {
+        try {
+            return receipt.length == 0 ? "" : Receipt.read(new Reader(receipt)).cell();
+        } catch (MalformedException appsFault) {
+            return "";
+        }
     }
 
     /** What a join shows. Until the first is acknowledged, that is the receipt which the app had saved. */

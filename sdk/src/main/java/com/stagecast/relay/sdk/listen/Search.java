@@ -72,6 +72,7 @@ final class Search implements Locator.Events, Race.Owner {
     private boolean tokenDoubted;
     private boolean ticketDoubted;
     private boolean toldOfEnd;
+    private boolean seatIsGone; // its receipt's cell has refused it, so that holds no seat for it
 
     enum Goal {
         NONE,
@@ -219,6 +220,7 @@ final class Search implements Locator.Events, Race.Owner {
         race.stop();
         goal = Goal.NONE;
         ticketDoubted = false;
+        seatIsGone = false;
         excused = 0;
         failures++; // until the listener hears, which ends the search for good
         if (joined != null) {
@@ -239,6 +241,9 @@ final class Search implements Locator.Events, Race.Owner {
         foundFull |= line.isSentAway();
         lostPlace = line.isSentAway() ? lostPlace || line.wasKeptWaiting() : lostPlace && line.busyAnswers() == 0;
         if (env.nowNs() - firstAskedNs >= EXCUSED_FOR_NS) {
+            if (line.wasKeptWaiting() || line.isSentAway()) {
+                onOverloaded(); // or one who is sent from queue to queue would never be told
+            }
             return;
         }
         if (line.wasKeptWaiting() || line.isSentAway()) {
@@ -292,6 +297,7 @@ final class Search implements Locator.Events, Race.Owner {
                 excuseWait(line);
                 race.bar(line.address, nowNs + retryNs);
                 if (reason == Reason.OVERLOADED) {
+                    seatIsGone |= line.cell().equals(cellOfSeat());
                     onOverloaded();
                 } else {
                     onSetback.accept(Cause.of(reason), false);
@@ -426,6 +432,7 @@ final class Search implements Locator.Events, Race.Owner {
             locator.raceCellsOnce();
         }
         locator.setDisplaced(credentials.hasJoined());
+        locator.setReceiptCell(cellOfSeat());
         locator.setProbing(failures == 0 && !credentials.hasJoined());
         if (isTicketsTurn()) {
             locator.avoid("");
@@ -449,6 +456,11 @@ final class Search implements Locator.Events, Race.Owner {
 
     private int setbacks() {
         return Math.max(0, failures - excused);
+    }
+
+    /** The cell that may still hold a seat for a listener with only a receipt to show, or empty. */
+    private String cellOfSeat() {
+        return hasTicket() || seatIsGone ? "" : credentials.receiptCell();
     }
 
     private boolean hasTicket() {
@@ -505,6 +517,7 @@ final class Search implements Locator.Events, Race.Owner {
         }
         Dialer.Greeting greeting =
                 Dialer.Greeting.withToken(new JoinRequest(credentials.token(), credentials.receiptToShow()).toBytes());
+        greeting = candidateCell.equals(cellOfSeat()) ? greeting.withReceipt() : greeting;
         return credentials.hasJoined() || lostPlace ? greeting.displaced() : greeting;
     }
 

@@ -74,6 +74,7 @@ public final class Locator {
     private long answerNs;
     private boolean probes;
     private boolean isDisplaced;
+    private String receiptCell = "";
     private boolean racesCells;
     private @Nullable Address firstDoor;
     private @Nullable Address lastDoor;
@@ -194,6 +195,11 @@ public final class Locator {
     /** Sets whether the doors are told that the listener has lost a seat. */
     public void setDisplaced(boolean displaced) {
         isDisplaced = displaced;
+    }
+
+    /** See {@link Locate#receiptCell}. */
+    public void setReceiptCell(String cell) {
+        receiptCell = cell;
     }
 
     /**
@@ -444,7 +450,7 @@ public final class Locator {
 
     private void ask(Attempt current, Address door, Locate.Step step) {
         if (purpose != null) {
-            Writer out = new Locate(purpose, step, room, preferredCell, current.isProbe, isDisplaced)
+            Writer out = new Locate(purpose, step, room, preferredCell, current.isProbe, isDisplaced, receiptCell)
                     .write(new Writer(), current.nonce);
             current.askedNs.put(door, env.nowNs());
             env.send(door, out.array(), out.length());

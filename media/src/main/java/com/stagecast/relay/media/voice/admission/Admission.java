@@ -27,7 +27,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way in. A join has its token checked off the thread, reserves a seat, waits for the room's feed, and is committed
+ * The way in. A join has its token checked off the thread, waits for the room's feed, takes a seat, and is committed
  * by the directory; only then is it acknowledged. Every stage is bounded, and every way out of one frees the seat.
  */
 public final class Admission {
@@ -35,6 +35,7 @@ public final class Admission {
     private static final long AFTER_OUTAGE_NS = 800 * Timing.MS;
 
     private final Env env;
+    private final String cell;
     private final Catalog catalog;
     private final CatalogFeed feed;
     private final Roster roster;
@@ -43,7 +44,8 @@ public final class Admission {
     private final Pace pace;
     private final Gate gate;
     private final Repeats repeats = new Repeats();
-    private List<Unfed> unfed = new ArrayList<>();
+    private List<Checked> checked = new ArrayList<>();
+    private int unanswered;
 
     /** Whoever asks to be let in. While it waits, it gets either a seat or a refusal. */
     public interface Applicant {
@@ -63,12 +65,22 @@ public final class Admission {
         }
     }
 
-    /** @param hasFreeSeat if not, it is let in only in place of its participant's earlier seat */
-    private record Unfed(Seat seat, @Nullable Receipt receipt, boolean hasFreeSeat, long begunNs, long untilNs) {}
+    /** What lets a join in where no seat is free: only the directory's word that it replaces one. */
+    private enum Proof {
+        NONE,
+        /** A receipt of this cell. */
+        RECEIPT,
+        /** A saved ticket, whose bearer may also take a free seat of a server that is short of time, as in a failover. */
+        TICKET
+    }
+
+    /** A join whose token is good, and which waits for its room's feed or for a seat. */
+    private record Checked(Seat seat, @Nullable Receipt receipt, Proof proof, long begunNs, long untilNs) {}
 
     public Admission(
             NodeContext context, Mesh mesh, Roster roster, Rules rules, Seats seats, Pace pace, Headroom headroom) {
         this.env = context.env();
+        cell = context.self().cell();
         catalog = mesh.catalog();
         feed = mesh.feed();
         this.roster = roster;
@@ -96,10 +108,11 @@ public final class Admission {
     public Vacancy vacancy() {
 
         return new Vacancy(
-                !seats.isFull(),
+                (roster.peers().hasTimeForMore() ? seats.free() : Math.min(0, seats.free())) + deserted()
+                        > checked.size(),
                 roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1,
                 !seats.isFullOfStandbys(),
-                seats.table.count(Seat.State.JOINING),
+                seats.table.count(Seat.State.JOINING) - checked.size(),
                 Pace.isLate(roster.peers().longestJoinWaitNs()),
                 roster.peers().handOverNs());
     }
@@ -112,19 +125,19 @@ public final class Admission {
             return;
         }
 
-        seats.credentials.receipts.check(request.token(), request.receipt(), checked -> {
-            if (checked.bearer().claims() != null && !repeats.trySpend(key, env.nowNs())) {
+        seats.credentials.receipts.check(request.token(), request.receipt(), token -> {
+            if (token.bearer().claims() != null && !repeats.trySpend(key, env.nowNs())) {
                 refuseRepeat(applicant);
             } else if (applicant.isWaiting()) {
-                Reason objection = switch (checked.bearer().judge(catalog, Claims.Access.LISTENER)) {
+                Reason objection = switch (token.bearer().judge(catalog, Claims.Access.LISTENER)) {
                     case Bearer.Refused(Reason reason) -> reason;
-                    case Bearer.Admitted admitted -> reserve(admitted, checked, begunNs, applicant);
+                    case Bearer.Admitted admitted -> reserve(admitted, token, begunNs, applicant);
                 };
                 if (objection != null) {
                     refuse(applicant, objection);
                 }
             } else {
-                applicant.onCheckedTooLate(checked.bearer().claims() != null);
+                applicant.onCheckedTooLate(token.bearer().claims() != null);
             }
         });
     }
@@ -145,10 +158,7 @@ public final class Admission {
             if (objection != null || seats.isFullOfRestores()) {
                 refuse(applicant, objection != null ? objection : Reason.OVERLOADED);
             } else if (applicant.isWaiting()) {
-                boolean hasFreeSeat = seats.hasFreeSeat();
-                Seat seat = applicant.seatFor(saved);
-                seats.reserve(seat);
-                commit(new Unfed(seat, null, hasFreeSeat, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
+                begin(applicant.seatFor(saved), null, Proof.TICKET, begunNs);
             }
         });
     }
@@ -194,38 +204,50 @@ public final class Admission {
         }
     }
 
-    /** Moves on the joins that wait for a feed. */
-    public void step(long nowNs) {
-        roster.peers().setDeserted(pace.wasRushed() ? seats.table.overdue() : 0);
+    /**
+     * Moves on the joins that wait for a feed or a seat.
+     *
+     * @param newUnanswered how many of the seated are silent, or are being asked whether they are still there
+     */
+    public void step(int newUnanswered, long nowNs) {
+        unanswered = newUnanswered;
         repeats.step(nowNs);
-
-        gate.step(nowNs);
-        if (!unfed.isEmpty()) {
-            List<Unfed> waiting = unfed;
-            unfed = new ArrayList<>();
+        if (!checked.isEmpty()) {
+            List<Checked> waiting = checked;
+            checked = new ArrayList<>();
             waiting.forEach(join -> commit(join, nowNs));
         }
+        roster.peers().setDeserted(Math.max(0, deserted() - checked.size()));
+        gate.step(nowNs);
+    }
+
+    /** How many seats may turn out to be free for lending. Joins are worked on meanwhile, so that finding out costs them no time. */
+    private int deserted() {
+        return Math.max(seats.loans.available(), unanswered - seats.loans.lent());
     }
 
     private @Nullable Reason reserve(
-            Bearer.Admitted admitted, Receipts.Checked checked, long begunNs, Applicant applicant) {
+            Bearer.Admitted admitted, Receipts.Checked token, long begunNs, Applicant applicant) {
         Claims claims = admitted.claims();
-        Receipt shown = checked.receipt();
+        Receipt shown = token.receipt();
         Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
         long datedMs = rules.dateOf(admitted);
-        Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, checked.token());
+        Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, token.token());
+        boolean mayReplace = receipt != null && receipt.cell().equals(cell) && !seats.isFullOfRestores();
         Reason objection = rules.objection(pass);
-        if (objection != null || (seats.isFull() && (receipt == null || seats.isFullOfRestores()))) {
+        if (objection != null || (!mayReplace && seats.free() + deserted() <= checked.size())) {
             return objection != null ? objection : Reason.OVERLOADED;
         }
-        boolean hasFreeSeat = seats.hasFreeSeat();
-        Seat seat = applicant.seatFor(pass);
-        seats.reserve(seat);
-        commit(new Unfed(seat, receipt, hasFreeSeat, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
+        begin(applicant.seatFor(pass), receipt, mayReplace ? Proof.RECEIPT : Proof.NONE, begunNs);
         return null;
     }
 
-    private void commit(Unfed join, long nowNs) {
+    private void begin(Seat seat, @Nullable Receipt receipt, Proof proof, long begunNs) {
+        seats.reserve(seat);
+        commit(new Checked(seat, receipt, proof, begunNs, env.nowNs() + Budgets.FEED_WAIT_NS), env.nowNs());
+    }
+
+    private void commit(Checked join, long nowNs) {
         Seat seat = join.seat();
         if (seat.state() != Seat.State.JOINING) {
             return;
@@ -234,14 +256,26 @@ public final class Admission {
         if (catalog.room(seat.audience.room) == null) {
             seats.close(seat, Reason.UNAVAILABLE); // Another room may have the name by now.
         } else if (settled && seats.audiences.isFitToJoin(seat.audience.room)) {
-            seat.claim = claim(seat, join.receipt(), join.begunNs());
-            if (!join.hasFreeSeat()) {
-                seat.claim.requireEarlierSeat();
-            }
+            sit(join, nowNs);
         } else if (nowNs >= join.untilNs() || roster.peers().isPassedOver(seat.audience.room)) {
             seats.close(seat, Reason.UNAVAILABLE);
         } else {
-            unfed.add(join);
+            checked.add(join);
+        }
+    }
+
+    private void sit(Checked join, long nowNs) {
+        Seat seat = join.seat();
+        boolean hasTime = join.proof() == Proof.TICKET || roster.peers().hasTimeForMore();
+        if ((hasTime && seats.loans.tryFreeSeatFor(seat)) || seat.pass().isCanary()) {
+            seat.claim = claim(seat, join.receipt(), join.begunNs());
+        } else if (join.proof() != Proof.NONE) {
+            seat.claim = claim(seat, join.receipt(), join.begunNs());
+            seat.claim.requireEarlierSeat();
+        } else if (nowNs < join.untilNs() && seats.free() + deserted() > checked.size()) {
+            checked.add(join);
+        } else {
+            seats.close(seat, Reason.OVERLOADED);
         }
     }
 

@@ -41,6 +41,16 @@ public final class Gate {
         return hasReceipt && !vacancy.get().hasSeat() ? restores : queue;
     }
 
+    /** Whether a newcomer would find no seat. */
+    public boolean lacksSeats() {
+        return !vacancy.get().hasSeat();
+    }
+
+    /** Whether joins could use the time or the bandwidth that this thread spends on audio. */
+    public boolean lacksTime() {
+        return pace.wasRushed() || headroom.isFull();
+    }
+
     public QueueState state() {
         return queue.state().plus(restores.state());
     }
@@ -80,7 +90,7 @@ public final class Gate {
 
     private Passage passage() {
         Vacancy now = vacancy.get();
-        if (!now.hasSeat() || headroom.isFull()) {
+        if (!now.hasSeat()) {
             return now.hasSeatElsewhere() ? Passage.DIVERTED : Passage.SHUT;
         }
         return passageWithSeat();
@@ -90,6 +100,6 @@ public final class Gate {
         if (vacancy.get().joining() >= MAX_JOINING) {
             return Passage.SHUT;
         }
-        return pace.isBehind() ? Passage.SLOW : Passage.OPEN;
+        return pace.staysBehind() ? Passage.SLOW : Passage.OPEN;
     }
 }

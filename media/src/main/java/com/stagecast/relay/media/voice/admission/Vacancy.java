@@ -3,7 +3,7 @@ package com.stagecast.relay.media.voice.admission;
 /**
  * Whom the server as a whole can take just now.
  *
- * @param hasSeat whether a seat is free for a newcomer
+ * @param hasSeat whether a newcomer can expect a seat, and would not harm those who are seated
  * @param hasSeatElsewhere whether another server may have one
  * @param hasPlaceForStandby whether it can stand by for one more
  * @param joining how many joins wait for their commit

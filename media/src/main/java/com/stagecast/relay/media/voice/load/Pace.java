@@ -180,7 +180,12 @@ public final class Pace {
         return sheds() || (step == MOST_FRAMES && isCongested());
     }
 
-    /** Whether audio is late just now, so that a join should wait its turn. */
+    /** Whether audio has been late for two rounds running in the largest bundles, so that only fewer joins can help it. */
+    public boolean staysBehind() {
+        return step >= MOST_FRAMES && isLate(Math.min(waitNs, lastWaitNs));
+    }
+
+    /** Whether audio is late just now. */
     public boolean isBehind() {
         return isLate(Math.max(waitNs, lastWaitNs));
     }

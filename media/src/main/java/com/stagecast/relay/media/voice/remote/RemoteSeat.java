@@ -222,6 +222,16 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     }
 
     @Override
+    public void onSilence(boolean isSilent) {
+        if (isSilent) {
+            server.panel().remove(this);
+            server.seats().loans.onSilent(this);
+        } else {
+            server.seats().loans.onHeard(this);
+        }
+    }
+
+    @Override
     public void onGone() {
         server.seats().close(this, null);
     }

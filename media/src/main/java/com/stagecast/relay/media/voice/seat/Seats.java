@@ -28,6 +28,7 @@ public final class Seats implements Seat.Owner {
     public final Credentials credentials;
     public final Renewals renewals;
     public final Survey survey;
+    public final Loans loans;
 
     private final Env env;
     private final Roster roster;
@@ -43,6 +44,7 @@ public final class Seats implements Seat.Owner {
         table = new SeatTable(env.counters());
         renewals = new Renewals(env, credentials);
         survey = new Survey(env, table, audiences);
+        loans = new Loans(roster, env.counters(), this::free);
         roster.setOnUnheld(this::onUnheld);
         credentials.replacements.watch(this::onReplacedElsewhere);
     }
@@ -65,18 +67,9 @@ public final class Seats implements Seat.Owner {
         return roster.standbys();
     }
 
-    /** Overdue seats count as free here, since a join may be that of a listener who has left one. */
-    public boolean isFull() {
-        return taken() >= roster.peers().seatsForNewcomers();
-    }
-
-    /** Whether the cell can have one more listener here, even if all who are overdue come back. */
-    public boolean hasFreeSeat() {
-        return taken() < roster.peers().seatsNotOwed();
-    }
-
-    private int taken() {
-        return table.count(Seat.State.SEATED) + table.count(Seat.State.JOINING);
+    /** How many more the cell can have here. It is below 0 while there are listeners in the reserve. */
+    public int free() {
+        return roster.peers().seatsNotOwed() - roster.peers().seatsTaken();
     }
 
     /**
@@ -85,7 +78,7 @@ public final class Seats implements Seat.Owner {
      */
     public boolean isFullOfRestores() {
         long most = (roster.peers().hasTimeForMore() ? 2L : 1L) * roster.peers().seatsWithReserve();
-        return table.count(Seat.State.SEATED) - notTakenUp.size() > most
+        return table.count(Seat.State.SEATED) - notTakenUp.size() - loans.lent() > most
                 || table.count(Seat.State.JOINING) + notTakenUp.size() >= most;
     }
 
@@ -177,6 +170,7 @@ public final class Seats implements Seat.Owner {
         }
         unclaim(seat);
         notTakenUp.remove(seat);
+        loans.forget(seat);
         table.remove(seat);
         audiences.release(seat.audience);
         seat.onClosed(reason);

@@ -28,8 +28,8 @@ public final class Connection {
     /** A listener who needs its standby at once sends a ping and a request for cover with its hello. */
     private static final int MOST_EARLY_REQUESTS = 4;
 
-    /** A listener pings every 3 s, and repeats a ping that is not answered. */
-    private static final long OVERDUE_NS = 4 * Timing.SECOND;
+    /** A listener's first routine ping comes half a second after its welcome at the soonest. */
+    private static final int ROUNDS_TO_SETTLE = 2;
 
     private static final Standing[] STANDINGS = Standing.values();
 
@@ -40,6 +40,7 @@ public final class Connection {
     private @Nullable Greeting greeting; // kept until the listener shows that it has arrived
     private long leaseEndNs = Long.MAX_VALUE; // until the welcome, the hub bounds the wait
     private byte standing; // fits in padding
+    private byte roundsSeated; // counted only until it is watched
     private boolean toldPlays;
     private boolean toldHeard;
 
@@ -89,8 +90,32 @@ public final class Connection {
      * rejoins would otherwise be sent everything twice, until its first pings had got through the jam.
      */
     public void onContested() {
+        holdAudio();
+        challenge();
+    }
+
+    /** Until the listener is next heard. */
+    void holdAudio() {
         playback().doubt(server.env().nowNs());
+    }
+
+    void challenge() {
         send(new Reply.Challenge(0));
+    }
+
+    /** Whether {@link Liveness} expects its pings. */
+    boolean isWatched() {
+        return roundsSeated == ROUNDS_TO_SETTLE;
+    }
+
+    void tellOfSilence(boolean isSilent) {
+        tell(atHub -> atHub.onSilence(isSilent));
+    }
+
+    private void onHeard(boolean mayBePing) {
+        if (isWatched()) {
+            server.liveness().onHeard(this, mayBePing);
+        }
     }
 
     /** Hellos can overtake each other, so a session that has only just begun may be the one that its listener counts on. */
@@ -114,6 +139,10 @@ public final class Connection {
     /** The last that the hub sends. The reason is null if the listener has gone, and need not be told. */
     public void close(@Nullable Reason reason) {
         become(Standing.CLOSED);
+        if (isWatched()) {
+            roundsSeated = 0;
+            server.liveness().forget(this);
+        }
         if (playback != null) {
             playback.broadcast().remove(playback);
         }
@@ -160,6 +189,9 @@ public final class Connection {
     }
 
     private void onRequest(Address from, Request request, long nowNs) {
+        if (!(request instanceof Request.Leave)) {
+            onHeard(request instanceof Request.Ping);
+        }
         boolean played = playback().plays();
         serve(from, request, nowNs);
         if (standing() == Standing.STANDING_BY) {
@@ -174,6 +206,8 @@ public final class Connection {
     void onUnopened(Address from, long arrivedNs) {
         if (greeting == null && from.equals(session.peer())) {
             leaseEndNs = Math.max(leaseEndNs, arrivedNs + LEASE_NS);
+            playback().onStillThere(Mark.NONE, server.env().nowNs());
+            onHeard(true);
         }
     }
 
@@ -185,10 +219,8 @@ public final class Connection {
         } else if (standing() == Standing.STANDING_BY) {
             playback().place(nowNs);
             tellOfPlaying(nowNs);
-        } else if (greeting == null
-                && nowNs - (leaseEndNs - LEASE_NS) >= OVERDUE_NS
-                && server.pace().wasRushed()) {
-            onContested(); // Its listener may be in a queue, which this audio keeps from moving.
+        } else if (greeting == null && !isWatched() && ++roundsSeated == ROUNDS_TO_SETTLE) {
+            server.liveness().watch();
         }
     }
 

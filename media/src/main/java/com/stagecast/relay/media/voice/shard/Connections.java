@@ -38,6 +38,7 @@ public final class Connections implements Guests {
     private final Mailbox toHub;
     private final Replies replies;
     private final Stalls stalls;
+    private final Liveness liveness;
     private final Shared shared;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectOpenHashMap<>();
     private final Rota<Connection> round = new Rota<>();
@@ -50,6 +51,7 @@ public final class Connections implements Guests {
         triage = new Triage(env, pace, toHub);
         replies = new Replies(env);
         stalls = new Stalls(pace, env.nowNs());
+        liveness = new Liveness(bySession.values(), env.nowNs());
         shared = new Shared(
                 env,
                 toHub,
@@ -59,6 +61,7 @@ public final class Connections implements Guests {
                 new AddressChecks(env.random()),
                 replies,
                 stalls,
+                liveness,
                 bySession::remove);
     }
 
@@ -68,6 +71,16 @@ public final class Connections implements Guests {
 
     public int joining() {
         return shared.counts()[Standing.JOINING.ordinal()];
+    }
+
+    /** How many of the seated have most likely gone, or have yet to show that they have not. */
+    public int unanswered() {
+        return liveness.unanswered();
+    }
+
+    /** How many of the seated are sent no audio, since they have most likely gone. */
+    public int held() {
+        return liveness.held();
     }
 
     boolean isEmpty() {
@@ -91,8 +104,8 @@ public final class Connections implements Guests {
     }
 
     @Override
-    public AdmissionQueue queue() {
-        return gate.queue;
+    public AdmissionQueue queue(boolean hasReceipt) {
+        return gate.queueFor(hasReceipt);
     }
 
     @Override
@@ -121,6 +134,11 @@ public final class Connections implements Guests {
     }
 
     @Override
+    public void refuse(Session session) {
+        replies.sayFarewell(session, Reason.OVERLOADED);
+    }
+
+    @Override
     public void onHelloAgain(long session) {
         Connection connection = bySession.get(session);
         if (connection != null) {
@@ -132,6 +150,7 @@ public final class Connections implements Guests {
 
     @Override
     public void onDatagram(Address from, int type, long session, Reader datagram) {
+        liveness.onRead(env.waitedNs());
         Connection connection = type == Datagram.SEALED ? bySession.get(session) : null;
         boolean maySaveWork = connection != null && datagram.remaining() == SHORTEST_SEALED_BYTES;
         if (!maySaveWork && !triage.takes()) {
@@ -170,6 +189,10 @@ public final class Connections implements Guests {
             }
             return connection.standing() != Standing.CLOSED;
         });
+        // An overloaded thread loses pings itself, and has no time for challenges.
+        boolean mayCheck =
+                (gate.lacksSeats() || gate.lacksTime()) && !shared.pace().isOverloaded();
+        liveness.step(mayCheck, gate.lacksTime(), nowNs);
         stalls.step(nowNs);
         replies.step(nowNs);
     }

@@ -33,6 +33,9 @@ public interface SeatAtHub {
 
     void onShow(byte[] ticket);
 
+    /** The listener has been {@linkplain Liveness found silent}, or has been heard since. */
+    void onSilence(boolean isSilent);
+
     /** The listener has left, or its lease has run out. */
     void onGone();
 }

@@ -49,8 +49,8 @@ public final class Shard implements Machine {
     private long hubSilentNs; // counted in steps, so a pause of the whole process adds nothing
 
     /** How a shard fares, and how many listeners it has. */
-    public record Report(Strain strain, int seated, int joining, QueueState queue) {
-        public static final Report EMPTY = new Report(Strain.NONE, 0, 0, QueueState.EMPTY);
+    public record Report(Strain strain, int seated, int joining, int unanswered, QueueState queue) {
+        public static final Report EMPTY = new Report(Strain.NONE, 0, 0, 0, QueueState.EMPTY);
     }
 
     /**
@@ -125,7 +125,8 @@ public final class Shard implements Machine {
         setHubSilentNs(hubSilentNs + Pace.STEP_NS);
         int seated = connections.seated();
         int joining = connections.joining();
-        report = new Report(sender.step(env.load(), seated, joining, outlook, nowNs), seated, joining, gate.state());
+        Strain strain = sender.step(env.load(), seated - connections.held(), joining, outlook, nowNs);
+        report = new Report(strain, seated, joining, connections.unanswered(), gate.state());
         gate.step(nowNs);
         connections.step(nowNs);
     }

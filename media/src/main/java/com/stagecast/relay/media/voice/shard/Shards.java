@@ -39,6 +39,7 @@ public final class Shards implements Absences.Watcher {
                     total.strain().worst(each.strain()),
                     total.seated() + each.seated(),
                     total.joining() + each.joining(),
+                    total.unanswered() + each.unanswered(),
                     total.queue().plus(each.queue()));
         }
         return total;

@@ -22,6 +22,7 @@ record Shared(
         AddressChecks addressChecks,
         Replies replies,
         Stalls stalls,
+        Liveness liveness,
         LongConsumer onClosed) {
     String nameOf(String node, String ifUnknown) {
         return servers.getOrDefault(node, ifUnknown);

@@ -1,0 +1,157 @@
+package com.stagecast.relay.media.voice.shard;
+
+import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Finds the seats of a crowd that has left without a goodbye, long before their leases end.
+ *
+ * <p>Each listener pings every 3 s at a moment of its own, so a thread's pings are a steady stream, which thins out at once when many
+ * leave. If it does while their seats are wanted, all are challenged. Those who have not answered 600 ms later are <i>silent</i>,
+ * unless the stream has recovered: a queue in the network delays pings, but does not stop them.
+ *
+ * <p>Time here is the arrival of the last datagram that was read, so answers that wait in the socket make nobody silent.
+ */
+final class Liveness {
+    private static final double PINGS_PER_NS = 1.0 / (3 * Timing.SECOND);
+
+    /** Pings count as missing only below this share of their rate. */
+    private static final double USUAL_SHARE = 0.8;
+
+    /** A check begins when this many are missing, which chance does not explain, and as many again as are due in this time. */
+    private static final int MISSING_BY_CHANCE = 16;
+
+    private static final long JITTER_NS = 50 * Timing.MS;
+
+    private static final int CHALLENGES = 3;
+    private static final long ROUND_NS = 150 * Timing.MS;
+
+    /** A round's challenges are spread over this many steps, so that audio does not wait for them. */
+    private static final int STEPS_PER_ROUND = 6;
+
+    private final Iterable<Connection> all;
+    private final Set<Connection> unanswered = new LinkedHashSet<>();
+    private final Set<Connection> silent = new LinkedHashSet<>();
+    private final Queue<Connection> toChallenge = new ArrayDeque<>();
+    private int watched;
+    private double missing;
+    private double missingAtStart;
+    private long waitedNs;
+    private long readUpToNs;
+    private long roundEndsNs;
+    private int rounds;
+    private int challengesPerStep;
+    private boolean holdsAudio;
+
+    Liveness(Iterable<Connection> all, long nowNs) {
+        this.all = all;
+        readUpToNs = nowNs;
+    }
+
+    /** A listener has been seated for long enough to ping at the usual rate. */
+    void watch() {
+        watched++;
+    }
+
+    /** A watched listener's session has ended. */
+    void forget(Connection connection) {
+        watched--;
+        unanswered.remove(connection);
+        silent.remove(connection);
+    }
+
+    /** Any datagram of a client has been read, after this long in the socket. */
+    void onRead(long afterNs) {
+        waitedNs = afterNs;
+    }
+
+    /** A watched listener has sent something. */
+    void onHeard(Connection connection, boolean mayBePing) {
+        missing = Math.max(0, missing - (mayBePing ? 1 : 0));
+        if (unanswered() > 0 && !unanswered.remove(connection) && silent.remove(connection)) {
+            connection.tellOfSilence(false);
+        }
+    }
+
+    /** How many listeners are silent, or may turn out to be. */
+    int unanswered() {
+        return unanswered.size() + silent.size();
+    }
+
+    /** How many are sent no audio, for their silence. */
+    int held() {
+        return holdsAudio ? silent.size() : 0;
+    }
+
+    /**
+     * @param mayCheck whether newcomers want seats, so that a check is worth its datagrams
+     * @param lacksTime whether they need the time or the bandwidth that the audio of the silent takes
+     */
+    void step(boolean mayCheck, boolean lacksTime, long nowNs) {
+        long elapsedNs = Math.max(0, nowNs - waitedNs - readUpToNs);
+        readUpToNs += elapsedNs;
+        waitedNs = 0;
+        double perNs = USUAL_SHARE * PINGS_PER_NS * (watched - silent.size());
+        missing += perNs * (double) elapsedNs;
+        double tooMany = MISSING_BY_CHANCE + perNs * JITTER_NS;
+        if (!unanswered.isEmpty()) {
+            check();
+        } else {
+            missing = Math.min(missing, tooMany);
+            if (missing == tooMany && mayCheck) {
+                begin();
+            }
+        }
+        holdsAudio &= !silent.isEmpty();
+        if (lacksTime && !holdsAudio && !silent.isEmpty()) {
+            holdsAudio = true;
+            silent.forEach(Connection::holdAudio);
+        }
+    }
+
+    private void begin() {
+        for (Connection connection : all) {
+            if (connection.isWatched() && !silent.contains(connection)) {
+                unanswered.add(connection);
+            }
+        }
+        missingAtStart = missing;
+        rounds = 0;
+        nextRound();
+    }
+
+    private void check() {
+        for (int left = challengesPerStep; left > 0 && !toChallenge.isEmpty(); left--) {
+            Connection connection = toChallenge.remove();
+            if (unanswered.contains(connection)) {
+                connection.challenge();
+            }
+        }
+        if (missing < missingAtStart / 2) {
+            unanswered.clear();
+        } else if (toChallenge.isEmpty() && readUpToNs >= roundEndsNs) {
+            nextRound();
+        }
+    }
+
+    /** The last round only waits for answers. */
+    private void nextRound() {
+        roundEndsNs = readUpToNs + ROUND_NS;
+        toChallenge.clear();
+        if (++rounds <= CHALLENGES) {
+            toChallenge.addAll(unanswered);
+            challengesPerStep = Math.ceilDiv(toChallenge.size(), STEPS_PER_ROUND);
+        } else if (rounds > CHALLENGES + 1) {
+            List<Connection> found = missing > missingAtStart ? List.copyOf(unanswered) : List.of();
+            unanswered.clear();
+            silent.addAll(found);
+            missing = 0;
+            holdsAudio = false;
+            found.forEach(connection -> connection.tellOfSilence(true));
+        }
+    }
+}
