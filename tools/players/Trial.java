@@ -1,5 +1,6 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.testing.Window;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -26,6 +27,12 @@ public final class Trial {
 
     private final Map<String, Process> nodes = new HashMap<>();
     private long longestSilenceMs;
+    private String killed = "";
+    private int link;
+
+    private interface Fault {
+        void cause() throws Exception;
+    }
 
     private enum Example {
         JAVA("java -Djavax.net.ssl.trustStore=trust.p12 -Djavax.net.ssl.trustStorePassword=changeit"
@@ -86,25 +93,48 @@ public final class Trial {
         awaitSpeech(ear);
         await("a seat", () -> serverOf(fan).isPresent());
         awaitSpeech(ear);
-        String server = serverOf(fan).orElseThrow();
         long startMs = ear.takeLongestSilenceMs();
 
-        nodes.get(server).destroyForcibly().waitFor();
-        awaitSpeech(ear);
-        long killMs = ear.takeLongestSilenceMs();
+        long killMs = Window.measure(fan + " at a kill", window -> {
+            if (window.isRepeat()) {
+                awaitAnotherSeat(fan);
+                restartKilledServer();
+                awaitSpeech(ear);
+            }
+            killed = serverOf(fan).orElseThrow();
+            return silenceMsThrough(ear, window, () -> nodes.get(killed).destroyForcibly().waitFor());
+        });
 
-        useLink(2);
-        example.tellOfNewNetwork(player);
-        awaitSpeech(ear);
-        long moveMs = ear.takeLongestSilenceMs();
+        long moveMs = Window.measure(
+                fan + " at a change of address",
+                window -> silenceMsThrough(ear, window, () -> {
+                    useLink(3 - link);
+                    example.tellOfNewNetwork(player);
+                }));
 
         System.out.printf(
                 "%s: silent for %d ms at its start, %d ms at the kill of %s, and %d ms at the change of address%n",
-                fan, startMs, killMs, server, moveMs);
+                fan, startMs, killMs, killed, moveMs);
         longestSilenceMs = Math.max(longestSilenceMs, Math.max(killMs, moveMs));
-        await("another seat", () -> !serverOf(fan).orElse(server).equals(server));
+        awaitAnotherSeat(fan);
         player.destroy();
-        startNode(server);
+        restartKilledServer();
+    }
+
+    private static long silenceMsThrough(Ear ear, Window window, Fault fault) throws Exception {
+        window.open();
+        ear.takeLongestSilenceMs();
+        fault.cause();
+        awaitSpeech(ear);
+        return ear.takeLongestSilenceMs();
+    }
+
+    private void awaitAnotherSeat(String fan) throws Exception {
+        await("another seat", () -> !serverOf(fan).orElse(killed).equals(killed));
+    }
+
+    private void restartKilledServer() throws Exception {
+        startNode(killed);
         awaitWholeCluster();
     }
 
@@ -122,7 +152,8 @@ public final class Trial {
     }
 
     /** Gives the phone an address on link 1 or 2, and takes the other link away. */
-    private static void useLink(int link) throws Exception {
+    private void useLink(int link) throws Exception {
+        this.link = link;
         shell("""
                 ip -netns phone -batch - <<END
                 address flush dev link%2$d

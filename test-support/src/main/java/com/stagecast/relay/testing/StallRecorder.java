@@ -25,7 +25,10 @@ final class StallRecorder {
     /** A quarter of a frame's life, as in drills. With a third of 8 cores stolen, one second in 300 has such a stall. */
     private static final long STALL_MS = 100;
 
-    /** Shorter delays are a stall if they add up to this. A third of the time must not be one, or no window is clean. */
+    /**
+     * A shorter delay is a stall if it brings those of the last second to this. A third of the time must not be one, or
+     * a busy host would give no clean window.
+     */
     private static final long STARVED_MS_PER_S = 500;
 
     private static final long SLEEP_MS = 10;
@@ -72,19 +75,23 @@ final class StallRecorder {
 
         void watch() throws IOException, InterruptedException {
             keepTo(core);
-            long dueNs = System.nanoTime();
+            long beforeNs = System.nanoTime();
+            long beforeMs = System.currentTimeMillis();
             while (true) {
-                long nowMs = System.currentTimeMillis();
+                LockSupport.parkNanos(beforeNs + MILLISECONDS.toNanos(SLEEP_MS) - System.nanoTime());
                 long nowNs = System.nanoTime();
-                noteDelay(NANOSECONDS.toMillis(nowNs - dueNs), nowMs);
+                long nowMs = System.currentTimeMillis();
+                // Only the wall clock shows that a virtual machine was paused. It is rounded, hence the 1.
+                long sleptMs = Math.max(NANOSECONDS.toMillis(nowNs - beforeNs), Math.abs(nowMs - beforeMs) - 1);
+                noteDelay(sleptMs - SLEEP_MS, nowMs);
                 wokeMs = nowMs;
-                dueNs = nowNs + MILLISECONDS.toNanos(SLEEP_MS);
-                LockSupport.parkNanos(dueNs - System.nanoTime());
+                beforeNs = nowNs;
+                beforeMs = nowMs;
             }
         }
 
         private void noteDelay(long lateMs, long nowMs) {
-            if (lateMs == 0) {
+            if (lateMs <= 0) {
                 return;
             }
             lastSecond.removeIf(delay -> delay.toMs < nowMs - 1000);
@@ -94,8 +101,8 @@ final class StallRecorder {
                 lostMs += delay.toMs - delay.fromMs;
             }
             if (lateMs >= STALL_MS || lostMs >= STARVED_MS_PER_S) {
-                long fromMs = lateMs >= STALL_MS ? nowMs - lateMs : lastSecond.get(0).fromMs;
-                unwritten.add(fromMs + " " + System.currentTimeMillis() + " " + core + "\n");
+
+                unwritten.add((nowMs - lateMs) + " " + nowMs + " " + core + "\n");
                 lastSecond.clear();
             }
         }

@@ -22,6 +22,7 @@ import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Window;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -330,21 +331,33 @@ class PlayerEndToEndTest {
 
     @Test
     @Tag("alone")
+    @Timeout(value = Window.TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
     void aPlayerWhoseServerIsKilledIsSilentForUnder500Ms() throws Exception {
         openRoom("crash", "ann", LOW_HZ);
         Phone fan = new Phone(token("crash", "fan", Access.LISTENER));
-        await(() -> fan.tuner.blocksOf(LOW_HZ) > 300);
-        Matcher server = Pattern.compile("cell-1-\\d").matcher(operator.run("room", "listeners", "crash"));
-        assertThat(server.find()).isTrue();
-        String pid = Files.readString(dir.path().resolve("run/" + server.group() + ".pid"));
-        ProcessHandle process = ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow();
         started.push(() -> operator.run("up"));
-        fan.tuner.notes.clear();
 
-        assertThat(process.destroyForcibly()).isTrue();
+        long silentMs = Window.measure("a killed server", window -> {
+            if (window.isRepeat()) {
+                operator.run("up");
+                operator.run(
+                        "cluster", "check", "--cell", "cell-1", "--before", root.resolve("cell.json"), "--for-s", 2);
+                fan.tuner.notes.clear();
+            }
+            await(() -> fan.tuner.blocksOf(LOW_HZ) > 300);
+            Matcher server = Pattern.compile("cell-1-\\d").matcher(operator.run("room", "listeners", "crash"));
+            assertThat(server.find()).isTrue();
+            String pid = Files.readString(dir.path().resolve("run/" + server.group() + ".pid"));
+            ProcessHandle process =
+                    ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow();
 
-        await(() -> fan.tuner.blocksOf(LOW_HZ) > 200);
-        long silentMs = 10 * fan.tuner.notes.stream().filter(hz -> hz != LOW_HZ).count();
+            window.open();
+            fan.tuner.notes.clear();
+            assertThat(process.destroyForcibly()).isTrue();
+            await(() -> fan.tuner.blocksOf(LOW_HZ) > 200);
+            return 10 * fan.tuner.notes.stream().filter(hz -> hz != LOW_HZ).count();
+        });
+
         System.out.println("silent for " + silentMs + " ms");
         assertThat(silentMs).isLessThan(500);
     }

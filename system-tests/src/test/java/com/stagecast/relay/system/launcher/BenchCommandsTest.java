@@ -3,10 +3,14 @@ package com.stagecast.relay.system.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Window;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 @RealTime
 @Tag("benchmarks")
 class BenchCommandsTest {
+    /** The reports count who was served, and not how fast. Only a stall as long as a frame's life changes that. */
+    private static final long HARMLESS_STALL_MS = 400;
+
     /** In so short a run, the optimising compilers of a dozen nodes would only take the cores from them. */
     @AutoClose
     private final Launcher launcher = new Launcher(Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1"));
@@ -37,10 +44,20 @@ class BenchCommandsTest {
             sdk                                           | listeners=100 frames=[1-9]
             start --listeners 20                          | hearing=20 all_hear_ms
             """)
+    @Timeout(value = Window.TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
     void aBenchmarkRunsToItsEndAndReports(String arguments, String report, @TempDir Path folder) throws Exception {
-        String output = launcher.start(folder, "bench " + arguments).output();
-        System.out.println(output);
+        Launcher.Command counted = Window.measure("bench " + arguments, HARMLESS_STALL_MS, _ -> {
+            Launcher.Command bench = launcher.start(Files.createTempDirectory(folder, "try"), "bench " + arguments);
+            int status = bench.process().waitFor();
+            String output = Files.readString(bench.log());
+            System.out.println(output);
+            assertThat(output).doesNotContainPattern("wrong=[1-9]");
+            if (status != 0) {
+                assertThat(output).as("the only failure that a stall excuses").containsPattern("silent_holders=[1-9]");
+            }
+            return bench;
+        });
 
-        assertThat(output).containsPattern(report);
+        assertThat(counted.output()).containsPattern(report);
     }
 }

@@ -2,20 +2,21 @@ package com.stagecast.relay.system.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.system.launcher.Launcher.Command;
 import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Window;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/drills-on-hosts.md through the launcher, with two loopback addresses as the hosts. */
@@ -37,14 +38,29 @@ class DrillOnHostsTest {
             hosts = [{ name = "host{1..2}", address = "127.0.0.{1..2}", cores = 4, takes = ["core", "voice", "listeners"] }]
             """;
 
-    @TempDir
-    Path folder;
+    private Path folder;
 
     @AutoClose
     private final Launcher launcher = new Launcher();
 
     @Test
-    void twoHostsPlayAPlanAndTheirMergedRecordsPass() throws Exception {
+    @Timeout(value = Window.TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
+    void twoHostsPlayAPlanAndTheirMergedRecordsPass(@TempDir Path root) throws Exception {
+        DrillOutcome outcome = Window.measure("a drill on two hosts", window -> {
+            folder = Files.createTempDirectory(root, "try");
+            return play(window);
+        });
+
+        outcome.assertPassed();
+        assertThat(outcome.report().get("listeners_peak").asInt())
+                .as(outcome.output())
+                .isEqualTo(20);
+        assertThat(outcome.report().get("deliveries").asInt())
+                .as(outcome.output())
+                .isGreaterThan(20 * 50 * 5);
+    }
+
+    private DrillOutcome play(Window window) throws Exception {
         Files.writeString(folder.resolve("scenario.toml"), SCENARIO);
         Files.writeString(folder.resolve("hosts.toml"), HOSTS + "first_port = " + FreePorts.forNodes(12));
         assertThat(launcher.start(folder, "drill plan scenario.toml hosts.toml plan")
@@ -56,13 +72,9 @@ class DrillOnHostsTest {
             assertThat(host.output()).contains("has started its nodes");
         }
 
-        String verdict = launcher.start(folder, "drill merge plan host1/out host2/out --report report.json")
-                .output();
-        System.out.println(verdict);
-        JsonNode report =
-                new ObjectMapper().readTree(folder.resolve("report.json").toFile());
-        assertThat(report.get("listeners_peak").asInt()).as(verdict).isEqualTo(20);
-        assertThat(report.get("deliveries").asInt()).as(verdict).isGreaterThan(20 * 50 * 5);
+        window.set(1000 * start, System.currentTimeMillis());
+        Command merge = launcher.start(folder, "drill merge plan host1/out host2/out --report report.json");
+        return DrillOutcome.of(merge, folder.resolve("report.json"), window);
     }
 
     @Test

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Window;
 import java.io.BufferedReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,8 +32,11 @@ class AnyNetworkTest {
     @AutoClose
     private TwoHosts hosts;
 
+    @TempDir
+    Path folder;
+
     @BeforeEach
-    void start(@TempDir Path folder) throws Exception {
+    void start() throws Exception {
         Process tools = new ProcessBuilder("sh", "-c", "unshare -rn nft list tables && command -v tayga").start();
         assumeTrue(tools.waitFor() == 0 || System.getenv("CI") != null, "needs namespaces, nftables and tayga");
         hosts = new TwoHosts(folder);
@@ -167,25 +174,33 @@ class AnyNetworkTest {
     @ParameterizedTest
     @ValueSource(strings = {"tcp", "udp"})
     @Tag("alone")
+    @Timeout(value = Window.TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
     void aPlayerAndAMicrophoneThatAreToldOfANewAddressAreSilentForUnder500Ms(String blocked) throws Exception {
-        hosts.startCluster(IPV4);
-        hosts.onPhone(GET_IPV4);
-        hosts.drop("meta l4proto " + blocked);
-        hosts.startPlayer(IPV4);
-
-        assertThat(hosts.silenceMsThrough(CHANGE_ADDRESS)).isLessThan(500);
+        assertThat(silenceMsThroughANewAddress("meta l4proto " + blocked)).isLessThan(500);
     }
 
     @Test
     @Tag("alone")
+    @Timeout(value = Window.TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
     void aPlayerAndAMicrophoneThatAreToldOfANetworkWithoutUdpAreSilentForUnder1500Ms() throws Exception {
-        hosts.startCluster(IPV4);
-        hosts.onPhone(GET_IPV4);
-        hosts.drop("ip saddr 198.18.0.10 meta l4proto udp");
-        hosts.startPlayer(IPV4);
-
-        assertThat(hosts.silenceMsThrough(CHANGE_ADDRESS)).isLessThan(1500);
+        assertThat(silenceMsThroughANewAddress("ip saddr 198.18.0.10 meta l4proto udp"))
+                .isLessThan(1500);
         hosts.assertDropped("udp");
+    }
+
+    private int silenceMsThroughANewAddress(String dropped) throws Exception {
+        return Window.measure("a change of address", window -> {
+            if (window.isRepeat()) {
+                hosts.close();
+                hosts = new TwoHosts(Files.createTempDirectory(folder, "try"));
+            }
+            hosts.startCluster(IPV4);
+            hosts.onPhone(GET_IPV4);
+            hosts.drop(dropped);
+            hosts.startPlayer(IPV4);
+            window.open();
+            return hosts.silenceMsThrough(CHANGE_ADDRESS);
+        });
     }
 
     @Test
