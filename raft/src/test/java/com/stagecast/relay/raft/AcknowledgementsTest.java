@@ -6,12 +6,11 @@ import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.testing.RealTime;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -80,32 +79,38 @@ class AcknowledgementsTest {
     }
 
     @Test
-    void aNewLeaderTakesWritesThoughTheRepliesToItsFirstEntryWereLost() throws InterruptedException {
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aNewLeaderTakesWritesThoughTheRepliesToItsFirstEntryWereLost(@TempDir Path root) throws Exception {
+        TestGroup.withOneLeader(root, 3, AcknowledgementsTest::takesWritesAfterLostReplies);
+    }
+
+    /** A leader that resigns while both disks are held up has no successor. One that resigns later has one that hides the bug. */
+    private static boolean takesWritesAfterLostReplies(TestGroup group) throws InterruptedException {
+        group.settledLines();
         String old = group.leader().name;
-        List<String> others = group.othersThan(old);
-        others.forEach(name -> group.get(name).onSync = syncs::acquireUninterruptibly);
-        group.stop(old);
-        TestGroup.await("both to write the first entry", () -> syncs.getQueueLength() == 2);
-        List<String> leading = new ArrayList<>();
-        TestGroup.await(
-                "one to lead",
-                () -> leading.addAll(group.status().stream()
-                        .filter(Standing::leads)
-                        .map(Standing::name)
-                        .toList()));
-        CountDownLatch reset = new CountDownLatch(1);
-        TestMember follower = group.get(others.get(1 - others.indexOf(leading.getFirst())));
-        follower.cutFrom = _ -> {
-            follower.cutFrom = _ -> false;
-            reset.countDown();
-            return true;
-        };
-        reset.await();
-        Thread.sleep(50); // For the stream to break before the reply is due.
-        syncs.release(1000);
+        List<TestMember> others = group.othersThan(old).stream().map(group::get).toList();
+        Semaphore disks = new Semaphore(0);
+        TestMember leader;
+        long term;
+        try {
+            others.forEach(member -> member.onSync = disks::acquireUninterruptibly);
+            group.stop(old);
+            TestGroup.await("a first entry", disks::hasQueuedThreads);
+            leader = others.get(others.get(0).isElected() ? 0 : 1);
+            term = leader.electedTerm();
+            TestGroup.await("both to write it", () -> disks.getQueueLength() == 2 || !leader.stillLeads(term));
+            AtomicBoolean reset = new AtomicBoolean();
+            others.get(1 - others.indexOf(leader)).cutFrom = _ -> !reset.getAndSet(true);
+            TestGroup.await("a reset", () -> reset.get() || !leader.stillLeads(term));
+            Thread.sleep(50); // For the stream to break before the reply is due.
+        } finally {
+            disks.release(1000);
+        }
 
         group.write("afterwards");
+        boolean undisturbed = leader.stillLeads(term);
         assertThat(group.settledLines()).contains("afterwards");
+        return undisturbed;
     }
 
     @Test

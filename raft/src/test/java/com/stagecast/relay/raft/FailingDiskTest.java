@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,28 +63,37 @@ class FailingDiskTest {
     }
 
     @Test
-    void saysWhoseDisksHangUntilTheyMoveAgain() {
-        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+    void saysWhoseDisksHangUntilTheyMoveAgain() throws Exception {
+        TestGroup.withOneLeader(root, 3, group -> {
             TestMember leader = group.write("first");
+            long term = leader.electedTerm();
             List<TestMember> stuck =
                     group.othersThan(leader.name).stream().map(group::get).toList();
             stuck.forEach(member -> member.syncTime = Duration.ofDays(1));
             var _ = leader.submit("held up");
 
-            TestGroup.await(
-                    "the leader to say so", () -> leader.member.trouble().contains("commits nothing"));
+            AtomicBoolean said = new AtomicBoolean();
+            TestGroup.await("the leader to say so", () -> {
+                said.set(leader.member.trouble().contains("commits nothing"));
+                return said.get() || !leader.stillLeads(term);
+            });
+            if (!said.get()) {
+                return false;
+            }
             TestGroup.await(
                     "the others to say so",
                     () -> group.status().stream()
                                     .filter(member -> member.trouble().contains("disk that hangs"))
                                     .count()
                             == 2);
+
             stuck.forEach(member -> member.syncTime = Duration.ZERO);
             TestGroup.await(
                     "all to be well",
                     () -> group.status().stream()
                             .allMatch(member -> member.trouble().isEmpty()));
-        }
+            return true;
+        });
     }
 
     @Test

@@ -21,13 +21,14 @@ class SlowLinkTest {
 
     @Test
     void aNewcomerTakesItsSnapshotAtFiveMbits() throws Exception {
-        try (TestGroup group = new TestGroup(root, 3).startAll()) {
+        TestGroup.withOneLeader(root, 3, group -> {
             fill(group, 2);
             group.stop("m2");
             group.seeds.set(2, TestGroup.newMember("new"));
             TestMember newcomer = group.start("new");
             newcomer.onSnapshot = () -> pass(Duration.ofMillis(1700));
-            group.leader();
+            TestMember leader = group.leader();
+            long term = leader.electedTerm();
 
             FutureTask<Void> command = new FutureTask<>(() -> {
                 group.setMembers();
@@ -36,13 +37,18 @@ class SlowLinkTest {
             Thread.startVirtualThread(command);
             TestGroup.await("the change to end", () -> command.isDone() || newcomer.counter("log_faults_total") > 0);
 
+            if (!leader.stillLeads(term)) {
+                command.cancel(true);
+                return false;
+            }
             assertThat(newcomer.counter("log_faults_total"))
                     .as("the times that the newcomer started over")
                     .isZero();
             command.get();
             group.awaitReady();
             assertThat(group.settledLines()).contains("first");
-        }
+            return true;
+        });
     }
 
     @Test

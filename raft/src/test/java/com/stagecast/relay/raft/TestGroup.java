@@ -34,6 +34,8 @@ final class TestGroup implements AutoCloseable {
     /** Only so that a broken test ends. */
     private static final Duration FOR_EVER = Duration.ofSeconds(90);
 
+    private static final int MOST_TRIES = 20;
+
     /** UDP sockets that stay open, so that no test of any process draws the same number again. */
     private static final Set<DatagramSocket> CLAIMS = ConcurrentHashMap.newKeySet();
 
@@ -252,6 +254,27 @@ final class TestGroup implements AutoCloseable {
     /** Whether a leader comes out of several elections' time. A slow machine can only make this wrongly false. */
     boolean electsSoon() {
         return within(Duration.ofSeconds(4), () -> findLeader().isPresent());
+    }
+
+    /** Returns false if an election that the test did not cause has spoilt it. */
+    interface Trial {
+        boolean run(TestGroup group) throws Exception;
+    }
+
+    /**
+     * A slow machine can depose any leader. This runs a trial that needs one leader throughout on new groups, until one
+     * has kept it. Whatever a trial throws fails the test.
+     */
+    static void withOneLeader(Path root, int size, Trial trial) throws Exception {
+        for (int tries = 1; tries <= MOST_TRIES; tries++) {
+            try (TestGroup group = new TestGroup(root.resolve("try-" + tries), size).startAll()) {
+                if (trial.run(group)) {
+                    return;
+                }
+            }
+            System.out.println("An election has spoilt try " + tries);
+        }
+        throw new AssertionError("no group kept its leader");
     }
 
     static void await(String what, BooleanSupplier condition) {

@@ -108,9 +108,21 @@ final class TestMember implements Impairment, AutoCloseable {
 
     /** Unlike {@link #leads}, from before it has sent anybody an entry. */
     boolean isElected() {
+        return electedTerm() >= 0;
+    }
+
+    /** Whether it has led without a break since {@link #electedTerm} gave this. */
+    boolean stillLeads(long term) {
+        return term >= 0 && electedTerm() == term;
+    }
+
+    /** The term in which it leads, or -1. */
+    long electedTerm() {
         try {
             return Internals.field(member, "running") instanceof Engine engine
-                    && engine.info().isLeader();
+                            && engine.info().isLeader()
+                    ? engine.info().getCurrentTerm()
+                    : -1;
         } catch (ReflectiveOperationException e) {
             throw new LinkageError(e.getMessage(), e);
         }
