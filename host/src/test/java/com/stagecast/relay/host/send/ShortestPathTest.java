@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-@Timeout(120)
+@Timeout(TwoNamespaces.LIFE_S)
 @RealTime
 class ShortestPathTest {
     private static final String GIVEN = "setpriv --inh-caps=+net_raw --ambient-caps=+net_raw";
@@ -86,7 +86,7 @@ class ShortestPathTest {
         farNft("table ip t { chain c { type filter hook input priority 0; ip ttl 64 counter drop; }; }");
         assertArrives(loop, replies, 0, "udp_sent_total");
         assertThat(farNft("list ruleset")).containsPattern("packets [1-9]");
-        farNft("flush ruleset");
+        assertThat(farNft("flush ruleset")).isEmpty();
         assertArrives(loop, replies, 1, "xdp_sent_total");
     }
 
@@ -137,7 +137,10 @@ class ShortestPathTest {
 
     private static void assertArrives(MachineLoop loop, Probe replies, int xdpThreads, String counter)
             throws Exception {
-        Probe.await(() -> loop.counters().get("xdp_threads").value() == xdpThreads);
+        // A node tries AF_XDP ever less often, at last every 32 s. This waits for as long as the namespaces live.
+        while (loop.counters().get("xdp_threads").value() != xdpThreads) {
+            Thread.sleep(10);
+        }
         long before = loop.counters().get(counter).value();
         for (int i = 0; i < 100; i++) {
             byte[] datagram = {Datagram.AUDIO, (byte) i};

@@ -14,11 +14,14 @@ import java.util.function.Consumer;
 final class TwoNamespaces {
     static final int ECHO_PORT = 5000;
 
+    /** Only so that a broken test ends. */
+    static final int LIFE_S = 240;
+
     /** Runs in a namespace of its own. The far side has an address on the link, and one that needs a gateway. */
     private static final String NETWORK = """
             set -e
             ip link set lo up
-            unshare -n sleep 100 >/dev/null 2>&1 & far=$!
+            unshare -n sleep $life >/dev/null 2>&1 & far=$!
             trap 'kill $far $echo' EXIT
             while [ /proc/$far/ns/net -ef /proc/$$/ns/net ]; do sleep 0.01; done
             ip link add near type veth peer name far netns $far
@@ -31,7 +34,7 @@ final class TwoNamespaces {
             ip route add default via 192.0.2.2; ip -6 route add default via 2001:db8::2
             nsenter -t $far -n "$@" echo >/dev/null 2>&1 & echo=$!
             export far
-            $prefix "$@" $arguments
+            timeout --foreground $((life - 10)) $prefix "$@" $arguments
             """;
 
     private TwoNamespaces() {}
@@ -45,6 +48,7 @@ final class TwoNamespaces {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         String output = output(
                 "env",
+                "life=" + LIFE_S,
                 "prefix=" + prefix,
                 "arguments=" + arguments,
                 "unshare",
@@ -64,7 +68,7 @@ final class TwoNamespaces {
 
     static void echo(Consumer<byte[]> change) throws IOException {
         try (DatagramSocket socket = new DatagramSocket(ECHO_PORT)) {
-            socket.setSoTimeout(100_000);
+            socket.setSoTimeout(1000 * LIFE_S);
             while (true) {
                 DatagramPacket packet = new DatagramPacket(new byte[2000], 2000);
                 socket.receive(packet);

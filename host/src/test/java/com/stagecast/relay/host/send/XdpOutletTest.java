@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The kernel of a second network namespace is the judge: a frame with any fault never reaches its socket. */
-@Timeout(120)
+@Timeout(TwoNamespaces.LIFE_S)
 @RealTime
 class XdpOutletTest {
     @Test
