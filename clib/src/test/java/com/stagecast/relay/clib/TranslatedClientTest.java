@@ -61,6 +61,22 @@ class TranslatedClientTest {
     }
 
     @Test
+    void aPlayerAndAMicrophoneThatAreToldOfANetworkWithoutUdpAreSilentForUnder1500Ms() {
+        show = new Show(21);
+        SimDevice fan = show.player(show.token("fan"));
+        show.humTo(fan, 4000);
+
+        for (SimDevice each : List.of(fan, show.caster)) {
+            each.link = SimDevice.Link.NO_UDP;
+            each.process.moveTo(show.cluster.freshAddress());
+            each.call(Call.NETWORK_CHANGED);
+        }
+
+        assertThat(show.humTo(fan, 4000)).isLessThan(1500);
+        assertThat(fan.gateway.connections()).isPositive();
+    }
+
+    @Test
     void aClientAsksTheWayAsSoonAsItsNamesHaveResolved() {
         show = new Show(12);
         show.cluster.world().runFor(Timing.SECOND);

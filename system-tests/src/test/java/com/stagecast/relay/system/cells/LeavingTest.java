@@ -15,6 +15,8 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sim.World;
 import com.stagecast.relay.testing.KnownIssue;
+import com.stagecast.relay.testing.Slow;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,21 @@ class LeavingTest {
         long tookNs = terminate(show, leavers, apartMs * MS);
 
         assertThat(tookNs).isLessThan(20 * apartMs * MS + 10 * SECOND);
+        assertUndisturbed(show, fans);
+    }
+
+    /** The twin, in virtual time, of the rehearsal's steps in which listeners and servers come and go. */
+    @Test
+    @Slow
+    void listenersHearNoGapWhileOthersComeAndServersJoinAndLeave() {
+        Show show = new Show(Scale.of(1, 3, 40), 1);
+        List<Show.Fan> fans = new ArrayList<>(show.seat(50, ONE));
+        List<Node> joined = Joiner.join(show, 3, ONE, 100);
+        fans.addAll(show.seat(50, ONE));
+        assertThat(fans).anyMatch(fan -> joined.contains(show.serverOf(fan)));
+
+        terminate(show, joined, 0);
+
         assertUndisturbed(show, fans);
     }
 

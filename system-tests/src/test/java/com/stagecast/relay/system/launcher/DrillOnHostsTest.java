@@ -26,7 +26,7 @@ class DrillOnHostsTest {
     /** Enough for all the nodes to start on two cores. */
     private static final int START_IN_S = 60;
 
-    private static final String SCENARIO = """
+    static final String SCENARIO = """
             name = "two-hosts"
             scale = { run_s = 10, cells = 1, voice_servers_per_cell = 2, seats_per_server = 100 }
             rooms = [{ id = "match", listeners = 20 }]

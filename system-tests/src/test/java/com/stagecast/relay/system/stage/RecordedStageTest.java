@@ -12,9 +12,15 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.rig.sim.SimStorage;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
+import com.stagecast.relay.recorder.ogg.OpusReader;
+import com.stagecast.relay.testing.Slow;
+import io.github.jaredmdobson.concentus.OpusDecoder;
+import java.io.ByteArrayInputStream;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +52,58 @@ class RecordedStageTest {
         assertThat(index.speech()).extracting(RecordingIndex.Turn::speaker).containsExactly("ann", "bo");
         assertThat(index.speech().getLast().startMs()).isCloseTo(2000, within(300L));
         assertThat(index.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+    }
+
+    /** The twin, in virtual time, of the rehearsal's limits on its recording and on the room's end. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    @Slow
+    void noVoiceIsAbsentFromTheFileForOver500MsAndTheRoomFallsSilentWithinASecond(long seed) throws Exception {
+        Map<String, Integer> tones = Map.of("ann", 300, "bo", 700, "game", 1700);
+        Booth booth = new Booth(seed);
+        SimCluster cluster = booth.cluster;
+        booth.stage("ann", "bo", "game");
+        for (String voice : List.of("ann", "bo", "game")) {
+            booth.new Caster(voice, tones.get(voice));
+        }
+        booth.run(2000);
+        SimStorage storage = record(booth);
+        long sinceNs = booth.now();
+        booth.run(3000);
+
+        cluster.fleet().kill(booth.liveMixer().node());
+        booth.run(3000);
+        cluster.fleet().kill(cluster.nodes(Role.RECORDER).getFirst().node());
+        booth.run(3000);
+        assertThat(booth.heard.longestGapMs(sinceNs)).isLessThanOrEqualTo(500);
+        long endedNs = booth.now();
+        cluster.ok(new Write.EndRoom(Booth.ROOM));
+        booth.run(5000);
+
+        assertThat(booth.heard.pieces.getLast().playedNs() - endedNs).isLessThanOrEqualTo(Timing.SECOND);
+        RecordingInfo info =
+                cluster.ok(new Read.ListRecordings("", 0, 1)).recordings().getFirst();
+        assertThat(info.file().whole()).isTrue();
+        assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+        for (int hz : tones.values()) {
+            assertThat(longestAbsenceMs(storage.objects().get(info.file().audio()), hz))
+                    .as("of %d Hz", hz)
+                    .isLessThanOrEqualTo(500);
+        }
+    }
+
+    private static long longestAbsenceMs(byte[] file, int hz) throws Exception {
+        OpusReader reader = new OpusReader(new ByteArrayInputStream(file));
+        OpusDecoder decoder = new OpusDecoder(48_000, 1);
+        long absentUs = 0;
+        long longestUs = 0;
+        for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
+            short[] sound = new short[packet.durationUs() * 48 / 1000];
+            decoder.decode(packet.bytes(), 0, packet.bytes().length, sound, 0, sound.length, false);
+            absentUs = new Tape.Piece(null, 0, 0, sound).has(hz) ? 0 : absentUs + packet.durationUs();
+            longestUs = Math.max(longestUs, absentUs);
+        }
+        return longestUs / 1000;
     }
 
     @Test
