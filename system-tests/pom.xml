@@ -36,4 +36,21 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- With -DskipTests, the modules that this one needs are built and only its own tests run. -->
+    <profile>
+      <id>system-tests-only</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipTests>false</skipTests>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

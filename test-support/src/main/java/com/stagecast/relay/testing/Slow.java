@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Marks a simulated test, or a class of them, that computes for long, such as a sweep over seeds or a large audience.
- * {@code ./stagecast test} leaves it out, and {@code ./stagecast test all} runs it.
+ * {@code ./stagecast test} leaves it out, as it does all of system-tests, and {@code ./stagecast test simulated} runs it.
  */
 @Target({ElementType.TYPE, ElementType.METHOD})
 @Retention(RetentionPolicy.RUNTIME)
