@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.Probe;
 import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Window;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
@@ -184,16 +185,21 @@ class SwarmTest {
                     }
                 });
             });
-            FutureTask<Long> sendAndStall = new FutureTask<>(() -> {
-                Thread.sleep(100); // the kernel starts to stamp a little after it is asked
-                long sentNs = System.nanoTime();
-                server.send(new DatagramPacket(new byte[1], 1, client.address().toSocketAddress()));
-                Thread.sleep(300);
-                return sentNs;
-            });
-            swarm.post(sendAndStall);
 
-            assertThat(arrivalsNs.take() - sendAndStall.get()).isBetween(-Timing.MS, 250 * Timing.MS);
+            long stampedAfterNs = Window.measure("a stamp of arrival", _ -> {
+                FutureTask<Long> sendAndStall = new FutureTask<>(() -> {
+                    Thread.sleep(100); // the kernel starts to stamp a little after it is asked
+                    long sentNs = System.nanoTime();
+                    server.send(
+                            new DatagramPacket(new byte[1], 1, client.address().toSocketAddress()));
+                    Thread.sleep(300);
+                    return sentNs;
+                });
+                swarm.post(sendAndStall);
+                return arrivalsNs.take() - sendAndStall.get();
+            });
+
+            assertThat(stampedAfterNs).isBetween(-Timing.MS, 250 * Timing.MS);
         }
     }
 
