@@ -256,7 +256,7 @@ test("the console says that a drain stops a node, and when it has", async (t) =>
 
 timedTest("an undrain that is confirmed after the drain's deadline says that the node has stopped", async (t) => {
   const page = await logIn(t);
-  t.after(() => cluster.run("cluster", "undrain", "cell-2-4").then(() => cluster.run("up")));
+  t.after(() => cluster.run("cluster", "undrain", "--node=cell-2-4").then(() => cluster.run("up")));
   await press(page, "Drain cell-2-4");
   await page.getByLabel("Within").fill("4");
   await timed(async () => {
