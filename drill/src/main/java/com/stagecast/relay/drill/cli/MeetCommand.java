@@ -88,7 +88,7 @@ public final class MeetCommand implements Callable<Integer> {
             InetAddress own = address == null ? addressTowards(at) : address;
             if (own.equals(at.getAddress()) || (address == null && own.isLoopbackAddress())) {
                 // A machine's own name often stands for a loopback address there, at which no other could reach it.
-                return new Meeting(plans, out, System.out::println)
+                return new Meeting(folders, plans, out, System.out::println)
                         .hold(address == null ? new InetSocketAddress(port) : at, machines - 1, patienceS * 1000L)
                         .exitStatus();
             }

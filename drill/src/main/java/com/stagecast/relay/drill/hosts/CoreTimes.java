@@ -32,6 +32,10 @@ public record CoreTimes(long busyMs, long idleMs, long diskMs, long stolenMs) {
         return new CoreTimes(ms[0] + ms[1] + ms[2] + ms[5] + ms[6], ms[3], ms[4], ms[7]);
     }
 
+    double stolenShare() {
+        return (double) stolenMs / Math.max(1, busyMs + idleMs + diskMs + stolenMs);
+    }
+
     public CoreTimes since(CoreTimes earlier) {
         return new CoreTimes(
                 busyMs - earlier.busyMs, idleMs - earlier.idleMs, diskMs - earlier.diskMs, stolenMs - earlier.stolenMs);

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.hosts;
 
 import com.stagecast.relay.drill.rig.Span;
+import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -101,6 +102,7 @@ final class HostClock implements AutoCloseable {
     }
 
     private void listen() {
+        Priority.AUDIO.take(); // A wait for a core would count as clock error.
         // One byte more, so that a longer datagram is not cut down to the right size.
         ByteBuffer bytes = ByteBuffer.allocate(BYTES + 1);
         while (!socket.isClosed()) {

@@ -34,6 +34,11 @@ record HostLog(
         return JSON.readValue(Files.readAllBytes(file), HostLog.class);
     }
 
+    /** The sample that ends each period. */
+    List<HostMeter.Sample> periods() {
+        return samples.subList(Math.min(1, samples.size()), samples.size());
+    }
+
     void write(Path folder) throws IOException {
         JSON.writeValue(OutputFiles.keepingFormer(folder.resolve(host + SUFFIX)).toFile(), this);
     }

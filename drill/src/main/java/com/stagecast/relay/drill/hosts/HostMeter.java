@@ -5,14 +5,20 @@ import com.stagecast.relay.drill.access.AccessNetwork.Traffic;
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.host.Loop;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** What the rig itself costs on one host, and how well it runs, in each period of the scenario. It is the director's. */
+/** What the rig and the nodes cost on one host, and how well it runs, in each period of the scenario. It is the director's. */
 final class HostMeter {
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -21,14 +27,22 @@ final class HostMeter {
     private final StallWatch stalls;
     private final long[] clientThreads;
     private final long[] trunkThreads;
-    private final List<Sample> samples = new ArrayList<>();
+    private final HostRig rig;
+    private final List<CompletableFuture<Sample>> samples = new ArrayList<>();
+
+    // Reading every thread takes milliseconds, for which a fault must not wait.
+    private final Executor reader = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("meter").daemon().factory());
+    private final ThreadMeter threadMeter;
+    private CoreTimes coresBefore = CoreTimes.read();
 
     /**
-     * The times of threads and the counts are totals so far. The rest are for the period that ends here.
+     * The times in nanoseconds of threads, and the counts, are totals so far. The rest are for the period that ends here.
      *
      * @param busy the share of the host's cores
      * @param datagrams that simulated clients received
      * @param lateNs the latest that a thread of the {@link StallWatch} woke
+     * @param sent frames, by the voice servers here
      */
     record Sample(
             double busy,
@@ -37,9 +51,15 @@ final class HostMeter {
             long datagrams,
             Traffic traffic,
             long trunkDelayNs,
-            long lateNs) {}
+            long lateNs,
+            long sent,
+            long sentByStandbys,
+            CoreTimes cores,
+            Map<String, ThreadMeter.Use> threads) {}
 
-    HostMeter(List<Swarm> swarms, @Nullable AccessNetwork access, StallWatch stalls) {
+    HostMeter(HostRig rig, List<Swarm> swarms, @Nullable AccessNetwork access, StallWatch stalls) throws IOException {
+        this.rig = rig;
+        threadMeter = new ThreadMeter(rig::nodes);
         this.swarms = swarms;
         this.access = access;
         this.stalls = stalls;
@@ -49,18 +69,36 @@ final class HostMeter {
 
     /** One for the scenario's start, and one for the end of each period. */
     List<Sample> samples() {
-        return List.copyOf(samples);
+        return samples.stream().map(CompletableFuture::join).toList();
     }
 
     void sample() {
-        samples.add(new Sample(
-                Math.round(100 * system.getCpuLoad()) / 100.0,
-                cpuNs(clientThreads),
-                cpuNs(trunkThreads),
-                swarms.stream().mapToLong(Swarm::received).sum(),
-                access == null ? Traffic.NONE : access.traffic(),
-                access == null ? 0 : access.takeWorstDelayNs(),
-                stalls.takeWorstNs()));
+        long sent = rig.total("voice.deliveries_total");
+        long sentByStandbys = rig.total("voice.standby_deliveries_total");
+        samples.add(CompletableFuture.supplyAsync(
+                () -> new Sample(
+                        Math.round(100 * system.getCpuLoad()) / 100.0,
+                        cpuNs(clientThreads),
+                        cpuNs(trunkThreads),
+                        swarms.stream().mapToLong(Swarm::received).sum(),
+                        access == null ? Traffic.NONE : access.traffic(),
+                        access == null ? 0 : access.takeWorstDelayNs(),
+                        stalls.takeWorstNs(),
+                        sent,
+                        sentByStandbys,
+                        takeCoreTimes(),
+                        threadMeter.take()),
+                reader));
+    }
+
+    private CoreTimes takeCoreTimes() {
+        try {
+            CoreTimes earlier = coresBefore;
+            coresBefore = CoreTimes.read();
+            return coresBefore.since(earlier);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private long cpuNs(long[] ids) {

@@ -98,6 +98,11 @@ final class HostRig extends RealRig implements Share {
         }
     }
 
+    /** Of the nodes here, up to half a second ago. */
+    long total(String counter) {
+        return fleet.total(counter);
+    }
+
     private void checkTrunks() {
         if (trunks != null) {
             trunks.troubles().forEach(what -> trouble(self.name() + ": " + what));

@@ -49,7 +49,9 @@ public final class HostRun implements Premises {
     /** Over a round trip this short, nothing is assumed about its two directions. */
     private static final long SHORT_TRIP_NS = 2 * Timing.MS;
 
-    private static final long LAST_READING_NS = 2 * Timing.SECOND;
+    /** How long it waits at the end for a reading with a short round trip. */
+    private static final long LAST_READING_NS = 6 * Timing.SECOND;
+
     private static final long POLL_NS = 100 * Timing.MS;
     private static final int SPARE_FILES = 1500;
     private static final int LOG_TAIL_BYTES = 16 << 10;
@@ -220,7 +222,7 @@ public final class HostRun implements Premises {
         HostMeter meter;
         List<Span> stalls;
         try (StallWatch watch = new StallWatch(director::nowNs)) {
-            meter = new HostMeter(rig.open(ip(self), access, watch), access, watch);
+            meter = new HostMeter(rig, rig.open(ip(self), access, watch), access, watch);
             if (cues == null) {
                 rig.requireReady();
             }
@@ -235,7 +237,10 @@ public final class HostRun implements Premises {
                     .toList();
         }
         clock.forget();
-        director.runUntil(Math.min(director.nowNs() + LAST_READING_NS, plan.endNs() - Timing.SECOND / 2));
+        long untilNs = Math.min(director.nowNs() + LAST_READING_NS, plan.endNs() - Timing.SECOND / 2);
+        while (director.nowNs() < untilNs && !isGood(clock.best())) {
+            pause();
+        }
         // A host that stays cut off has no clients, so its first reading is all that matters.
         Reading last = Objects.requireNonNullElse(clock.best(), first);
         long errorNs = Math.max(errorNs(first), Math.abs(last.zeroNs() - first.zeroNs()) + errorNs(last));
@@ -247,6 +252,10 @@ public final class HostRun implements Premises {
     private HostLog serve() {
         Span outage = new Span(0, director.nowNs());
         return new HostLog(self.name(), startMs, runId(), 0, List.of(outage), List.of(), List.of(), false);
+    }
+
+    private static boolean isGood(@Nullable Reading reading) {
+        return reading != null && reading.roundTripNs() <= SHORT_TRIP_NS;
     }
 
     private long errorNs(Reading reading) {

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -85,7 +86,18 @@ public final class Merger {
                     .forEach(key -> details.put(key.word() + Report.ON_STEADY_HOSTS, rest.value(key)));
             details.put("client_lag_ms" + Report.ON_STEADY_HOSTS, rest.details().getOrDefault("client_lag_ms", 0.0));
         }
-        return all.withDetails(details);
+        return all.withHosts(details, new TimeTables(plan, all, logs, records).tables(), slowness());
+    }
+
+    private Map<String, List<Report.Slowness>> slowness() {
+        Map<String, List<Report.Slowness>> byHost = new TreeMap<>();
+        logs.forEach((host, log) -> byHost.put(
+                host,
+                log.periods().stream()
+                        .map(period -> new Report.Slowness(
+                                period.cores().stolenShare(), period.lateNs() >= StallWatch.STALL_NS))
+                        .toList()));
+        return byHost;
     }
 
     private void noteLag(String host, HostRecord record) {

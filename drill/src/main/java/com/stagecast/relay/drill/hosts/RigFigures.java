@@ -55,7 +55,7 @@ final class RigFigures {
     }
 
     private DoubleStream periods(ToDoubleFunction<Sample> value) {
-        return logs.stream().flatMap(log -> log.samples().stream().skip(1)).mapToDouble(value);
+        return logs.stream().flatMap(log -> log.periods().stream()).mapToDouble(value);
     }
 
     private double rise(ToLongFunction<Sample> total) {

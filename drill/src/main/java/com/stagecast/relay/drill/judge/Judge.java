@@ -62,7 +62,9 @@ public final class Judge {
                         .map(incident -> aftermathOf(incident, silences.ofIncident(incident.id())))
                         .toList(),
                 Timeline.of(evidence, silences),
-                evidence.counters);
+                evidence.counters,
+                List.of(),
+                Map.of());
     }
 
     private Report.Aftermath aftermathOf(Incident incident, Tally near) {

@@ -16,6 +16,8 @@ import java.util.Map;
  * @param witnesses for a key, who saw its worst value or its first violations, when, and near which fault
  * @param details further numbers, on which no limit can be set
  * @param counters the relay's own, summed over its nodes; they explain results, and give only costs
+ * @param tables where the time went, on many hosts
+ * @param slownessByHost in each period, on many hosts
  */
 public record Report(
         Scenario scenario,
@@ -27,7 +29,9 @@ public record Report(
         Map<String, Map<String, Double>> cells,
         List<Aftermath> incidents,
         List<Moment> timeline,
-        Map<String, Long> counters) {
+        Map<String, Long> counters,
+        List<Table> tables,
+        Map<String, List<Slowness>> slownessByHost) {
     /** Names the detail with the share of the listeners' time for which their hosts stood still. */
     public static final String EXCUSED = "listener_seconds_excused";
 
@@ -58,8 +62,27 @@ public record Report(
             Map<String, Double> lossyGapMs,
             Map<String, Double> rejoinS) {}
 
-    public Report withDetails(Map<String, Double> others) {
-        return new Report(scenario, verdict, problems, values, witnesses, others, cells, incidents, timeline, counters);
+    /** Its first row names the columns. */
+    public record Table(String title, List<List<String>> rows) {}
+
+    /** The share of a host's cores that was stolen in one period, and whether it stalled. */
+    public record Slowness(double stolen, boolean stalled) {}
+
+    /** With what the hosts measured of themselves. */
+    public Report withHosts(Map<String, Double> allDetails, List<Table> ofTime, Map<String, List<Slowness>> slowness) {
+        return new Report(
+                scenario,
+                verdict,
+                problems,
+                values,
+                witnesses,
+                allDetails,
+                cells,
+                incidents,
+                timeline,
+                counters,
+                ofTime,
+                slowness);
     }
 
     /** A key's value, or NaN if it was not measured. */

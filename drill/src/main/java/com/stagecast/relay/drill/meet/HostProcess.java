@@ -14,6 +14,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -46,17 +47,8 @@ final class HostProcess {
         out = Files.createDirectories(folder.resolve("out"));
         // Certificates name the plan's hosts, so the drill and its nodes must resolve those names to today's machines.
         Path hostsFile = Files.writeString(folder.resolve("hosts"), names + Files.readString(Path.of("/etc/hosts")));
-        ProcessBuilder builder = new ProcessBuilder(
-                        Path.of(System.getProperty("stagecast.home"), "stagecast")
-                                .toString(),
-                        "drill",
-                        "host",
-                        planFolder.toString(),
-                        host,
-                        "--cued=" + notice.runMs(),
-                        "--out=" + out,
-                        "--work=" + folder)
-                .redirectErrorStream(true);
+        ProcessBuilder builder = drill(
+                "host", planFolder.toString(), host, "--cued=" + notice.runMs(), "--out=" + out, "--work=" + folder);
         builder.environment()
                 .merge(
                         "JAVA_TOOL_OPTIONS",
@@ -64,6 +56,14 @@ final class HostProcess {
                         (given, ours) -> given + " " + ours);
         process = builder.start();
         reader = Thread.ofPlatform().daemon().name("host-output").start(this::read);
+    }
+
+    /** A subcommand of {@code drill}, through the launcher that started this process. */
+    static ProcessBuilder drill(String... arguments) {
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("stagecast.home"), "stagecast").toString(), "drill");
+        builder.command().addAll(List.of(arguments));
+        return builder.redirectErrorStream(true);
     }
 
     State state() {

@@ -2,12 +2,9 @@ package com.stagecast.relay.drill.meet;
 
 import com.stagecast.relay.drill.hosts.Merger;
 import com.stagecast.relay.drill.hosts.Plan;
-import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
-import com.stagecast.relay.drill.report.Reports;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -22,12 +19,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The machine at which the others meet. It plays no part itself, and keeps and judges the records of each show. */
 public final class Meeting implements Series.Events {
     private static final long TICK_NS = 100 * Timing.MS;
+    private static final int PROBLEMS_SHOWN = 10;
     private static final int BACKLOG = 2048;
 
+    private final List<Path> planFolders;
     private final List<Plan> plans;
     private final Path out;
     private final Consumer<String> progress;
@@ -37,7 +37,8 @@ public final class Meeting implements Series.Events {
     private final long startNs = System.nanoTime();
 
     /** Each round gets a folder in {@code out}, named by its number. */
-    public Meeting(List<Plan> plans, Path out, Consumer<String> progress) throws IOException {
+    public Meeting(List<Path> planFolders, List<Plan> plans, Path out, Consumer<String> progress) throws IOException {
+        this.planFolders = planFolders;
         this.plans = plans;
         this.out = Files.createDirectories(out);
         this.progress = progress;
@@ -116,21 +117,35 @@ public final class Meeting implements Series.Events {
 
     @Override
     public void onPlayed(int round, int show) {
-        verdicts.add(CompletableFuture.supplyAsync(() -> judge(plans.get(show), folderOf(round)), judge));
+        verdicts.add(CompletableFuture.supplyAsync(() -> judge(planFolders.get(show), folderOf(round)), judge));
     }
 
-    private Verdict judge(Plan plan, Path folder) {
-        try (PrintStream text = new PrintStream(folder.resolve("report.txt").toFile(), StandardCharsets.UTF_8)) {
-            Merger merger = new Merger(plan, List.of(folder));
-            Report report = merger.report();
-            merger.notes().forEach(text::println);
-            Reports.print(report, text);
-            Reports.writeJson(report, folder.resolve("report.json"));
-            Reports.writeHtml(report, folder.resolve("report.html"));
-            report.problems().stream().limit(10).forEach(problem -> say("- " + problem));
-            say("%s: %s; see %s".formatted(report.verdict(), plan.scenario().name(), folder.resolve("report.txt")));
-            return report.verdict();
-        } catch (IOException | RuntimeException e) {
+    /** In a process of its own, since running out of memory here would end the shows that are still to come. */
+    private Verdict judge(Path plan, Path folder) {
+        Path text = folder.resolve("report.txt");
+        try {
+            int status = HostProcess.drill(
+                            "merge",
+                            plan.toString(),
+                            folder.toString(),
+                            "--report=" + folder.resolve("report.json"),
+                            "--plot=" + folder.resolve("report.html"))
+                    .redirectOutput(text.toFile())
+                    .start()
+                    .onExit()
+                    .join()
+                    .exitValue();
+            List<String> lines = Files.readAllLines(text);
+            lines.stream()
+                    .filter(line -> line.startsWith("- "))
+                    .limit(PROBLEMS_SHOWN)
+                    .forEach(this::say);
+            say("%s; see %s".formatted(lines.isEmpty() ? "No report" : lines.getLast(), text));
+            return Stream.of(Verdict.values())
+                    .filter(verdict -> verdict.exitStatus() == status)
+                    .findAny()
+                    .orElse(Verdict.VOID);
+        } catch (IOException e) {
             say("VOID: the records in " + folder + " could not be judged: " + e);
             return Verdict.VOID;
         }

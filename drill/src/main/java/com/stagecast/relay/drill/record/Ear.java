@@ -332,6 +332,11 @@ public final class Ear {
         Period ending = lastCell.period(period);
         Situation situation = situation(nowNs);
         long gapNs = asHeardNs - ownNs;
+        int fault = gapNs > Timing.MAX_AGE_NS ? programme.faultNear(lastPlayedNs, nowNs) : -1;
+        if (fault >= 0) {
+            tally.singleWaits("a gap over 400 ms in " + Incident.idOfFault(fault))
+                    .recordValue(gapNs);
+        }
         if (!cleanLink) {
             tally.measure(Key.OUTAGE_EXTRA_MS, Math.max(0, gapNs - link.roundTripNs()) / 1e6, nowNs, lastWho);
         }
@@ -417,6 +422,10 @@ public final class Ear {
 
     private void addWait(Wait.Kind kind, Who waiter, long fromNs, long toNs, long unseatedNs, boolean heard) {
         long speechNs = script.speechNs(fromNs, toNs);
+        if (kind != Wait.Kind.GAP) {
+            String name = event < 0 ? "a first frame" : "a first frame in " + Incident.idOfEvent(event);
+            tally.singleWaits(name).recordValue(Math.max(speechNs, unseatedNs));
+        }
         long cleanPlayed = cleanLink ? played : -1;
         tally.waits.add(new Wait(
                 kind,

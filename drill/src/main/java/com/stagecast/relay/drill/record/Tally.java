@@ -36,6 +36,9 @@ public final class Tally {
     public final Histogram nearlyLate = Histograms.withDigits(3);
 
     public final Histogram controlCalls = Histograms.withDigits(2);
+    /** Every wait for a first frame, and every long gap in a fault, by a name that says which. */
+    public final SortedMap<String, Histogram> singleWaits = new TreeMap<>();
+
     public final Map<Sum, Long> sums = new EnumMap<>(Sum.class);
 
     /** How many listeners wanted to hear, and how many had a seat, at the end of each period. */
@@ -156,6 +159,7 @@ public final class Tally {
         other.byFault.forEach((fault, tally) -> ofFault(fault).add(tally));
         other.waits.all().forEach(waits::add);
         other.moves.forEach((key, move) -> moves.merge(key, move, Move::plus));
+        other.singleWaits.forEach((name, times) -> singleWaits(name).add(times));
         nearlyLate.add(other.nearlyLate);
         controlCalls.add(other.controlCalls);
         servingNsByEvent.putAll(other.servingNsByEvent);
@@ -167,6 +171,10 @@ public final class Tally {
 
     public CellTally cell(String name) {
         return cells.computeIfAbsent(name, _ -> new CellTally());
+    }
+
+    Histogram singleWaits(String name) {
+        return singleWaits.computeIfAbsent(name, _ -> Histograms.withDigits(2));
     }
 
     ClientTally client(Client client) {

@@ -9,10 +9,10 @@ import java.util.function.Function;
 
 /** One value over the time of a run, as SVG: a line for each series, the limit, and a numbered band for each fault. */
 final class Chart {
-    private static final int WIDTH = 1000;
+    static final int WIDTH = 1000;
     private static final int HEIGHT = 230;
-    private static final int LEFT = 70;
-    private static final int RIGHT = WIDTH - 15;
+    static final int LEFT = 70;
+    static final int RIGHT = WIDTH - 15;
     private static final int TOP = 22;
     private static final int BOTTOM = HEIGHT - 26;
 

@@ -38,6 +38,10 @@ final class Json {
         report.incidents().forEach(aftermath -> aftermath(faults.addObject(), aftermath));
         ArrayNode timeline = json.putArray("timeline");
         report.timeline().forEach(moment -> moment(timeline.addObject(), moment));
+        for (Report.Table table : report.tables()) {
+            ArrayNode rows = json.withObjectProperty("where_the_time_goes").putArray(table.title());
+            table.rows().forEach(row -> row.forEach(rows.addArray()::add));
+        }
         report.counters().forEach(json.putObject("counters")::put);
         return json;
     }

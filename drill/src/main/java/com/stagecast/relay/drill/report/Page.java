@@ -46,6 +46,7 @@ final class Page {
                 List.of("all"),
                 at -> at.clientLagMs() > 0 ? Map.of("all", at.clientLagMs()) : Map.of(),
                 Key.GAP_MS);
+        page.hosts();
         page.tables();
         return page.html.append("</html>\n").toString();
     }
@@ -83,6 +84,20 @@ final class Page {
         }
         double limit = report.scenario().limits().getOrDefault(key, Double.NaN);
         html.append("<h2>" + title + "</h2>\n" + Chart.of(report, series, values, limit) + "\n");
+    }
+
+    private void hosts() {
+        if (!report.slownessByHost().isEmpty()) {
+            html.append("<h2>The slowest hosts: darker where more time was stolen, and red where one stalled</h2>\n");
+            html.append(HostChart.of(report) + "\n");
+        }
+        for (Report.Table table : report.tables()) {
+            html.append("<h2>" + escape(table.title()) + "</h2>\n<table style='white-space: pre-wrap'>\n");
+            for (int i = 0; i < table.rows().size(); i++) {
+                row(i == 0 ? "th" : "td", false, table.rows().get(i).toArray(String[]::new));
+            }
+            html.append("</table>\n");
+        }
     }
 
     private void tables() {

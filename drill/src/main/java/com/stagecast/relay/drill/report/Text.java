@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.report;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.judge.Verdict;
 import com.stagecast.relay.drill.scenario.Key;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -16,6 +17,7 @@ final class Text {
 
     static String byKey(Report report) {
         Text text = new Text();
+        report.tables().forEach(text::table);
         text.line("");
         text.line(COLUMNS.formatted(
                 "", "measured", "limit", report.scenario().goal().isEmpty() ? "" : "goal"));
@@ -28,6 +30,26 @@ final class Text {
         text.line("");
         Promises.of(report).forEach(text::line);
         return text.conclude(report);
+    }
+
+    /** Numbers stand to the right of their column. */
+    private void table(Report.Table table) {
+        line("");
+        line(table.title());
+        List<String> last = table.rows().getLast();
+        for (List<String> row : table.rows()) {
+            StringBuilder cells = new StringBuilder();
+            for (int i = 0; i < row.size(); i++) {
+                int column = i;
+                int width = table.rows().stream()
+                        .mapToInt(each -> each.get(column).length())
+                        .max()
+                        .orElseThrow();
+                String padding = " ".repeat(width - row.get(i).length());
+                cells.append("  ").append(last.get(i).matches("[0-9.]+") ? padding + row.get(i) : row.get(i) + padding);
+            }
+            line(cells.toString());
+        }
     }
 
     private String conclude(Report report) {
