@@ -82,8 +82,23 @@ public final class Census {
     /** From the registry, about a speaker whose name is overdue. */
     public record Query(long room, String participant) implements Line {}
 
-    /** From a member of the registry that may have missed some calls. The next is to name every speaker. */
-    public record Recount() implements Line {}
+    /**
+     * From a member of the registry that may have missed some calls. The broker names its next few hundred speakers, to that member
+     * alone, which so sets the pace.
+     *
+     * @param after how far the recount has come in the broker's own order of speakers, from 0
+     */
+    public record Recount(long id, long after) implements Line {}
+
+    /**
+     * Ends each datagram of a recount, which has named all speakers in this span of the broker's order.
+     *
+     * @param endsBurst whether the rest must be asked for
+     */
+    public record Recounted(long id, long after, long upTo, boolean endsBurst) implements Line {
+        public static final long END = Long.MAX_VALUE;
+        private static final int BYTES = 2 + 3 * Long.BYTES;
+    }
 
     public Census(List<Link> to) {
         this.to = to;
@@ -96,6 +111,12 @@ public final class Census {
         }
         out.raw(line.array(), 0, line.length());
         return this;
+    }
+
+    /** Whether the present datagram can take this line, and then end with a {@link Recounted}. */
+    public boolean hasRoomFor(Line next) {
+        write(line.clear(), next);
+        return out.length() + line.length() + Recounted.BYTES <= Datagram.MAX_MESSAGE_BYTES;
     }
 
     public void node(String name) {
@@ -124,7 +145,8 @@ public final class Census {
                                     in.list(from -> new Source(from.u64(), from.text(), from.bool(), from.bool())));
                         case 3 -> new Absent(in.varint(), in.text());
                         case 4 -> new Query(in.varint(), in.text());
-                        case 5 -> new Recount();
+                        case 5 -> new Recount(in.u64(), in.u64());
+                        case 6 -> new Recounted(in.u64(), in.u64(), in.u64(), in.bool());
                         case 9 -> new Monitored(in.varint());
                         default -> throw new MalformedException("unknown line in a census");
                     });
@@ -150,7 +172,9 @@ public final class Census {
                                         .bool(source.tookOver()));
             case Absent(long room, String participant) -> out.u8(3).varint(room).text(participant);
             case Query(long room, String participant) -> out.u8(4).varint(room).text(participant);
-            case Recount _ -> out.u8(5);
+            case Recount(long id, long after) -> out.u8(5).u64(id).u64(after);
+            case Recounted(long id, long after, long upTo, boolean endsBurst) ->
+                out.u8(6).u64(id).u64(after).u64(upTo).bool(endsBurst);
             case Monitored(long room) -> out.u8(9).varint(room);
         }
     }

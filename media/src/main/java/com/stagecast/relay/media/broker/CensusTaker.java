@@ -9,6 +9,8 @@ import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,19 +25,25 @@ final class CensusTaker {
     /** Speakers of whom there is no news take turns, about this many at a time. */
     private static final int UNCHANGED_PER_CALL = 250;
 
+    /** About 700 speakers. */
+    private static final int DATAGRAMS_PER_BURST = 16;
+
     private final Mesh mesh;
     private final Airtime airtime;
     private final Microphones microphones;
     private final Set<String> nodes = new LinkedHashSet<>();
     private int longestWait = 1;
     private long calledNs;
-    private boolean recounts;
+    private long lastPlace;
 
     /** When one speaker is next named. */
     static final class Naming {
         private Census.@Nullable Present last;
         private int repeatsLeft;
         private int callsToTurn;
+
+        /** In the order of recounts, from the first call that finds the speaker here. */
+        private long place;
 
         /** A change of bit rate is no news, since each pause makes one. */
         boolean isDue(Census.Present line, int wait) {
@@ -77,7 +85,7 @@ final class CensusTaker {
                             : new Census.Absent(room, speaker);
                     new Census(List.of(from)).add(answer).finish();
                 }
-                case Census.Recount _ when from.role() == Role.REGISTRY -> recounts = true;
+                case Census.Recount asked when from.role() == Role.REGISTRY -> recount(from, asked);
                 default -> throw new MalformedException("not a line of a census for a broker");
             }
         });
@@ -103,6 +111,9 @@ final class CensusTaker {
                 return;
             }
             microphone.callsMissed = 0;
+            if (microphone.naming.place == 0) {
+                microphone.naming.place = ++lastPlace;
+            }
             boolean holds = holds(microphone);
             if (holds
                     && attended
@@ -110,12 +121,42 @@ final class CensusTaker {
                 holderIsHere.accept(microphone.room);
             }
             Census.Present line = present(microphone, holds);
-            if (microphone.naming.isDue(line, longestWait) || recounts) {
+            if (microphone.naming.isDue(line, longestWait)) {
                 roll.add(line);
             }
         });
-        recounts = false;
         roll.finish();
+    }
+
+    /** Whoever comes later is news, and is named to every member by the next calls. */
+    private void recount(Link member, Census.Recount asked) {
+        List<Microphone> rest = new ArrayList<>();
+        microphones.forEach(microphone -> {
+            if (microphone.naming.place > asked.after() && microphone.callsMissed < Census.CHANCES) {
+                rest.add(microphone);
+            }
+        });
+        rest.sort(Comparator.comparingLong(microphone -> microphone.naming.place));
+        Census answer = new Census(List.of(member));
+        long after = asked.after();
+        long upTo = after;
+        int datagramsLeft = DATAGRAMS_PER_BURST;
+        for (Microphone microphone : rest) {
+            Census.Present line = present(microphone, holds(microphone));
+            if (!answer.hasRoomFor(line)) {
+                datagramsLeft--;
+                answer.add(new Census.Recounted(asked.id(), after, upTo, datagramsLeft == 0))
+                        .finish();
+                if (datagramsLeft == 0) {
+                    return;
+                }
+                after = upTo;
+            }
+            answer.add(line);
+            upTo = microphone.naming.place;
+        }
+        answer.add(new Census.Recounted(asked.id(), after, Census.Recounted.END, true))
+                .finish();
     }
 
     private static void onMissed(Microphone microphone, Census roll) {

@@ -86,6 +86,51 @@ class CrowdedCensusTest {
         assertThat(air()).isEqualTo(Read.Air.ON_AIR);
     }
 
+    @Test
+    void aMemberThatKeepsMissingCallsCostsTheOthersNothing() {
+        stage.run(6 * SECOND);
+        Address broker = stage.broker(Lane.A).addressOf(Role.BROKER);
+        Address well = stage.cluster.nodes(Role.REGISTRY).getFirst().node().addressOf(Role.REGISTRY);
+        Address ill = stage.cluster.nodes(Role.REGISTRY).getLast().node().addressOf(Role.REGISTRY);
+        long[] bytes = {0};
+        stage.lost = (_, to) -> to.equals(ill) && stage.now() % (3 * SECOND) < 1700 * MS;
+        stage.cluster.world().setNetwork((from, to, datagram, arriveAfterNs) -> {
+            bytes[0] += from.equals(broker) && to.equals(well) ? datagram.length : 0;
+            if (!stage.lost.test(from, to)) {
+                arriveAfterNs.accept(MS);
+            }
+        });
+
+        stage.run(12 * SECOND);
+
+        assertThat(bytes[0] / 12 / guests.size())
+                .as("bytes a second for each speaker")
+                .isLessThan(9);
+        assertThat(lost()).isEmpty();
+    }
+
+    @Test
+    void aRecountOverALossyLinkLeavesNobodyOut() {
+        stage.run(4 * SECOND);
+        stage.cluster.ok(new Write.GrantFloor(Stage.ROOM, "guest-late"));
+        List<Address> members = stage.cluster.nodes(Role.REGISTRY).stream()
+                .map(member -> member.node().addressOf(Role.REGISTRY))
+                .toList();
+        stage.lost = (_, to) -> members.contains(to);
+        guest("-late").talking = true;
+        stage.run(3600 * MS);
+
+        stage.lost = (_, to) ->
+                members.contains(to) && stage.cluster.world().random().nextInt(4) == 0;
+        List<Read.Air> told = new ArrayList<>();
+        for (long untilNs = stage.now() + 4 * SECOND; stage.now() < untilNs; stage.run(20 * MS)) {
+            told.add(air());
+        }
+
+        assertThat(told).doesNotContain(Read.Air.LOST).endsWith(Read.Air.ON_AIR);
+        assertThat(lost()).isEmpty();
+    }
+
     private Read.Air air() {
         return stage.cluster.ok(new Read.ListSpeakers(Stage.ROOM, "", 1)).air();
     }

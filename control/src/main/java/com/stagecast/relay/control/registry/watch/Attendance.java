@@ -13,6 +13,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,7 +81,7 @@ public final class Attendance {
                     return true;
                 }
             }
-            return false;
+            return reports.isEmpty();
         }
 
         @Nullable
@@ -120,9 +121,16 @@ public final class Attendance {
         }
     }
 
-    /** Some broker's reports have lapsed, or its rooms have gone to another. */
-    void doubtAll() {
-        watched.putAll(sightings);
+    /** Has the next call look at the speakers in these slots' rooms. */
+    void doubt(IntSet slots) {
+        if (!slots.isEmpty()) {
+            sightings.forEach((speaker, sighting) -> {
+                Room room = catalog.room(speaker.room());
+                if (room != null && (slots.contains(room.slotA()) || slots.contains(room.slotB()))) {
+                    watched.put(speaker, sighting);
+                }
+            });
+        }
     }
 
     boolean hasHolderToItself(Slot slot, Predicate<Room> counts) {
@@ -261,6 +269,8 @@ public final class Attendance {
                 all.remove();
                 sightings.remove(speaker);
                 count(speaker, -1);
+            } else if (sighting.reports.isEmpty() && !oversees(room)) {
+                all.remove(); // There is nobody to ask. It is doubted again once the room's brokers are heard.
             } else if (sighting.reports.isEmpty() || !sighting.absentAt.isEmpty()) {
                 for (Link broker : witnesses.apply(room)) {
                     if (!sighting.absentAt.contains(broker.node()) && queriesLeft-- > 0) {

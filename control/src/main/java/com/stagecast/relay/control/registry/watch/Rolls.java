@@ -16,29 +16,44 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** What the brokers' {@link Census} says. Every member hears them, so a new leader has it at hand. */
 public final class Rolls {
+    /** A burst takes this thread about 0.7 ms, so recounts take under a tenth of it, however many brokers need one. */
+    private static final long REST_PER_BURST_NS = 8 * Timing.MS;
+
     public final Attendance speakers;
 
     private final Env env;
     private final ClusterClock clock;
     private final Catalog catalog;
     private final Map<String, CallRun> runs = new HashMap<>();
-    private final List<CallRun> unlapsed = new ArrayList<>();
+
+    /** As the last look found them: each run that had not lapsed, and whether it had settled. */
+    private final Map<CallRun, Boolean> unlapsed = new LinkedHashMap<>();
+
     private final Map<String, Long> nodesUntilNs = new HashMap<>();
     private final Map<OnLane, Long> onLaneUntilNs = new HashMap<>();
-    private List<Slot> slots = List.of();
+    private Set<Slot> slots = Set.of();
+    private boolean isRecounting;
     private LongConsumer onMonitored = _ -> {};
     private long tendAtNs;
+    private long recountAtNs;
 
     private record OnLane(String node, Lane lane) {}
 
@@ -74,6 +89,7 @@ public final class Rolls {
                 case Census.Present present -> speakers.onPresent(run, present, nowNs);
                 case Census.Monitored(long room) -> onMonitored.accept(room);
                 case Census.Absent absent -> speakers.onAbsent(from.node(), absent);
+                case Census.Recounted span -> run.onRecounted(span, nowNs);
                 case Census.Query _, Census.Recount _ ->
                     throw new MalformedException("only the registry asks about speakers");
             }
@@ -85,14 +101,40 @@ public final class Rolls {
         if (run == null || !run.continuesWith(broker, nowNs)) {
             run = new CallRun(broker, nowNs);
             runs.put(broker.node(), run);
-            unlapsed.add(run);
-            askForRecount(run);
+            unlapsed.put(run, false);
+            isRecounting = true;
         }
         return run;
     }
 
-    private static void askForRecount(CallRun run) {
-        new Census(List.of(run.link)).add(new Census.Recount()).finish();
+    /** Asks one broker, whichever has been due the longest. Returns when to call again. */
+    private long recount(long nowNs) {
+        if (isRecounting && nowNs >= recountAtNs) {
+            recountAtNs = nowNs + REST_PER_BURST_NS;
+            isRecounting = runs.values().stream().anyMatch(run -> run.askAtNs() != Long.MAX_VALUE);
+            runs.values().stream()
+                    .filter(run -> run.askAtNs() <= nowNs && isCurrent(run))
+                    .min(Comparator.comparingLong(CallRun::askAtNs))
+                    .ifPresent(run -> run.askForRecount(nowNs));
+        }
+        return isRecounting ? recountAtNs : Long.MAX_VALUE;
+    }
+
+    /** The slots that have changed, and those whose broker's word has begun or ceased to count. */
+    private IntSet slotsInDoubt() {
+        Set<String> brokers = new HashSet<>();
+        for (Map.Entry<CallRun, Boolean> each : unlapsed.entrySet()) {
+            CallRun run = each.getKey();
+            if (each.setValue(run.isSettled()) != run.isSettled() || !isCurrent(run)) {
+                brokers.add(run.link.node());
+            }
+        }
+        unlapsed.keySet().removeIf(run -> !isCurrent(run));
+        Set<Slot> before = slots;
+        slots = Set.copyOf(catalog.slots());
+        return IntOpenHashSet.toSet(slots.stream()
+                .filter(slot -> !before.contains(slot) || brokers.contains(slot.lastHolder()))
+                .mapToInt(Slot::id));
     }
 
     /** Whether a bridge of its cell hears a node. */
@@ -140,24 +182,22 @@ public final class Rolls {
 
     /** Forgets who has gone. The leader also proposes what the records have yet to show. */
     public long onTick(long nowNs, boolean leading, Consumer<Command> propose) {
-        if (nowNs < tendAtNs) {
-            return tendAtNs;
+        if (nowNs >= tendAtNs) {
+            tend(nowNs, leading, propose);
         }
+        return Math.min(tendAtNs, recount(nowNs));
+    }
+
+    private void tend(long nowNs, boolean leading, Consumer<Command> propose) {
         tendAtNs = nowNs + SpeakerState.ROLL_CALL_NS;
         runs.values().removeIf(run -> !isCurrent(run));
-        List<Slot> before = slots;
-        slots = List.copyOf(catalog.slots());
-        if (unlapsed.removeIf(run -> !isCurrent(run)) || !slots.equals(before)) {
-            speakers.doubtAll();
-        }
-        runs.values().stream().filter(run -> !run.isSettled()).forEach(Rolls::askForRecount);
+        speakers.doubt(slotsInDoubt());
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         onLaneUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         speakers.tend(nowNs);
         if (leading) {
             speakers.changes(clock.nowMs()).forEach(propose);
         }
-        return tendAtNs;
     }
 
     /** The links to all brokers that may be carrying the room, or none if one of them is not heard. */
