@@ -15,6 +15,10 @@
       <artifactId>relay-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.stagecast</groupId>
       <artifactId>relay-sim</artifactId>
       <scope>test</scope>

@@ -349,6 +349,8 @@ public final class SimProcess implements Env {
                 deliver(receiver, from, datagram.clone(), cameNs);
                 core.spend((root.dearWork.value() - before) * root.dearWorkNs);
             });
+        } else if (receiver != null) {
+            counters.dropped("kernel_receive_buffer").increment();
         }
     }
 

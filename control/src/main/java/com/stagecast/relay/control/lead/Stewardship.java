@@ -2,6 +2,7 @@ package com.stagecast.relay.control.lead;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.Hearing;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
@@ -37,14 +38,27 @@ public final class Stewardship {
     /** A thread that is this busy may be dropping its peers' answers itself, and its heir would inherit the load. */
     private static final double SATURATED = 0.9;
 
+    /** A follower that is busier would do no better as the leader. */
+    private static final double HAS_TIME_BELOW = 0.5;
+
     /** By then it has refused its overload, so what still keeps it busy or deaf is a fault. */
     private static final long SATURATION_EXCUSES_NS = 3 * Timing.SECOND;
+
+    /** A leader that is far behind reads its fellows' reports late too. */
+    private static final long STANDING_LIFE_NS = 15 * Timing.SECOND;
+
+    /** Stands among the {@link Favours} for a move off a slow leader. No cell has this name. */
+    private static final String SLOW_LEADER = "";
 
     private final NodeContext context;
     private final Mesh mesh;
     private final ReplicatedLog log;
     private final List<Duty> duties;
     private final Map<String, Report> reports = new TreeMap<>();
+
+    /** Each fellow's last report, however old. */
+    private final Map<String, Report> standings = new TreeMap<>();
+
     private final Map<String, Long> heaps = new TreeMap<>();
     private final Favours favours = new Favours();
 
@@ -55,9 +69,10 @@ public final class Stewardship {
     private long pollAtNs;
     private long handOverAtNs;
     private long bestPlacedNs;
+    private long keptUpNs;
 
-    /** A fellow's reach, and our own as we asked for it, each by duty; and its recent {@link Favours}. */
-    private record Report(long askedNs, List<Reach> ours, List<Reach> theirs, List<String> favoured) {}
+    /** A fellow's reach, and our own as we asked for it, each by duty; its recent {@link Favours}; and whether it could do more. */
+    private record Report(long askedNs, List<Reach> ours, List<Reach> theirs, List<String> favoured, boolean hasTime) {}
 
     /** @param duties the weightiest first: a later one counts only between members that tie in the earlier */
     public Stewardship(NodeContext context, Mesh mesh, ReplicatedLog log, List<Duty> duties) {
@@ -115,6 +130,30 @@ public final class Stewardship {
         return lookAtNs;
     }
 
+    /**
+     * For a leader that takes on no work while it is behind. If it stays behind all the same, its machine is too slow, and it hands
+     * over to a fellow that has time. That happens once in a long while, in case the heir fares no better.
+     */
+    public void handOverIfTooSlow(long now) {
+        if (!log.isLeader() || mesh.hearing().lagNs() < Hearing.LONGEST_WAIT_NS) {
+            keptUpNs = now;
+        } else {
+            poll(now);
+        }
+        if (now - keptUpNs > SATURATION_EXCUSES_NS && now >= handOverAtNs) {
+            standings.values().removeIf(report -> now - report.askedNs() > STANDING_LIFE_NS);
+            List<String> heirs = standings.entrySet().stream()
+                    .filter(each -> each.getValue().hasTime())
+                    .map(Map.Entry::getKey)
+                    .toList();
+            if (!heirs.isEmpty() && !wasFavoured(SLOW_LEADER, standings)) {
+                handOverAtNs = now + HAND_OVER_AGAIN_NS;
+                sake = SLOW_LEADER;
+                log.fellows().handOver(heirs);
+            }
+        }
+    }
+
     private void poll(long now) {
         if (now >= pollAtNs) {
             pollAtNs = now + POLL_EVERY_NS;
@@ -122,7 +161,9 @@ public final class Stewardship {
             log.fellows().poll((fellow, bytes) -> {
                 Reader in = new Reader(bytes);
                 heaps.put(fellow, in.varint());
-                reports.put(fellow, new Report(now, ours, in.list(Reach::read), in.list(Reader::text)));
+                Report report = new Report(now, ours, in.list(Reach::read), in.list(Reader::text), in.bool());
+                reports.put(fellow, report);
+                standings.put(fellow, report);
             });
         }
     }
@@ -135,12 +176,17 @@ public final class Stewardship {
                 IntStream.range(0, duties.size())
                         .mapToLong(duty -> gain(duty, ours.get(duty), report))
                         .toArray()));
+        // A leader that is not listening misses its peers through its own fault. Only a quicker machine cures that.
+        gains.keySet()
+                .removeIf(fellow -> !hasListened()
+                        && !Objects.requireNonNull(reports.get(fellow)).hasTime());
         List<String> heirs = gains.entrySet().stream()
                 .filter(each -> Arrays.compare(each.getValue(), new long[duties.size()]) > 0)
                 .sorted((one, other) -> Arrays.compare(other.getValue(), one.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
-        boolean isExcused = context.env().load() >= SATURATED && now - bestPlacedNs < SATURATION_EXCUSES_NS;
+        boolean isExcused =
+                (context.env().load() >= SATURATED || !hasListened()) && now - bestPlacedNs < SATURATION_EXCUSES_NS;
         if (heirs.isEmpty()) {
             bestPlacedNs = now;
         } else if (now >= handOverAtNs && !isExcused) {
@@ -155,9 +201,16 @@ public final class Stewardship {
         }
     }
 
+    /** For as long as it takes to miss a peer. */
+    private boolean hasListened() {
+        return mesh.hearing().hasListenedFor(REPORT_LIFE_NS);
+    }
+
     private long gain(int duty, Reach ours, Report report) {
         Reach theirs = report.theirs().get(duty);
-        boolean mayGain = onlyCellGained(duty, report).filter(this::wasFavoured).isEmpty();
+        boolean mayGain = onlyCellGained(duty, report)
+                .filter(cell -> wasFavoured(cell, reports))
+                .isEmpty();
         long gain = 0;
         for (String peer : peers(duties.get(duty))) {
             if (ours.has(peer)) {
@@ -181,9 +234,9 @@ public final class Stewardship {
                 : Optional.empty();
     }
 
-    private boolean wasFavoured(String cell) {
+    private boolean wasFavoured(String cell, Map<String, Report> byFellow) {
         return favours.recent(context.env().nowNs()).contains(cell)
-                || reports.values().stream()
+                || byFellow.values().stream()
                         .anyMatch(report -> report.favoured().contains(cell));
     }
 
@@ -192,6 +245,7 @@ public final class Stewardship {
                 .varint(context.heapBytes())
                 .list(reach(), (out, each) -> each.write(out))
                 .list(favours.recent(context.env().nowNs()), Writer::text)
+                .bool(hasListened() && context.env().load() < HAS_TIME_BELOW)
                 .toBytes();
     }
 

@@ -133,7 +133,7 @@ public final class Registry implements Machine, Operations {
         mesh.tellWhetherInGroup(log::isInGroup);
         lineage = new Lineage(context, mesh);
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
-        rolls = new Rolls(env, mesh.clock(), mesh.catalog(), state.speakers());
+        rolls = new Rolls(env, mesh, state.speakers());
         turnout = new Turnout(env, mesh, rolls);
         allotter = new Allotter(env, mesh, log, rolls);
         proposer = new Proposer(
@@ -147,7 +147,7 @@ public final class Registry implements Machine, Operations {
                         turnout));
         leases = new Leases(env, mesh.catalog(), proposer);
         brokers = new BrokerWatch(env, mesh);
-        voters = new Voters(env, state, brokers);
+        voters = new Voters(env, state, brokers, mesh.hearing());
         emptyRooms = new EmptyRooms(env, mesh, state, turnout, rolls, proposer);
         coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
         franchise = new Franchise(state, voters, brokers, rolls);
@@ -155,7 +155,7 @@ public final class Registry implements Machine, Operations {
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         Spread spread = new Spread(mesh.catalog(), voters, brokers);
-        admissions = new Admissions(env, mesh.catalog(), spread);
+        admissions = new Admissions(env, mesh, spread);
         toLeader = new ToLeader(context, mesh, state, log, lineage, proposer, admissions, this::onOverload);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
@@ -184,7 +184,7 @@ public final class Registry implements Machine, Operations {
         joiners = new Joiners(state, this, lapses);
         foundings = new Foundings(mesh, state);
         diagnoses = new Diagnoses(env, mesh, state);
-        Recorders recorders = new Recorders(env, mesh.clock(), state, proposer);
+        Recorders recorders = new Recorders(env, mesh, state, proposer);
         producer = new Producer(env, mesh.clock(), state, recorders, proposer);
         reads = new Reads(
                 env,
@@ -313,6 +313,8 @@ public final class Registry implements Machine, Operations {
             admissions.onProgress();
         }
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
+        throttle.onTick();
+        stewardship.handOverIfTooSlow(now);
         next = Math.min(next, enrolment.onTick(now));
         next = Math.min(next, reads.onTick(now));
         next = Math.min(next, survey.onTick(now));

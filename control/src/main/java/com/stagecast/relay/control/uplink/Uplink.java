@@ -79,8 +79,7 @@ public final class Uplink {
     private void onFence(Link from, Reader in) {
         switch (FenceMessage.read(in)) {
             case FenceMessage.Progress progress -> relay(from, progress, restated -> restated);
-            case FenceMessage.Sight(FenceMessage.Progress progress, List<FenceMessage.Sight.Heard> brokers) ->
-                relay(from, progress, restated -> new FenceMessage.Sight(restated, brokers));
+            case FenceMessage.Sight sight -> relay(from, sight.progress(), sight::with);
             case FenceMessage.LeaseRequest request
             when from.role() != Role.REGISTRY -> {
                 leaseRequests.put(request.nonce(), from);

@@ -36,7 +36,7 @@ class EmptyRoomsTest {
         NodeContext context = new NodeContext(env, self, keys, List.of(self), (_, _) -> null);
         Mesh mesh = new Mesh(context, Role.REGISTRY);
         RegistryState state = new RegistryState(context, mesh, RegistryState.Observer.NONE);
-        Rolls rolls = new Rolls(env, mesh.clock(), mesh.catalog(), state.speakers());
+        Rolls rolls = new Rolls(env, mesh, state.speakers());
         Proposer proposer = new Proposer(env, new SoloLog(env, state), batch -> new Proposer.Decided(batch, () -> {}));
         EmptyRooms rooms = new EmptyRooms(env, mesh, state, new Turnout(env, mesh, rolls), rolls, proposer);
         Consumer<Write<?>> apply = write -> {

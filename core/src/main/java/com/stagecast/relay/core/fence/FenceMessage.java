@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.fence;
 
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -9,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What brokers, voting bridges and the registry say to keep leases and pass the barrier. Any of it may be lost. */
@@ -56,21 +58,37 @@ public sealed interface FenceMessage {
         }
     }
 
-    /** A bridge's regular report, which also names the brokers from which anything has come of late. */
-    record Sight(Progress progress, List<Heard> brokers) implements FenceMessage {
-        /** This many of the longest names fit a datagram. */
-        private static final int MAX_BROKERS = 16;
+    /**
+     * A bridge's regular report, which also names the brokers from which anything has come of late. It counts only when all
+     * of its parts have come, or a lost datagram would say that the bridge hears none of the brokers in it.
+     *
+     * @param id the same in each part, and by each room server
+     */
+    record Sight(Progress progress, long id, int part, int parts, List<Heard> brokers) implements FenceMessage {
+
+        /** What a datagram has left beside the longest name of a bridge. */
+        private static final int BYTES_OF_BROKERS = Datagram.MAX_MESSAGE_BYTES - 128;
 
         /** A broker with a full link is heard, but may answer no ping. */
         public record Heard(String broker, boolean answers) {}
 
         /** As many as it takes to name them all, and at least one. */
         public static Stream<Sight> of(Progress progress, List<Heard> brokers) {
-            return brokers.isEmpty()
-                    ? Stream.of(new Sight(progress, brokers))
+            int longest = brokers.stream()
+                    .mapToInt(each -> each.broker().length())
+                    .max()
+                    .orElse(0);
+            List<List<Heard>> parts = brokers.isEmpty()
+                    ? List.of(brokers)
                     : brokers.stream()
-                            .gather(Gatherers.windowFixed(MAX_BROKERS))
-                            .map(some -> new Sight(progress, some));
+                            .gather(Gatherers.windowFixed(BYTES_OF_BROKERS / (longest + 2)))
+                            .toList();
+            return IntStream.range(0, parts.size())
+                    .mapToObj(part -> new Sight(progress, progress.sentUs(), part, parts.size(), parts.get(part)));
+        }
+
+        public Sight with(Progress restated) {
+            return new Sight(restated, id, part, parts, brokers);
         }
     }
 
@@ -150,8 +168,11 @@ public sealed interface FenceMessage {
             case Distance(String region, long roundTripNs) ->
                 out.u8(12).text(region).varint(roundTripNs);
             case Progress progress -> progress.writeFields(out.u8(3));
-            case Sight(Progress progress, List<Sight.Heard> brokers) ->
+            case Sight(Progress progress, long id, int part, int parts, List<Sight.Heard> brokers) ->
                 progress.writeFields(out.u8(8))
+                        .u64(id)
+                        .u8(part)
+                        .u8(parts)
                         .list(brokers, (to, each) -> to.text(each.broker()).bool(each.answers()));
             case Vote(String second, long nonce, long version) ->
                 out.u8(9).text(second).u64(nonce).varint(version);
@@ -200,7 +221,13 @@ public sealed interface FenceMessage {
             case 5 -> new Ack(in.varint(), in.varint(), in.u64(), in.varint());
             case 6 -> new Close(in.varint(), in.varint(), in.u64(), in.u64());
             case 7 -> new Promise(in.varint(), in.u64(), in.u64(), in.varint(), in.bool(), in.bool(), in.varint());
-            case 8 -> new Sight(Progress.readFields(in), in.list(each -> new Sight.Heard(each.text(), each.bool())));
+            case 8 ->
+                new Sight(
+                        Progress.readFields(in),
+                        in.u64(),
+                        in.u8(),
+                        in.u8(),
+                        in.list(each -> new Sight.Heard(each.text(), each.bool())));
             case 9 -> new Vote(in.text(), in.u64(), in.varint());
             case 10 -> new Countdown(in.varint(), in.varint(), in.varint());
             case 11 -> new Recollection(in.u64(), in.varint());

@@ -61,6 +61,8 @@ public final class Link {
     /** By its last ping. */
     boolean isOutOfGroup;
 
+    boolean isListening;
+
     private DenyListReport denials = new DenyListReport();
     private FeedState feed;
     private long creditNs;

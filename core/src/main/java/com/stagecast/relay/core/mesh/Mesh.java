@@ -64,6 +64,8 @@ public final class Mesh implements Machine {
     private final ClusterClock clock;
     private final WallClocks wallClocks;
     private final Histories histories;
+    private final Hearing hearing;
+    private final boolean judgesSilence;
     private final NodeGauges unreachable;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
     private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
@@ -95,6 +97,8 @@ public final class Mesh implements Machine {
         this.env = context.env();
         this.context = context;
         this.role = role;
+        hearing = new Hearing(env);
+        judgesSilence = role == Role.REGISTRY || role == Role.DIRECTORY;
         handshakes = new Handshakes(context, role, this::onArrival);
         feed = new CatalogFeed(context, role, links.values());
         wallClocks = new WallClocks(env, context.self(), links.values());
@@ -139,6 +143,11 @@ public final class Mesh implements Machine {
         return histories;
     }
 
+    /** For the registry and the directories. The roles on the frame path do not pay for it. */
+    public Hearing hearing() {
+        return hearing;
+    }
+
     public void on(Topic topic, Handler handler) {
         handlers.put(topic, handler);
     }
@@ -167,6 +176,11 @@ public final class Mesh implements Machine {
         Link link = link(node, member);
         boolean isSelf = member == role && node.equals(context.self().name());
         return isSelf ? !inGroup.getAsBoolean() : (link != null && link.isUp() && link.isOutOfGroup);
+    }
+
+    /** For a member of the registry: whether another said in its last ping that it was {@linkplain Hearing listening}. */
+    public boolean hasListeningFellow() {
+        return links(Role.REGISTRY).stream().anyMatch(link -> link.isListening && link.silentNs() < FORGET_AFTER_NS);
     }
 
     /** Drains this voice server until its process ends. Its pings tell the others of its cell. */
@@ -204,6 +218,9 @@ public final class Mesh implements Machine {
 
     @Override
     public void onDatagram(Address from, Reader in) {
+        if (judgesSilence) {
+            hearing.onDatagram();
+        }
         try {
             int type = in.u8();
             long id = in.u64();
@@ -233,6 +250,9 @@ public final class Mesh implements Machine {
     @Override
     public long onTick() {
         long now = env.nowNs();
+        if (judgesSilence) {
+            hearing.onTick(now);
+        }
         long next = feed.onTick(now);
         boolean fellBehind = role == Role.BRIDGE && !saidBehind && feed.isOverdue();
         if (nodesChanged || now >= pingAtNs || saidCaughtUp != catalog().hasCaughtUp() || fellBehind) {
@@ -486,6 +506,9 @@ public final class Mesh implements Machine {
                 .varint(histories.own() + 1)
                 .choice(feed.touch())
                 .bool(!inGroup.getAsBoolean());
+        if (role == Role.REGISTRY && link.role() == Role.REGISTRY) {
+            out.bool(hearing.isListening());
+        }
         if (role == Role.VOICE && link.role() == Role.VOICE) {
             out.varint(leavesByMs);
         }
@@ -505,6 +528,9 @@ public final class Mesh implements Machine {
         histories.onClaim(link, in.varint() - 1);
         link.claimsTouch(in.choice(Currency.Touch.values()));
         link.isOutOfGroup = in.bool();
+        if (role == Role.REGISTRY && link.role() == Role.REGISTRY) {
+            link.isListening = in.bool();
+        }
         if (role == Role.VOICE && link.role() == Role.VOICE) {
             catalog().setLeaving(link.node(), in.varint());
         }

@@ -265,7 +265,10 @@ public final class RunningNode implements AutoCloseable {
                 }
                 case BRIDGE ->
                     checkLane(loop, run(role, loop, Bridge::new).machine().mesh());
-                case REGISTRY -> serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
+                case REGISTRY -> {
+                    loop.stampArrivals();
+                    serveApi(run(role, loop, context -> new Registry(context, log(role, context))));
+                }
                 case RECORDER -> {
                     RecorderHost host = keep(new RecorderHost(dir, config.name()));
                     run(role, loop, host::start);

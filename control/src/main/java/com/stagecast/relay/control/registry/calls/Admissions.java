@@ -7,10 +7,12 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * The leader begins a write only while those before it are getting through the log and out to the cells. Main rooms and changes
@@ -22,6 +24,9 @@ public final class Admissions {
     /** The log, the catalog's feed and the voters' reports each gather for a moment under load. */
     private static final long SLACK_NS = 60 * Timing.MS;
 
+    /** A main room's hand-off waits in the socket about five times. */
+    private static final long LONGEST_LAG_NS = 20 * Timing.MS;
+
     private final Catalog catalog;
     private final Spread spread;
     private final Share main;
@@ -30,19 +35,20 @@ public final class Admissions {
     private long knownToCells;
 
     private record Share(InFlight inFlight, Intake intake) {
-        static Share of(Env env) {
+        static Share of(Env env, BooleanSupplier mayBegin) {
             InFlight inFlight = new InFlight(env, LEAST_WRITES_AT_ONCE, SLACK_NS);
-            return new Share(inFlight, new Intake(env, inFlight::hasRoom));
+            return new Share(inFlight, new Intake(env, () -> mayBegin.getAsBoolean() && inFlight.hasRoom()));
         }
     }
 
     private record Applied(long nonce, InFlight inFlight, long version) {}
 
-    public Admissions(Env env, Catalog catalog, Spread spread) {
-        this.catalog = catalog;
+    public Admissions(Env env, Mesh mesh, Spread spread) {
+        catalog = mesh.catalog();
         this.spread = spread;
-        main = Share.of(env);
-        standard = Share.of(env);
+        main = Share.of(env, () -> true);
+        // The answers to the work in hand come by the socket, so more work would only put them further behind.
+        standard = Share.of(env, () -> mesh.hearing().lagNs() < LONGEST_LAG_NS);
     }
 
     /** Whether a write may use what is kept from small rooms. */

@@ -32,17 +32,25 @@ public final class Throttle {
     private static final double GROWTH_PER_CALL = 1.0 / 16;
     private static final long LASTS_NS = Timing.SECOND;
 
+    /** A write waits in the socket several times, so another member would answer it seconds sooner. */
+    private static final long HOPELESS_LAG_NS = 500 * Timing.MS;
+
     private final Env env;
+    private final Mesh mesh;
     private final Counter refused;
+    private final Counter behind;
     private final Set<String> mainRooms = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> callsByRoom = new HashMap<>();
     private double mostRooms;
     private volatile boolean isFull;
+    private volatile boolean isFarBehind;
     private volatile long untilNs;
 
     public Throttle(Env env, Mesh mesh) {
         this.env = env;
+        this.mesh = mesh;
         refused = env.counters().dropped("registry_overloaded");
+        behind = env.counters().dropped("member_behind");
         mesh.feed().watch(change -> {
             switch (change.entry()) {
                 case null -> {
@@ -57,8 +65,15 @@ public final class Throttle {
         });
     }
 
-    /** For any thread. Throws {@link RefusedException} for a standard room's write that the leader would refuse. */
+    /**
+     * For any thread. Throws {@link RefusedException} for a standard room's write that the leader would refuse, and for any
+     * call while this member is far behind and another is not.
+     */
     public void check(String requestId, Request<?> request) {
+        if (isFarBehind) {
+            behind.increment();
+            throw new RefusedException(Problem.UNAVAILABLE, "this member of the registry is far behind. Ask another");
+        }
         if (isFull
                 && env.nowNs() < untilNs
                 && request instanceof Write<?>
@@ -68,6 +83,10 @@ public final class Throttle {
             refused.increment();
             throw new RefusedException(Problem.OVERLOADED, WHY);
         }
+    }
+
+    public void onTick() {
+        isFarBehind = mesh.hearing().lagNs() > HOPELESS_LAG_NS && mesh.hasListeningFellow();
     }
 
     void onOffered(String room) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Changeover {
     private static final long ROUND_NS = ToBrokers.BEAT_NS;
 
-    /** Patience is counted in rounds, of which a leader that is paused has none. */
+    /** Patience is counted in rounds, of which a leader that is not listening has none. */
     private static final long ROUNDS_BEFORE_DEPOSING = BrokerWatch.SILENT_AFTER_NS / ROUND_NS;
 
     /** A log that is slow must not get more work for it. */
@@ -243,7 +243,7 @@ final class Changeover {
     private void ask(Side side) {
         long untilNs = 0;
         if (side.promise == null) {
-            side.roundsUnanswered++;
+            side.roundsUnanswered += brokers.isListening() ? 1 : 0;
         } else if (side.promise.talkingOn()) {
             // Its clock read this before its answer came, so the new deadline is bounded even if we never hear again.
             long forNs = side.slackNs + (fence.fast() ? 0 : Timing.MAX_AGE_NS);
@@ -264,7 +264,7 @@ final class Changeover {
             boolean overdue = side.roundsUnanswered > ROUNDS_BEFORE_DEPOSING
                     || brokers.silentNs(slot.broker()) >= BrokerWatch.SILENT_AFTER_NS;
             if (carried && overdue && side.silentAtNs == NEVER && !slot.broker().isEmpty() && deposable.test(slot)) {
-                warden.deposeUnlessNeeded(slot);
+                warden.deposeUnlessNeeded(slot, Warden.Reason.NO_PROMISE);
             }
         }
     }

@@ -46,19 +46,34 @@ public final class Coverage {
         final Node bridge;
         final Map<String, Run> runs = new HashMap<>();
         final Set<String> heard = new HashSet<>();
+        final Map<Integer, List<Heard>> parts = new HashMap<>();
+        long id;
         long atNs;
 
         View(Node bridge) {
             this.bridge = bridge;
         }
 
-        /** The parts of one report come together. */
-        void take(List<Heard> brokers, long nowNs) {
-            if (nowNs - atNs > FenceMessage.Progress.INTERVAL_NS / 2) {
-                runs.values().removeIf(run -> run.lastNs() < atNs);
-                heard.clear();
-                atNs = nowNs;
+        /** Each room server brings a copy of each part. */
+        void onPart(FenceMessage.Sight sight, Catalog catalog, long nowNs) {
+            if (sight.id() != id) {
+                id = sight.id();
+                parts.clear();
             }
+            if (parts.putIfAbsent(sight.part(), sight.brokers()) == null && parts.size() == sight.parts()) {
+                take(
+                        parts.values().stream()
+                                .flatMap(List::stream)
+                                .filter(each -> catalog.node(each.broker()) != null)
+                                .toList(),
+                        nowNs);
+            }
+        }
+
+        private void take(List<Heard> brokers, long nowNs) {
+            runs.values().removeIf(run -> run.lastNs() < atNs || nowNs - atNs >= CURRENT_NS);
+            heard.clear();
+            atNs = nowNs;
             for (Heard each : brokers) {
                 heard.add(each.broker());
                 if (each.answers()) {
@@ -84,11 +99,7 @@ public final class Coverage {
         Node bridge = catalog.node(sight.progress().voter());
         if (bridge != null && bridge.has(Role.BRIDGE) && bridge.cell().equals(roomServer.cell())) {
             views.compute(bridge.name(), (_, old) -> old != null && old.bridge.equals(bridge) ? old : new View(bridge))
-                    .take(
-                            sight.brokers().stream()
-                                    .filter(each -> catalog.node(each.broker()) != null)
-                                    .toList(),
-                            env.nowNs());
+                    .onPart(sight, catalog, env.nowNs());
         }
     }
 
@@ -166,8 +177,8 @@ public final class Coverage {
     }
 
     private Stream<View> current(Lane lane) {
-        views.values().removeIf(view -> !isCurrent(view));
-        return views.values().stream().filter(view -> view.bridge.lane() == lane);
+        views.values().removeIf(view -> !isCurrent(view) && catalog.node(view.bridge.name()) == null);
+        return views.values().stream().filter(view -> view.bridge.lane() == lane && isCurrent(view));
     }
 
     private boolean isCurrent(View view) {

@@ -16,19 +16,24 @@ import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides, on the leader, which brokers lose their slots and which get them. One that may be carrying a room loses its slot
  * only while the room's other lane is known to do the same.
  */
 public final class Warden {
+    private static final Logger LOG = LoggerFactory.getLogger(Warden.class);
     private static final long STEADY_NS = Successors.STEADY_NS;
 
     private static final long PATIENCE_NS = Successors.PATIENCE_NS;
@@ -46,11 +51,28 @@ public final class Warden {
     private final Map<Integer, Tenure> tenures = new HashMap<>();
     private Optional<Regrouping> regrouping = Optional.empty();
 
+    /** Why a broker loses its slot. */
+    public enum Reason {
+        SILENT("it does not answer the registry's probes"),
+        NO_PROMISE("a hand-off is waiting for its answer"),
+        REACHES_NO_CELL("no bridge reaches it"),
+        DRAINED("it is being drained"),
+        BETTER_PLACE("another broker is idle, or is in a region apart from its rooms' other lane"),
+        REGROUPING("rooms are moving between slots");
+
+        private final String why;
+
+        Reason(String why) {
+            this.why = why;
+        }
+    }
+
     /** What this member has seen of a slot in one epoch. */
     private static final class Tenure {
         final long epoch;
         final long sinceNs;
         long reachedCellsNs;
+        boolean isDeposalLogged;
 
         Tenure(long epoch, long nowNs) {
             this.epoch = epoch;
@@ -92,10 +114,13 @@ public final class Warden {
             Node holder = catalog.node(slot.broker());
             if (holder != null && slot.isHeldBy(holder.name())) {
                 Tenure tenure = tenure(slot);
-                tenure.reachedCellsNs = coverage.isCutOff(holder) ? tenure.reachedCellsNs : env.nowNs();
+                tenure.reachedCellsNs =
+                        brokers.isListening() && coverage.isCutOff(holder) ? tenure.reachedCellsNs : env.nowNs();
                 successors.onHeld(slot, holder, env.nowNs() - tenure.reachedCellsNs);
-                if (leading && (hasFailed(slot) || reachesNoCell(slot))) {
-                    deposeUnlessNeeded(slot);
+                if (leading && hasFailed(slot, holder)) {
+                    deposeUnlessNeeded(slot, Reason.SILENT);
+                } else if (leading && reachesNoCell(slot)) {
+                    deposeUnlessNeeded(slot, Reason.REACHES_NO_CELL);
                 }
             } else if (leading && slot.broker().isEmpty() && filling.add(slot.lane())) {
                 fill(slot);
@@ -128,9 +153,26 @@ public final class Warden {
     }
 
     /** Nor while the slot's barrier could not pass. */
-    public void deposeUnlessNeeded(Slot slot) {
+    public void deposeUnlessNeeded(Slot slot, Reason reason) {
         if (mayDepose(slot)) {
-            proposer.propose(deposal(slot));
+            depose(slot, reason);
+        }
+    }
+
+    private void depose(Slot slot, Reason reason) {
+        proposer.propose(deposal(slot));
+        Tenure tenure = tenure(slot);
+        if (!tenure.isDeposalLogged) {
+            tenure.isDeposalLogged = true;
+            env.counters()
+                    .get("deposals_total:" + reason.name().toLowerCase(Locale.ROOT))
+                    .increment();
+            LOG.info(
+                    "deposing {} from slot {}, because {}. It has been silent here for {} ms",
+                    slot.broker(),
+                    slot.id(),
+                    reason.why,
+                    brokers.silentNs(slot.broker()) / Timing.MS);
         }
     }
 
@@ -178,8 +220,11 @@ public final class Warden {
     }
 
     /** Promptly only while the other lane answers, since a fault that takes both may pass. */
-    private boolean hasFailed(Slot slot) {
-        long silentNs = brokers.silentNs(slot.broker());
+    private boolean hasFailed(Slot slot, Node holder) {
+        // The bridges' word lets a leader that is not listening still replace a dead broker.
+        long silentNs = !brokers.isListening() && coverage.isUnheard(holder)
+                ? brokers.unansweredNs(holder.name())
+                : brokers.silentNs(holder.name());
         if (silentNs < BrokerWatch.SILENT_AFTER_NS) {
             return false;
         }
@@ -206,7 +251,9 @@ public final class Warden {
         List<Slot> wanted = successors.toMove();
         Optional<Slot> whole = wanted.stream().filter(this::mayMove).findFirst();
         if (whole.isPresent()) {
-            proposer.propose(deposal(whole.get()));
+            depose(
+                    whole.get(),
+                    isHeldBy(whole.get(), holder -> holder.drainByMs() != 0) ? Reason.DRAINED : Reason.BETTER_PLACE);
             return;
         }
         regrouping = catalog.slots().stream()
@@ -217,7 +264,7 @@ public final class Warden {
             regrouping =
                     Regrouping.acrossRegions(catalog, placement).filter(each -> mayMove(each.from) && mayMove(each.to));
         }
-        regrouping.ifPresent(each -> List.of(each.from, each.to).forEach(slot -> proposer.propose(deposal(slot))));
+        regrouping.ifPresent(each -> List.of(each.from, each.to).forEach(slot -> depose(slot, Reason.REGROUPING)));
     }
 
     /**

@@ -9,7 +9,9 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.mesh.ClusterClock;
+import com.stagecast.relay.core.mesh.Hearing;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
@@ -35,14 +37,16 @@ public final class Recorders {
     private final RegistryState state;
     private final Proposer proposer;
     private final ClusterClock clock;
+    private final Hearing hearing;
     private final long startedNs;
     private final Map<String, Heard> heard = new HashMap<>();
 
-    private record Heard(long atNs, long upSinceNs, String trouble, boolean keepsFrames) {}
+    private record Heard(long atNs, long listenedNs, long upSinceNs, String trouble, boolean keepsFrames) {}
 
-    public Recorders(Env env, ClusterClock clock, RegistryState state, Proposer proposer) {
+    public Recorders(Env env, Mesh mesh, RegistryState state, Proposer proposer) {
         this.env = env;
-        this.clock = clock;
+        clock = mesh.clock();
+        hearing = mesh.hearing();
         this.state = state;
         this.proposer = proposer;
         startedNs = env.nowNs();
@@ -54,8 +58,10 @@ public final class Recorders {
         }
         switch (RecorderMessage.read(in)) {
             case RecorderMessage.Alive(String trouble, boolean keepsFrames) -> {
-                long upSinceNs = isUp(from.node()) ? lastOf(from.node()).upSinceNs() : env.nowNs();
-                heard.put(from.node(), new Heard(env.nowNs(), upSinceNs, trouble, keepsFrames));
+                long upSinceNs = env.nowNs() - lastOf(from.node()).atNs() < DOWN_AFTER_NS
+                        ? lastOf(from.node()).upSinceNs()
+                        : env.nowNs();
+                heard.put(from.node(), new Heard(env.nowNs(), hearing.listenedNs(), upSinceNs, trouble, keepsFrames));
             }
             case RecorderMessage.HandedIn(Recording recording) -> onHandedIn(from, recording);
             case RecorderMessage.Unfiled(Recording recording) ->
@@ -92,7 +98,7 @@ public final class Recorders {
     /** A member that has just started takes every recorder for up. */
     boolean isUp(String recorder) {
         return state.catalog().node(recorder) != null
-                && env.nowNs() - lastOf(recorder).atNs() < DOWN_AFTER_NS;
+                && hearing.listenedNs() - lastOf(recorder).listenedNs() < DOWN_AFTER_NS;
     }
 
     /** Whether it is heard, and has been for so long that any others which were cut off with it have had time to come back. */
@@ -123,7 +129,7 @@ public final class Recorders {
     }
 
     private Heard lastOf(String recorder) {
-        return heard.getOrDefault(recorder, new Heard(startedNs, startedNs, "", true));
+        return heard.getOrDefault(recorder, new Heard(startedNs, 0, startedNs, "", true));
     }
 
     private void onAssembled(Link from, RecorderMessage.Assembled made, Command filing) {

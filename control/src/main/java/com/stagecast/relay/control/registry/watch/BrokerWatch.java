@@ -1,6 +1,7 @@
 package com.stagecast.relay.control.registry.watch;
 
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Hearing;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
@@ -12,7 +13,7 @@ import java.util.Map;
 
 /**
  * Which brokers answer. It asks rather than listens, since a broker that can send but not hear carries nothing. It
- * counts silence only while this member was itself awake to hear an answer.
+ * counts silence only while this member was itself {@linkplain Hearing listening}.
  */
 public final class BrokerWatch {
     public static final long PROBE_INTERVAL_NS = 100 * Timing.MS;
@@ -29,23 +30,22 @@ public final class BrokerWatch {
     private final Mesh mesh;
     private final Map<String, Answers> answers = new HashMap<>();
     private final Writer out = new Writer();
-    private long awakeSinceNs;
+
     private long probedNs;
 
-    /** An unbroken run of answers. */
-    private record Answers(long sinceNs, long lastNs, long missedUpTo) {}
+    /** An unbroken run of answers. The last is also dated by how long this member had listened. */
+    private record Answers(long sinceNs, long lastNs, long listenedNs, long missedUpTo) {}
 
     public BrokerWatch(Env env, Mesh mesh) {
         this.env = env;
         this.mesh = mesh;
-        this.awakeSinceNs = env.nowNs();
     }
 
     public void onAnswer(Link broker, FenceMessage.Ack ack) {
         long now = env.nowNs();
         Answers old = answers.get(broker.node());
         long sinceNs = old != null && now - old.lastNs() < SILENT_AFTER_NS ? old.sinceNs() : now;
-        answers.put(broker.node(), new Answers(sinceNs, now, ack.missedUpTo()));
+        answers.put(broker.node(), new Answers(sinceNs, now, mesh.hearing().listenedNs(), ack.missedUpTo()));
     }
 
     /** See {@link FenceMessage.Ack}. */
@@ -77,14 +77,22 @@ public final class BrokerWatch {
 
     public long silentNs(String broker) {
         Answers run = answers.get(broker);
-        return env.nowNs() - (run == null ? awakeSinceNs + FIRST_CONTACT_NS : Math.max(awakeSinceNs, run.lastNs()));
+        return mesh.hearing().listenedNs() - (run == null ? FIRST_CONTACT_NS : run.listenedNs());
+    }
+
+    /** The same by the ordinary clock, which proves nothing by itself. */
+    public long unansweredNs(String broker) {
+        Answers run = answers.get(broker);
+        return run == null ? silentNs(broker) : env.nowNs() - run.lastNs();
+    }
+
+    public boolean isListening() {
+        return mesh.hearing().isListening();
     }
 
     public long onTick(long now) {
         if (now - probedNs >= PROBE_INTERVAL_NS) {
-            if (now - probedNs > 3 * PROBE_INTERVAL_NS) {
-                awakeSinceNs = now;
-            }
+
             probedNs = now;
             mesh.links(Role.BROKER).forEach(link -> link.send(PROBE.write(out)));
             answers.keySet().removeIf(broker -> mesh.catalog().node(broker) == null);

@@ -9,7 +9,9 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.mesh.ClusterClock;
+import com.stagecast.relay.core.mesh.Hearing;
 import com.stagecast.relay.core.mesh.Link;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -42,6 +44,7 @@ public final class Rolls {
     private final Env env;
     private final ClusterClock clock;
     private final Catalog catalog;
+    private final Hearing hearing;
     private final Map<String, CallRun> runs = new HashMap<>();
 
     /** As the last look found them: each run that had not lapsed, and whether it had settled. */
@@ -57,10 +60,11 @@ public final class Rolls {
 
     private record OnLane(String node, Lane lane) {}
 
-    public Rolls(Env env, ClusterClock clock, Catalog catalog, ConnectedSpeakers recorded) {
+    public Rolls(Env env, Mesh mesh, ConnectedSpeakers recorded) {
         this.env = env;
-        this.clock = clock;
-        this.catalog = catalog;
+        clock = mesh.clock();
+        catalog = mesh.catalog();
+        hearing = mesh.hearing();
         speakers = new Attendance(env, catalog, recorded, this::witnessesOf);
     }
 
@@ -113,7 +117,7 @@ public final class Rolls {
             recountAtNs = nowNs + REST_PER_BURST_NS;
             isRecounting = runs.values().stream().anyMatch(run -> run.askAtNs() != Long.MAX_VALUE);
             runs.values().stream()
-                    .filter(run -> run.askAtNs() <= nowNs && isCurrent(run))
+                    .filter(run -> run.askAtNs() <= nowNs && isCurrent(run) && hearing.isListening())
                     .min(Comparator.comparingLong(CallRun::askAtNs))
                     .ifPresent(run -> run.askForRecount(nowNs));
         }
@@ -144,13 +148,15 @@ public final class Rolls {
 
     /** Whether a broker of that lane calls the roll, and none says that a bridge hears the node. */
     public boolean isMissedOn(Lane lane, String node) {
-        return env.nowNs() >= onLaneUntilNs.getOrDefault(new OnLane(node, lane), Long.MIN_VALUE)
+        return hasHeardEveryCall()
+                && env.nowNs() >= onLaneUntilNs.getOrDefault(new OnLane(node, lane), Long.MIN_VALUE)
                 && catalog.slots().stream().anyMatch(slot -> slot.lane() == lane && isCalledBy(slot.broker()));
     }
 
-    /** Whether a node of a cell may be getting audio: a bridge hears it, or a broker that would say so is not heard. */
+    /** Whether a node of a cell may be getting audio: a bridge hears it, or this member may have missed a broker that says so. */
     public boolean mayBeFed(String node) {
         return hears(node)
+                || !hasHeardEveryCall()
                 || catalog.slots().stream()
                         .map(Slot::lastHolder)
                         .anyMatch(broker -> !broker.isEmpty() && !isCalledBy(broker));
@@ -166,8 +172,13 @@ public final class Rolls {
                 .write(new Writer()));
     }
 
+    /** Whether a name that has lapsed was left out of the calls, and not dropped here. */
+    private boolean hasHeardEveryCall() {
+        return hearing.hasListenedFor(CallRun.lapseNs(0, 1));
+    }
+
     boolean isCalledByAny() {
-        return runs.values().stream().anyMatch(this::isCurrent);
+        return hasHeardEveryCall() && runs.values().stream().anyMatch(this::isCurrent);
     }
 
     public boolean isCalledBy(String broker) {

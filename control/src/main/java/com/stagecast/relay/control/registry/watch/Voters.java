@@ -8,6 +8,7 @@ import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.mesh.Hearing;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -31,7 +32,7 @@ public final class Voters {
     private final RegistryState state;
     private final Catalog catalog;
     private final BrokerWatch brokers;
-    private final long startedNs;
+    private final Hearing hearing;
     private final Map<String, Report> reports = new HashMap<>();
     private final Map<List<String>, Long> reachedTogether = new HashMap<>();
 
@@ -39,7 +40,7 @@ public final class Voters {
     private final long[] reachedWithOtherLane = new long[Lane.values().length];
 
     /** @param sentNs the earliest at which the voter can have said it */
-    private record Report(String cell, long version, long sentNs, long atNs) {}
+    private record Report(String cell, long version, long sentNs, long atNs, long listenedNs) {}
 
     /**
      * The catalog versions below which the cells can grant a lane's brokers no lease from now on.
@@ -53,12 +54,12 @@ public final class Voters {
         }
     }
 
-    public Voters(Env env, RegistryState state, BrokerWatch brokers) {
+    public Voters(Env env, RegistryState state, BrokerWatch brokers, Hearing hearing) {
         this.env = env;
         this.state = state;
         this.catalog = state.catalog();
         this.brokers = brokers;
-        this.startedNs = env.nowNs();
+        this.hearing = hearing;
     }
 
     /** Says whether it may move a barrier, which a cell that claims ever more cannot keep doing. */
@@ -79,8 +80,8 @@ public final class Voters {
         reports.put(
                 progress.voter(),
                 old != null && progress.version() < before
-                        ? new Report(old.cell(), before, old.sentNs(), now)
-                        : new Report(roomServer.cell(), progress.version(), sentNs, now));
+                        ? new Report(old.cell(), before, old.sentNs(), now, hearing.listenedNs())
+                        : new Report(roomServer.cell(), progress.version(), sentNs, now, hearing.listenedNs()));
         boolean moved = version(progress.voter()) > before && before < catalog.version();
         if (moved) {
             Arrays.asList(Lane.values()).forEach(this::blockedBelow); // while this report counts
@@ -116,12 +117,14 @@ public final class Voters {
     }
 
     public boolean isHeard(String voter) {
-        return reports.containsKey(voter) && silentNs(voter) < HEARD_WITHIN_NS;
+        Report report = reports.get(voter);
+        return report != null && env.nowNs() - report.atNs() < HEARD_WITHIN_NS;
     }
 
+    /** While this member was listening. */
     public long silentNs(String voter) {
         Report report = reports.get(voter);
-        return env.nowNs() - (report == null ? startedNs : report.atNs());
+        return hearing.listenedNs() - (report == null ? 0 : report.listenedNs());
     }
 
     /** Whether enough of a lane's voters are heard for a barrier to pass. */
