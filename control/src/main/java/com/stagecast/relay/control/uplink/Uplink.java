@@ -37,6 +37,7 @@ public final class Uplink {
     private final Mesh mesh;
     private final CellRecords records;
     private final QualityPolls polls;
+    private final CellReport report;
     private final RoomServerList roomServers;
     private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
     private final Map<String, Reported> reported = new HashMap<>();
@@ -55,6 +56,7 @@ public final class Uplink {
         this.mesh = mesh;
         this.records = records;
         polls = new QualityPolls(env, mesh);
+        report = new CellReport(mesh);
         roomServers = new RoomServerList(mesh, context.self().cell());
     }
 
@@ -68,7 +70,7 @@ public final class Uplink {
 
     /** Returns when to call again. */
     public long onTick(long nowNs) {
-        return polls.onTick(nowNs);
+        return Math.min(polls.onTick(nowNs), report.onTick(nowNs));
     }
 
     /** A message with no reply in it says that questions are waiting for the directory. */
@@ -108,8 +110,13 @@ public final class Uplink {
         }
         if (from.clock().isKnown()) {
             long sentNs = from.clock().earliestLocalNs(progress.sentUs(), env.nowNs());
-            tellRegistry(as.apply(new FenceMessage.Progress(
-                    progress.voter(), progress.version(), sentNs / 1000, progress.isCaughtUp())));
+            Reported last = reported.get(progress.voter());
+            report.add(
+                    as.apply(new FenceMessage.Progress(
+                            progress.voter(), progress.version(), sentNs / 1000, progress.isCaughtUp())),
+                    progress.version(),
+                    last == null ? 0 : last.version(),
+                    env.nowNs());
             reported.merge(progress.voter(), new Reported(progress.version(), progress.isCaughtUp()), Reported::and);
         }
         if (progress.version() < roomServers.namedIn()
@@ -157,7 +164,7 @@ public final class Uplink {
             case Question.Partners of -> reply(from, nonce, of, records.partners(of.server()));
             case Question.Members members -> reply(from, nonce, members, records.members());
             case Question.Quality quality -> polls.sum(nonce, quality, sum -> reply(from, nonce, quality, sum));
-            case Question.OwnReport own -> polls.report(nonce, own, report -> reply(from, nonce, own, report));
+            case Question.OwnReport own -> polls.report(nonce, own, its -> reply(from, nonce, own, its));
             case Question.Builds builds -> reply(from, nonce, builds, builds());
             case Question.Presence since ->
                 answer(

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.vote;
 
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.fence.FenceMessage;
@@ -49,6 +50,7 @@ final class Voter {
     /** How many room servers have yet to be told of that version. */
     private int untold;
 
+    private boolean wasCounted;
     private int turn;
     private long newsAtNs;
     private long reportAtNs;
@@ -97,7 +99,9 @@ final class Voter {
         List<Link> roomServers = mesh.links(Role.DIRECTORY);
         if (reportedVersion != mesh.catalog().version() && memory.knowEachOther()) {
             reportedVersion = mesh.catalog().version();
-            untold = roomServers.size();
+            // The last news of a former voter is that it has been replaced.
+            untold = wasCounted || isCounted() ? roomServers.size() : 0;
+            wasCounted = isCounted();
         }
         if (now >= reportAtNs) {
             report(now);
@@ -105,6 +109,14 @@ final class Voter {
             tellNext(roomServers, now);
         }
         return untold > 0 ? Math.min(reportAtNs, newsAtNs) : reportAtNs;
+    }
+
+    /** No barrier waits for a cell's other bridges, so their regular reports will do. */
+    private boolean isCounted() {
+        Cell cell = mesh.catalog().cell(self.cell());
+        return upstream != Role.BROKER
+                || cell == null
+                || cell.voter(self.lane()).equals(name);
     }
 
     /** The regular report, through every room server. */

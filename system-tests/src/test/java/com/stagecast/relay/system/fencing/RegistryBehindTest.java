@@ -38,7 +38,7 @@ class RegistryBehindTest {
 
     @Test
     void membersThatAllDropDatagramsDeposeNobodyAndKeepTheirLeader() {
-        members.forEach(member -> member.process().setDatagramCostsNs(10_000, 4 * MS));
+        members.forEach(member -> member.process().setDatagramCostsNs(10_000, 8 * MS));
 
         assertThat(world.runUntil(() -> leader() != firstLeader, 20 * SECOND)).isFalse();
         members.forEach(member -> member.process().setDatagramCostNs(0));
