@@ -98,6 +98,7 @@ public final class Registry implements Machine, Operations {
     private final Coverage coverage;
     private final Distances distances;
     private final Barrier barrier;
+    private final CheckpointKeeper checkpoints;
     private final BrokerWatch brokers;
     private final Admissions admissions;
     private final ToLeader toLeader;
@@ -131,6 +132,7 @@ public final class Registry implements Machine, Operations {
         state = new RegistryState(context, mesh, new Observer());
         log = opener.open(state);
         mesh.tellWhetherInGroup(log::isInGroup);
+        mesh.tellWhetherLeads(log::isLeader);
         lineage = new Lineage(context, mesh);
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         rolls = new Rolls(env, mesh, state.speakers());
@@ -204,7 +206,8 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.FENCE, (from, in) -> FenceMessage.readAll(in, message -> onFence(from, message)));
         mesh.on(Topic.CELL, survey::onMessage);
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
-        mesh.on(Topic.CHECKPOINTS, new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited)::onMessage);
+        checkpoints = new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited);
+        mesh.on(Topic.CHECKPOINTS, checkpoints::onMessage);
         mesh.on(Topic.COUNTS, turnout::onMessage);
         mesh.on(Topic.SHARES, (from, in) -> {
             if (!lineage.isBehind()) {
@@ -315,7 +318,7 @@ public final class Registry implements Machine, Operations {
         long next = Math.min(mesh.onTick(), brokers.onTick(now));
         throttle.onTick();
         stewardship.handOverIfTooSlow(now);
-        next = Math.min(next, enrolment.onTick(now));
+        next = Math.min(next, Math.min(enrolment.onTick(now), checkpoints.onTick(now)));
         next = Math.min(next, reads.onTick(now));
         next = Math.min(next, survey.onTick(now));
         next = Math.min(next, turnout.onTick(now, emptyRooms.awaitsProof(now)));

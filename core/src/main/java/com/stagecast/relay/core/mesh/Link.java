@@ -61,6 +61,7 @@ public final class Link {
     /** By its last ping. */
     boolean isOutOfGroup;
 
+    boolean leads;
     boolean isListening;
 
     private DenyListReport denials = new DenyListReport();

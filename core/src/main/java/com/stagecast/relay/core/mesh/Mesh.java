@@ -80,9 +80,11 @@ public final class Mesh implements Machine {
     private boolean nodesChanged = true;
     private boolean saidCaughtUp;
     private boolean saidBehind;
+    private boolean saidLeads;
     private long pingAtNs;
     private long leavesByMs;
     private BooleanSupplier inGroup = () -> true;
+    private BooleanSupplier leads = () -> false;
 
     /** Reads one topic's messages. It checks {@link Link#role()} itself, and may throw {@link MalformedException}. */
     public interface Handler {
@@ -202,6 +204,18 @@ public final class Mesh implements Machine {
         return known;
     }
 
+    /** Those of a group's members that say they lead it, or all of them if none that is heard does. */
+    public static List<Link> leadersAmong(List<Link> members) {
+        List<Link> leaders =
+                members.stream().filter(link -> link.isUp() && link.leads).toList();
+        return leaders.isEmpty() ? members : leaders;
+    }
+
+    /** For a member of a replica group. Its pings say whether it leads, and it pings at once when it begins to. */
+    public void tellWhetherLeads(BooleanSupplier isLeader) {
+        leads = isLeader;
+    }
+
     /** The highest catalog version that any peer of this role says it has had, or 0. */
     public long highestVersion(Role peers) {
         long highest = 0;
@@ -255,7 +269,12 @@ public final class Mesh implements Machine {
         }
         long next = feed.onTick(now);
         boolean fellBehind = role == Role.BRIDGE && !saidBehind && feed.isOverdue();
-        if (nodesChanged || now >= pingAtNs || saidCaughtUp != catalog().hasCaughtUp() || fellBehind) {
+        boolean tookTheLead = !saidLeads && leads.getAsBoolean();
+        if (nodesChanged
+                || now >= pingAtNs
+                || tookTheLead
+                || saidCaughtUp != catalog().hasCaughtUp()
+                || fellBehind) {
             tendLinks(now);
         }
         next = Math.min(next, pingAtNs);
@@ -363,6 +382,7 @@ public final class Mesh implements Machine {
         pingAtNs = now + Link.PING_INTERVAL_NS;
         saidCaughtUp = catalog().hasCaughtUp();
         saidBehind = feed.isOverdue();
+        saidLeads = leads.getAsBoolean();
         handshakes.expire();
         clock.settle();
         wallClocks.review();
@@ -505,7 +525,8 @@ public final class Mesh implements Machine {
                 .varint(context.syncedVersion().getAsLong())
                 .varint(histories.own() + 1)
                 .choice(feed.touch())
-                .bool(!inGroup.getAsBoolean());
+                .bool(!inGroup.getAsBoolean())
+                .bool(leads.getAsBoolean());
         if (role == Role.REGISTRY && link.role() == Role.REGISTRY) {
             out.bool(hearing.isListening());
         }
@@ -528,6 +549,7 @@ public final class Mesh implements Machine {
         histories.onClaim(link, in.varint() - 1);
         link.claimsTouch(in.choice(Currency.Touch.values()));
         link.isOutOfGroup = in.bool();
+        link.leads = in.bool();
         if (role == Role.REGISTRY && link.role() == Role.REGISTRY) {
             link.isListening = in.bool();
         }

@@ -77,7 +77,7 @@ final class Filing {
         if (!unsent.isEmpty()) {
             SpeakerCheckpoint.send(
                     unsent.stream().map(Numbering::toFile).toList(),
-                    message -> mesh.links(Role.REGISTRY).forEach(member -> member.send(message)));
+                    message -> Mesh.leadersAmong(mesh.links(Role.REGISTRY)).forEach(member -> member.send(message)));
             unsent.clear();
         }
         return unsettled.isEmpty() ? Long.MAX_VALUE : againAtNs;

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.fencing;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -12,11 +13,14 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -25,10 +29,17 @@ import java.util.stream.Stream;
  * answer goes to both of the room's brokers, since a source may have reached only one.
  */
 public final class CheckpointKeeper {
+    /** Each hand-off brings four answers. A few go at once, and a stream of them shares datagrams. */
+    private static final Allowance.Rate SENDS = new Allowance.Rate(10 * Timing.MS, 200 * Timing.MS);
+
     private final Mesh mesh;
     private final RegistryState state;
     private final Proposer proposer;
     private final BooleanSupplier leadsWithWholeLog;
+    private final Set<Asked> asked = new LinkedHashSet<>();
+    private long spentUntilNs;
+
+    private record Asked(long room, String speaker) {}
 
     public CheckpointKeeper(Mesh mesh, RegistryState state, Proposer proposer, BooleanSupplier leadsWithWholeLog) {
         this.mesh = mesh;
@@ -41,19 +52,40 @@ public final class CheckpointKeeper {
         if (from.role() != Role.BROKER) {
             throw new MalformedException("only brokers file checkpoints");
         }
-        Map<Link, List<SpeakerCheckpoint>> answers = new LinkedHashMap<>();
+
         while (leadsWithWholeLog.getAsBoolean() && in.remaining() > 0) {
             SpeakerCheckpoint sent = SpeakerCheckpoint.read(in);
-            List<Link> brokers = brokersOf(sent.room());
-            if (brokers.contains(from)) {
+            if (brokersOf(sent.room()).contains(from)) {
                 Checkpoint filed = state.checkpoints().of(sent.room(), sent.speaker());
                 if (!filed.includes(sent.checkpoint())) {
                     proposer.propose(new Command.FileCheckpoint(sent));
                 }
-                SpeakerCheckpoint answer = new SpeakerCheckpoint(sent.room(), sent.speaker(), filed);
-                brokers.forEach(broker ->
-                        answers.computeIfAbsent(broker, _ -> new ArrayList<>()).add(answer));
+                asked.add(new Asked(sent.room(), sent.speaker()));
             }
+        }
+    }
+
+    /** Returns when to call again. */
+    public long onTick(long nowNs) {
+        if (!asked.isEmpty() && !SENDS.isSpent(spentUntilNs, nowNs)) {
+            spentUntilNs = SENDS.spend(spentUntilNs, nowNs);
+            if (leadsWithWholeLog.getAsBoolean()) {
+                answer();
+            }
+            asked.clear();
+        }
+        return asked.isEmpty() ? Long.MAX_VALUE : spentUntilNs - SENDS.burstNs();
+    }
+
+    /** With what the log has now, so an answer is no older for having waited. */
+    private void answer() {
+        Map<Link, List<SpeakerCheckpoint>> answers = new LinkedHashMap<>();
+        for (Asked each : asked) {
+            SpeakerCheckpoint answer = new SpeakerCheckpoint(
+                    each.room(), each.speaker(), state.checkpoints().of(each.room(), each.speaker()));
+            brokersOf(each.room())
+                    .forEach(broker -> answers.computeIfAbsent(broker, _ -> new ArrayList<>())
+                            .add(answer));
         }
         answers.forEach((broker, all) -> SpeakerCheckpoint.send(all, broker::send));
     }
