@@ -159,6 +159,11 @@ public final class CatalogFeed {
         currency.setLeads(leads);
     }
 
+    /** For a broker: names its parent in the {@link CatalogTree}. */
+    void prefer(@Nullable Link parent, long now) {
+        sources.prefer(parent, now);
+    }
+
     /** What this role's pings say. */
     Currency.Touch touch() {
         return currency.touch(isOverdue());

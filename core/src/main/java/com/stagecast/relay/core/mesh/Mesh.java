@@ -427,6 +427,10 @@ public final class Mesh implements Machine {
                         .forEach(member -> dial(link, member));
             }
         }
+        if (role == Role.BROKER) {
+            String parent = CatalogTree.parentOf(context.self(), catalog());
+            feed.prefer(parent == null ? null : link(parent, Role.BROKER), now);
+        }
         env.counters()
                 .get("links_up")
                 .set(links.values().stream().filter(Link::isUp).count());

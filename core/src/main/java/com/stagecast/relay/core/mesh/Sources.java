@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A source that brings only what another has brought is told to send just its version. One whose version stays ahead is asked
  * for entries again. So the quickest source comes to be the only one, and a dead one is replaced without being detected.
+ * A broker goes back from that one to its parent in the {@link CatalogTree}.
  */
 final class Sources {
     /** How long an entry that is known to exist may take to come by itself. */
@@ -31,6 +32,9 @@ final class Sources {
     /** What may wait while older entries or a whole copy are fetched: ten seconds of the busiest registry. */
     private static final int MAX_EARLY_BYTES = 12 << 20;
 
+    /** A parent that answers but is late then costs its children one short delay in this time. */
+    private static final long TRY_PARENT_EVERY_NS = 10 * Timing.SECOND;
+
     private final Role role;
     private final Catalog catalog;
     private final Collection<Link> links;
@@ -41,6 +45,8 @@ final class Sources {
 
     private final Writer out = new Writer();
     private @Nullable Link chosen;
+    private @Nullable Link parent;
+    private long tryParentAtNs;
     private long earlyBytes;
     private long claimedVersion;
     private long awaitedVersion;
@@ -80,6 +86,31 @@ final class Sources {
             claimedVersion = Math.max(claimedVersion, version);
         } else if (version > catalog.version() && takesSealed(link)) {
             ask(link); // outside the shared pace, or one cell's false claims would starve every other source
+        }
+    }
+
+    /** Makes the parent, if it is well, the only source that sends entries. A broker with none lets the registry compete again. */
+    void prefer(@Nullable Link newParent, long now) {
+        tryParentAtNs = newParent == parent ? tryParentAtNs : now;
+parent = newParent;
+        if (newParent == null && chosen != null && chosen.role() == Role.BROKER && now >= tryParentAtNs) {
+            tryParentAtNs = now + TRY_PARENT_EVERY_NS;
+            links.stream().filter(link -> link.role() == Role.REGISTRY && link.leads).forEach(this::ask);
+        }
+        if (newParent == null || now < tryParentAtNs
+                || !catalog.hasCaughtUp()
+                || !Answers.isRecent(newParent.answers().silentNs())
+                || newParent.touch() == Currency.Touch.NONE) {
+            return;
+        }
+        List<Link> others = links.stream()
+                .filter(link -> link != newParent && Topology.follows(role, link.role()) && link.feed().givesEntries)
+                .toList();
+        if (!others.isEmpty()) {
+            tryParentAtNs = now + TRY_PARENT_EVERY_NS;
+            ask(newParent);
+            chosen = newParent;
+            others.forEach(this::dismiss);
         }
     }
 
@@ -140,10 +171,17 @@ final class Sources {
             while (earlyBytes > MAX_EARLY_BYTES) {
                 earlyBytes -= early.pollLastEntry().getValue().weight();
             }
+            if (parent != null && parent == chosen && !link.feed().givesEntries) {
+                dismiss(link); // again, since one that is quicker than the parent never brings a second copy
+            }
         } else if (from >= newest && chosen != null && link != chosen) {
-            link.feed().givesEntries = false;
-            link.send(CatalogFeed.Kind.WANT_VERSIONS.start(out));
+            dismiss(link);
         }
+    }
+
+    private void dismiss(Link link) {
+        link.feed().givesEntries = false;
+        link.send(CatalogFeed.Kind.WANT_VERSIONS.start(out));
     }
 
     /** How far the batches at hand lead from a version. */
