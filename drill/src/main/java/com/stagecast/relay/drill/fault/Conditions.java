@@ -12,6 +12,7 @@ import java.util.TreeSet;
  * @param cutFrom the nodes that it neither hears nor reaches, Raft included
  * @param syncNs how long a sync of its disk takes, or 0 for as long as it really does
  * @param byteNs how long each byte that it sends takes on its link, or 0 for no time
+ * @param readNs what each datagram that it reads takes of its thread, beyond the real work
  */
 public record Conditions(
         double loss,
@@ -23,7 +24,8 @@ public record Conditions(
         Set<String> cutFrom,
         long wallOffsetMs,
         long syncNs,
-        long byteNs) {
+        long byteNs,
+        long readNs) {
     public static final Conditions NONE = new Conditions(0, 0, 0, false, false, false, Set.of(), 0, 0);
 
     /** On a link with no cap. */
@@ -37,7 +39,7 @@ public record Conditions(
             Set<String> cutFrom,
             long wallOffsetMs,
             long syncNs) {
-        this(loss, duplicate, delayNs, deafToServers, muteToListeners, flooding, cutFrom, wallOffsetMs, syncNs, 0);
+        this(loss, duplicate, delayNs, deafToServers, muteToListeners, flooding, cutFrom, wallOffsetMs, syncNs, 0, 0);
     }
 
     /** What a fault does to a victim that runs, given the nodes on the far side of it. */
@@ -53,7 +55,8 @@ public record Conditions(
                 outsiders,
                 kind == Fault.Kind.CLOCK_STEP ? fault.byNs() / 1_000_000 : 0,
                 kind == Fault.Kind.SLOW_DISK ? fault.byNs() : 0,
-                kind == Fault.Kind.CAP ? fault.byNs() : 0);
+                kind == Fault.Kind.CAP ? fault.byNs() : 0,
+                kind == Fault.Kind.SLOW ? fault.byNs() : 0);
     }
 
     /** Both at once. */
@@ -70,7 +73,8 @@ public record Conditions(
                 cuts,
                 wallOffsetMs + other.wallOffsetMs,
                 Math.max(syncNs, other.syncNs),
-                Math.max(byteNs, other.byteNs));
+                Math.max(byteNs, other.byteNs),
+                Math.max(readNs, other.readNs));
     }
 
     public boolean hears(String node) {

@@ -8,7 +8,7 @@ import com.stagecast.relay.server.config.Spelling;
  * @param group the group of rooms that the pick names, or empty
  * @param loss for {@code LOSSY}
  * @param byNs for {@code DELAY} and {@code CLOCK_STEP}; for {@code SLOW_DISK}, the time of one sync; for
- *     {@code CRASH_LOOP}, how long each life lasts; for {@code CAP}, the time of one byte
+ *     {@code CRASH_LOOP}, how long each life lasts; for {@code CAP}, the time of one byte; for {@code SLOW}, of one datagram
  * @param duplicate for {@code CRASH_LOOP}: the share of its datagrams that a victim sends twice
  * @param forNs how long it will last; a rolling restart is spread over this time
  */
@@ -24,6 +24,8 @@ public record Fault(
         DISK_LOSS,
         DISK_ROLLBACK,
         SLOW_DISK,
+        /** Each datagram that the victims read takes their thread some time, so their sockets may fill. */
+        SLOW,
         LOSSY,
         DELAY,
         /** What each of the victims' roles sends goes through a slow link with a long queue. */

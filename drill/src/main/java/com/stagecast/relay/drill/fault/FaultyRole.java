@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sim.SimProcess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -98,6 +100,11 @@ final class FaultyRole implements Env, Machine {
             flood.overhear(from, datagram);
         }
         machine().onDatagram(from, datagram);
+        if (conditions.readNs() > 0 && host instanceof SimProcess simulated) {
+            simulated.spend(conditions.readNs());
+        } else if (conditions.readNs() > 0) {
+            LockSupport.parkNanos(conditions.readNs());
+        }
     }
 
     @Override

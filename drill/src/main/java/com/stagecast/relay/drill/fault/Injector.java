@@ -133,6 +133,7 @@ public final class Injector {
             case ROLLING_RESTART -> rollingRestart(started);
             case DRAIN -> drain(started);
             case SLOW_DISK,
+                    SLOW,
                     LOSSY,
                     DELAY,
                     CAP,
@@ -318,7 +319,8 @@ public final class Injector {
 
     private static boolean silences(Kind kind) {
         return switch (kind) {
-            case SLOW_DISK, LOSSY, DELAY, CAP, MUTE_TO_LISTENERS, CLOCK_STEP, FLOOD, ROLLING_RESTART, DRAIN -> false;
+            case SLOW_DISK, SLOW, LOSSY, DELAY, CAP, MUTE_TO_LISTENERS, CLOCK_STEP, FLOOD, ROLLING_RESTART, DRAIN ->
+                false;
             default -> true;
         };
     }

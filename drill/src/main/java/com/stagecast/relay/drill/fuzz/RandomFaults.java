@@ -90,6 +90,20 @@ final class RandomFaults {
         return atS + LONGEST_S;
     }
 
+    /**
+     * A member of the registry reads too slowly to keep up. By itself it has a turn of its own, in which a broker may fail too.
+     * Returns how long the run must be.
+     */
+    double slowMember(double runS, boolean amidOthers, double settleS) {
+        double forS = dice.between(1, 6);
+        double atS = amidOthers ? dice.between(FILLED_S, Math.max(FILLED_S, runS - forS)) : runS;
+        add(atS, forS, "registry", dice.oneOf("leader:match", "random"), "slow");
+        if (!amidOthers && dice.chance(0.4)) {
+            add(atS + forS / 2, forS / 2, "broker", "carrying:match", process());
+        }
+        return amidOthers ? runS : runS + forS + settleS;
+    }
+
     private void path(double atS, double forS) {
         String role = dice.oneOf("voice", "bridge", "broker");
         String kind = role.equals("voice") && dice.chance(0.3)
@@ -191,6 +205,7 @@ final class RandomFaults {
                     case "lossy" -> "loss = " + text(dice.between(0.05, 0.9)) + "\n";
                     case "delay" -> "by_ms = " + text(dice.anySize(20, 900)) + "\n";
                     case "clock_step" -> "by_ms = " + text(dice.between(-40_000, 40_000)) + "\n";
+                    case "slow" -> "read_ms = " + text(dice.anySize(1, 20)) + "\n";
                     case "slow_disk" -> "sync_ms = " + text(dice.anySize(20, 600)) + "\n";
                     case "crash_loop" -> "up_s = " + text(dice.between(0.2, 1.5)) + "\nduplicate = 0.3\n";
                     default -> "";

@@ -42,11 +42,16 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         boolean split = harsh && dice.chance(0.4);
         double runS =
                 split ? schedule.split(faults) : harsh ? schedule.pileUp(faults) : schedule.takeTurns(faults, settleS);
+        // With dice of its own, so that a seed's other faults stay what they were.
+        Dice extra = new Dice(seed * 31 + 7);
+        RandomFaults slowness = new RandomFaults(extra, cells);
+        runS = extra.chance(0.4) ? slowness.slowMember(runS, harsh, settleS) : runS;
         String turnS = split ? "[5, 20]" : harsh ? "[0.2, 3]" : "[1, 3]";
         return header(dice, cells, servers, runS)
                 + rooms(dice, turnS, handoffs)
                 + links(dice)
                 + schedule
+                + slowness
                 + limits()
                 + (handoffs ? HANDOFF_LIMIT : "");
     }

@@ -107,6 +107,7 @@ public record TimedFault(long atNs, Fault fault, long handoffAfterNs, boolean ju
     private static long byNs(Table in, Kind kind, RandomGenerator random) {
         return switch (kind) {
             case SLOW_DISK -> required(in, "sync_ms", 0, Table.MAX).millisAsNs(random);
+            case SLOW -> required(in, "read_ms", 0, 1000).millisAsNs(random);
             case DELAY -> required(in, "by_ms", 0, Table.MAX).millisAsNs(random);
             case CAP -> Math.round(8e6 / required(in, "kbit_s", 1, 1e6).next(random));
             case CLOCK_STEP -> required(in, "by_ms", -1e12, 1e12).millisAsNs(random);
