@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * which rules out a circle.
  *
  * <p>Nothing depends on the tree. Every broker still hears the version from all of its {@link Sources}, and asks another when its
- * parent is late. No cell has a place in it, and a broker of main rooms neither has a parent nor is one.
+ * parent is late. No cell has a place in it, and a broker with a main slot neither has a parent nor is one.
  */
 final class CatalogTree {
     /** In each lane of a region. */
