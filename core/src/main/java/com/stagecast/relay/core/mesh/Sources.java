@@ -92,12 +92,15 @@ final class Sources {
     /** Makes the parent, if it is well, the only source that sends entries. A broker with none lets the registry compete again. */
     void prefer(@Nullable Link newParent, long now) {
         tryParentAtNs = newParent == parent ? tryParentAtNs : now;
-parent = newParent;
+        parent = newParent;
         if (newParent == null && chosen != null && chosen.role() == Role.BROKER && now >= tryParentAtNs) {
             tryParentAtNs = now + TRY_PARENT_EVERY_NS;
-            links.stream().filter(link -> link.role() == Role.REGISTRY && link.leads).forEach(this::ask);
+            links.stream()
+                    .filter(link -> link.role() == Role.REGISTRY && link.leads)
+                    .forEach(this::ask);
         }
-        if (newParent == null || now < tryParentAtNs
+        if (newParent == null
+                || now < tryParentAtNs
                 || !catalog.hasCaughtUp()
                 || !Answers.isRecent(newParent.answers().silentNs())
                 || newParent.touch() == Currency.Touch.NONE) {

@@ -93,7 +93,7 @@ class FiftyBrokersTest {
                 .filter(broker -> bytesFromRegistry.get(broker.node().addressOf(Role.BROKER)) > 50_000)
                 .toList();
         long mainSlots = catalog().slots().stream().filter(Slot::isMain).count();
-assertThat(fed).as("the roots, and the brokers of main slots").hasSize(4 + (int) mainSlots);
+        assertThat(fed).as("the roots, and the brokers of main slots").hasSize(4 + (int) mainSlots);
 
         fed.forEach(broker -> cluster.fleet().pause(broker.node()));
         cluster.call("last", new Write.CreateRoom("last"), _ -> {});
