@@ -9,7 +9,6 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.census.Census;
-import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -45,7 +44,7 @@ public final class Attendance {
     private final Env env;
     private final Catalog catalog;
     private final ConnectedSpeakers recorded;
-    private final Function<Room, List<Link>> witnesses;
+    private final Function<Room, List<CallRun>> witnesses;
     private final SequencedMap<Speaker, Sighting> sightings = new LinkedHashMap<>();
 
     /** Those that each call looks at: all but the speakers who are on record, and connected straight to two brokers. */
@@ -95,8 +94,8 @@ public final class Attendance {
         }
     }
 
-    /** {@code witnesses} gives the links to all of a room's brokers, or none unless all of them are heard. */
-    public Attendance(Env env, Catalog catalog, ConnectedSpeakers recorded, Function<Room, List<Link>> witnesses) {
+    /** {@code witnesses} gives the runs of all of a room's brokers, or none unless all of them are heard. */
+    Attendance(Env env, Catalog catalog, ConnectedSpeakers recorded, Function<Room, List<CallRun>> witnesses) {
         this.env = env;
         this.catalog = catalog;
         this.recorded = recorded;
@@ -164,7 +163,8 @@ public final class Attendance {
 
     /** Whether this member would know if one of the room's speakers came or went. */
     public boolean oversees(Room room) {
-        return !witnesses.apply(room).isEmpty();
+        List<CallRun> runs = witnesses.apply(room);
+        return !runs.isEmpty() && runs.stream().allMatch(CallRun::isRecounted);
     }
 
     /** Whether the brokers have named no speaker of the room. The records can be many seconds behind them, when a crowd connects. */
@@ -269,12 +269,12 @@ public final class Attendance {
                 all.remove();
                 sightings.remove(speaker);
                 count(speaker, -1);
-            } else if (sighting.reports.isEmpty() && !oversees(room)) {
+            } else if (sighting.reports.isEmpty() && witnesses.apply(room).isEmpty()) {
                 all.remove(); // There is nobody to ask. It is doubted again once the room's brokers are heard.
             } else if (sighting.reports.isEmpty() || !sighting.absentAt.isEmpty()) {
-                for (Link broker : witnesses.apply(room)) {
-                    if (!sighting.absentAt.contains(broker.node()) && queriesLeft-- > 0) {
-                        new Census(List.of(broker))
+                for (CallRun run : witnesses.apply(room)) {
+                    if (!sighting.absentAt.contains(run.link.node()) && queriesLeft-- > 0) {
+                        new Census(List.of(run.link))
                                 .add(new Census.Query(speaker.room(), speaker.participant()))
                                 .finish();
                     }
@@ -355,8 +355,8 @@ public final class Attendance {
         Sighting sighting = sightings.get(speaker);
         return room != null
                 && sighting != null
-                && oversees(room)
-                && witnesses.apply(room).stream().map(Link::node).allMatch(sighting.absentAt::contains);
+                && !witnesses.apply(room).isEmpty()
+                && witnesses.apply(room).stream().map(run -> run.link.node()).allMatch(sighting.absentAt::contains);
     }
 
     private Stream<Census.Present> reportsOfHolder(Room room) {

@@ -42,14 +42,19 @@ final class CallRun {
         return nowNs < lapseNs(lastNs, 1);
     }
 
-    /** Whether its speakers have had the time to find the broker, and the broker has named them all. */
+    /** Whether its speakers have had the time to find the broker. */
     boolean isSettled() {
-        return lastNs >= lapseNs(firstNs, 1) && recountedUpTo == Census.Recounted.END;
+        return lastNs >= lapseNs(firstNs, 1);
+    }
+
+    /** Whether the broker has named them all. */
+    boolean isRecounted() {
+        return recountedUpTo == Census.Recounted.END;
     }
 
     /** When to ask for more of the recount with which a run begins, or {@code Long.MAX_VALUE} once that is whole. */
     long askAtNs() {
-        return recountedUpTo == Census.Recounted.END ? Long.MAX_VALUE : askAtNs;
+        return isRecounted() ? Long.MAX_VALUE : askAtNs;
     }
 
     void askForRecount(long nowNs) {

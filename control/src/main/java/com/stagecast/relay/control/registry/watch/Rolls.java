@@ -115,7 +115,7 @@ public final class Rolls {
     private long recount(long nowNs) {
         if (isRecounting && nowNs >= recountAtNs) {
             recountAtNs = nowNs + REST_PER_BURST_NS;
-            isRecounting = runs.values().stream().anyMatch(run -> run.askAtNs() != Long.MAX_VALUE);
+            isRecounting = runs.values().stream().anyMatch(run -> !run.isRecounted());
             runs.values().stream()
                     .filter(run -> run.askAtNs() <= nowNs && isCurrent(run) && hearing.isListening())
                     .min(Comparator.comparingLong(CallRun::askAtNs))
@@ -211,9 +211,9 @@ public final class Rolls {
         }
     }
 
-    /** The links to all brokers that may be carrying the room, or none if one of them is not heard. */
-    private List<Link> witnessesOf(Room room) {
-        List<Link> links = new ArrayList<>(2);
+    /** The runs of all brokers that may be carrying the room, or none if one of them is not heard. */
+    private List<CallRun> witnessesOf(Room room) {
+        List<CallRun> heard = new ArrayList<>(2);
         for (Lane lane : Lane.values()) {
             Slot slot = catalog.slot(room.slot(lane));
             if (slot != null && !slot.lastHolder().isEmpty()) {
@@ -221,10 +221,10 @@ public final class Rolls {
                 if (run == null || !run.isSettled() || !isCurrent(run)) {
                     return List.of();
                 }
-                links.add(run.link);
+                heard.add(run);
             }
         }
-        return links;
+        return heard;
     }
 
     private boolean isCurrent(CallRun run) {
