@@ -267,7 +267,7 @@ public final class Admission {
     private void sit(Checked join, long nowNs) {
         Seat seat = join.seat();
         boolean hasTime = join.proof() == Proof.TICKET || roster.peers().hasTimeForMore();
-        if ((hasTime && seats.loans.tryFreeSeatFor(seat)) || seat.pass().isCanary()) {
+        if (seat.pass().isCanary() || (hasTime && seats.loans.tryFreeSeatFor(seat))) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());
         } else if (join.proof() != Proof.NONE) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());

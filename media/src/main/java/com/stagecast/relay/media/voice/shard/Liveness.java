@@ -101,7 +101,8 @@ final class Liveness {
         if (!unanswered.isEmpty()) {
             check();
         } else {
-            missing = Math.min(missing, tooMany);
+            missing = rounds > 0 ? 0 : Math.min(missing, tooMany); // A check has just ended.
+            rounds = 0;
             if (missing == tooMany && mayCheck) {
                 begin();
             }
@@ -120,7 +121,6 @@ final class Liveness {
             }
         }
         missingAtStart = missing;
-        rounds = 0;
         nextRound();
     }
 
@@ -149,7 +149,6 @@ final class Liveness {
             List<Connection> found = missing > missingAtStart ? List.copyOf(unanswered) : List.of();
             unanswered.clear();
             silent.addAll(found);
-            missing = 0;
             holdsAudio = false;
             found.forEach(connection -> connection.tellOfSilence(true));
         }
