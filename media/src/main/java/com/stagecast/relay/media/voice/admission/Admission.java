@@ -41,7 +41,6 @@ public final class Admission {
     private final Roster roster;
     private final Rules rules;
     private final Seats seats;
-    private final Pace pace;
     private final Gate gate;
     private final Repeats repeats = new Repeats();
     private List<Checked> checked = new ArrayList<>();
@@ -86,7 +85,6 @@ public final class Admission {
         this.roster = roster;
         this.rules = rules;
         this.seats = seats;
-        this.pace = pace;
         gate = new Gate(env, pace, headroom, this::vacancy);
     }
 
