@@ -155,6 +155,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The simulation, and whether it can find anything](decisions/simulation.md)
 - [What a simulated listener costs](decisions/simulated-listeners.md)
 - [A drill on many hosts with no conductor](decisions/drills-on-hosts.md)
+- [A rig that gives a verdict](decisions/a-rig-that-gives-a-verdict.md)
 - [An access network for a million simulated listeners](decisions/trunks.md)
 - [A quick test loop](decisions/quick-test-loop.md)
 - [A crowd whose audio is dropped](decisions/a-deaf-crowd.md)

@@ -5,6 +5,7 @@ import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.rig.Span;
@@ -91,12 +92,17 @@ public final class Merger {
 
     private Map<String, List<Report.Slowness>> slowness() {
         Map<String, List<Report.Slowness>> byHost = new TreeMap<>();
-        logs.forEach((host, log) -> byHost.put(
-                host,
-                log.periods().stream()
-                        .map(period -> new Report.Slowness(
-                                period.cores().stolenShare(), period.lateNs() >= StallWatch.STALL_NS))
-                        .toList()));
+        long periodNs = new Programme(plan.scenario()).periodNs();
+        logs.forEach((host, log) -> {
+            List<Report.Slowness> periods = new ArrayList<>();
+            for (HostMeter.Sample period : log.periods()) {
+                long fromNs = Player.leadNs(plan.scenario()) + periods.size() * periodNs;
+                boolean stalled = log.stalls().stream()
+                        .anyMatch(stall -> stall.toNs() > fromNs && stall.fromNs() < fromNs + periodNs);
+                periods.add(new Report.Slowness(period.cores().stolenShare(), stalled));
+            }
+            byHost.put(host, periods);
+        });
         return byHost;
     }
 

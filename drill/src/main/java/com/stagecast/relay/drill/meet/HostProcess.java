@@ -136,11 +136,14 @@ final class HostProcess {
                             .strip();
                 }
             }
-            detail = "exit status " + process.onExit().join().exitValue() + " after: " + detail;
+            String lastWords = detail;
+            detail = "exit status " + process.onExit().join().exitValue() + " after: " + lastWords;
         } catch (IOException e) {
             detail = e.toString();
         }
-        state = state == State.PLAYED ? state : State.ENDED;
+        if (state != State.PLAYED) {
+            state = State.ENDED;
+        }
     }
 
     @Override

@@ -13,6 +13,7 @@ import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.report.Reports;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
@@ -55,7 +56,17 @@ class TimeTablesTest {
                 .write(folder.resolve("box" + HostLog.RECORD_SUFFIX));
         List<Sample> samples =
                 IntStream.rangeClosed(0, 10).mapToObj(TimeTablesTest::sample).toList();
-        new HostLog("box", 0, PLAN.runId(0), 0, List.of(), List.of(), samples, true).write(folder);
+        long stallNs = Player.leadNs(SCENARIO) + 6 * SECOND;
+        new HostLog(
+                        "box",
+                        0,
+                        PLAN.runId(0),
+                        0,
+                        List.of(),
+                        List.of(new Span(stallNs, stallNs + 150 * MS)),
+                        samples,
+                        true)
+                .write(folder);
         new HostLog("crowd", 0, PLAN.runId(0), 0, List.of(), List.of(), List.of(), true).write(folder);
     }
 

@@ -26,6 +26,9 @@ class DrillOnHostsTest {
     /** Enough for all the nodes to start on two cores. */
     private static final int START_IN_S = 60;
 
+    /** From a show's start until its machines have left. */
+    private static final long SHOW_MS = 25_000;
+
     static final String SCENARIO = """
             name = "two-hosts"
             scale = { run_s = 10, cells = 1, voice_servers_per_cell = 2, seats_per_server = 100 }
@@ -78,7 +81,20 @@ class DrillOnHostsTest {
     }
 
     @Test
-    void machinesMeetAndPlayAPlanWithNoStartTime() throws Exception {
+    @Timeout(value = Window.TIMEOUT_MINUTES, unit = TimeUnit.MINUTES)
+    void machinesMeetAndPlayAPlanWithNoStartTime(@TempDir Path root) throws Exception {
+        DrillOutcome outcome = Window.measure("a drill on machines that meet", window -> {
+            folder = Files.createTempDirectory(root, "try");
+            return meet(window);
+        });
+
+        outcome.assertPassed();
+        assertThat(outcome.output()).contains("on 2 of 3 machines", "PASSED: two-hosts");
+        assertThat(outcome.report().get("listeners_peak").asInt()).isEqualTo(20);
+        assertThat(outcome.report().get("where_the_time_goes").toString()).contains("  voice", "  registry");
+    }
+
+    private DrillOutcome meet(Window window) throws Exception {
         int port = FreePorts.forNodes(20);
         Files.writeString(folder.resolve("scenario.toml"), SCENARIO);
         Files.writeString(folder.resolve("hosts.toml"), """
@@ -98,11 +114,12 @@ class DrillOnHostsTest {
                             .formatted(port, i)));
         }
 
-        assertThat(machines.getFirst().output()).contains("on 2 of 3 machines", "PASSED: two-hosts");
-        for (Command machine : machines) {
+        for (Command machine : machines.subList(1, machines.size())) {
             machine.output();
         }
-        assertThat(launcher.start(folder, "drill merge plan out/1").output()).contains("20 listeners had their own");
+        long endMs = System.currentTimeMillis();
+        window.set(endMs - SHOW_MS, endMs);
+        return DrillOutcome.of(machines.getFirst(), folder.resolve("out/1/report.json"), window);
     }
 
     /** A host gets only what the manual says that it needs. */
