@@ -94,6 +94,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Doors that know regions and dead cells](decisions/doors-know-regions.md)
 - [Can a listener do with fewer failover mechanisms?](decisions/fewer-failovers.md)
 - [One slow host among many](decisions/a-gray-server.md)
+- [Slow machines get fewer listeners](decisions/slow-machines.md)
 - [Nobody rests while a server idles](decisions/work-conserving-admission.md)
 - [No cliffs at the door](decisions/no-cliffs-at-the-door.md)
 

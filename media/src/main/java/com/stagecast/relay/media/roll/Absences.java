@@ -53,6 +53,7 @@ public final class Absences {
     private boolean gray;
     private long lagNs;
     private long holdNs;
+    private long patienceNs;
     private long enrolAtNs;
 
     public interface Watcher {
@@ -133,21 +134,32 @@ public final class Absences {
         return leastNs;
     }
 
+    /** The same for the call that waited longest since this was last asked. */
+    public long takeWorstReadDelayNs() {
+        long leastNs = calls.size() < 2 ? 0 : Long.MAX_VALUE;
+        for (Call call : calls.values()) {
+            leastNs = Math.min(leastNs, call.delay.takeWorstNs());
+        }
+        return leastNs;
+    }
+
     /**
      * What this server answers from now on.
      *
      * @param cellHasListeners if not, it soon leaves the roll, so that an idle cell calls none. An empty server attends
      *     too, since it may be named as a standby
      * @param canPlay whether it has a feed, and all of its threads are at work. If not, it stays silent
-     * @param newLagNs how much longer than usual it is to be waited for
+     * @param newLagNs how much later than usual its audio has just left
      * @param newHoldNs how long it may keep a frame before that lag
+     * @param newPatienceNs see {@link Patience}
      */
-    public void state(boolean cellHasListeners, boolean canPlay, long newLagNs, long newHoldNs) {
+    public void state(boolean cellHasListeners, boolean canPlay, long newLagNs, long newHoldNs, long newPatienceNs) {
         boolean needed = cellHasListeners || reasonsToAttend.stream().anyMatch(BooleanSupplier::getAsBoolean);
         attendsUntilNs = needed ? env.nowNs() + STAY_ON_ROLL_NS : attendsUntilNs;
         attends = env.nowNs() < attendsUntilNs;
         plays = canPlay;
-        lagNs = Math.min(newLagNs, GONE_AFTER_NS / 2); // a failover may wait this out twice
+        lagNs = Math.min(newLagNs, Patience.MOST_NS);
+        patienceNs = newPatienceNs;
         holdNs = newHoldNs;
     }
 
@@ -209,7 +221,9 @@ public final class Absences {
             bridge.send(out.clear().choice(Topic.ROLL));
         } else if (attends && plays) {
             out.clear().choice(Topic.ROLL).varint(calledUs);
-            bridge.send(out.varint(lagNs / Timing.MS).varint(holdNs / Timing.MS).bool(gray));
+            bridge.send(out.varint(patienceNs / Timing.MS)
+                    .varint((lagNs + holdNs) / Timing.MS)
+                    .bool(gray));
         }
     }
 

@@ -14,6 +14,7 @@ final class ReadDelay {
     private long leastInSpanNs = Long.MAX_VALUE;
     private long standingNs;
     private long delayNs;
+    private long worstNs;
 
     ReadDelay(long nowNs) {
         spanEndsNs = nowNs + SPAN_NS;
@@ -22,6 +23,13 @@ final class ReadDelay {
     /** That of the newest call. */
     long ns() {
         return delayNs;
+    }
+
+    /** The longest since this was last asked. */
+    long takeWorstNs() {
+        long ns = worstNs;
+        worstNs = 0;
+        return ns;
     }
 
     void onCall(long ageNs, long inSocketNs, long bestRttNs, long nowNs) {
@@ -34,5 +42,6 @@ final class ReadDelay {
         }
         long distanceNs = Math.max(bestRttNs, standingNs) / Timing.MS * Timing.MS;
         delayNs = Math.max(0, ageNs - distanceNs);
+        worstNs = Math.max(worstNs, delayNs);
     }
 }

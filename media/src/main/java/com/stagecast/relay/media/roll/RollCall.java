@@ -18,7 +18,7 @@ import java.util.Map;
  *
  * <pre>
  * call   = ROLL | calledUs | (name | owedMs, or 0 if it is back and has restarted | is only gray)...
- * answer = ROLL | calledUs, or 0 to be put on the roll | lagMs | holdMs | is gray
+ * answer = ROLL | calledUs, or 0 to be put on the roll | patienceMs | holdMs | is gray
  * leave  = ROLL
  * </pre>
  */
@@ -37,7 +37,7 @@ public final class RollCall {
     /** A server's newest answer. */
     private static final class Answer {
         long calledNs;
-        long lagNs;
+        long patienceNs;
         long holdNs;
         boolean gray;
         int session;
@@ -66,7 +66,7 @@ public final class RollCall {
             answer.restartedNs = answer.session == from.sessions() ? answer.restartedNs : nowNs;
             answer.session = from.sessions();
             answer.calledNs = calledNs;
-            answer.lagNs = readNs(in);
+            answer.patienceNs = readNs(in);
             answer.holdNs = readNs(in);
             answer.gray = in.bool();
         }
@@ -88,11 +88,11 @@ public final class RollCall {
         out.clear().choice(Topic.ROLL).varint(nowNs / 1000);
         roll.forEach((server, answer) -> {
             long silentNs = nowNs - answer.calledNs;
-            boolean absent = silentNs > Budgets.ABSENT_AFTER_NS + answer.lagNs;
+            boolean absent = silentNs > Budgets.ABSENT_AFTER_NS + answer.patienceNs;
             boolean owes = absent || answer.gray;
             if (owes || nowNs - answer.restartedNs < TELL_RESTART_NS) {
                 int length = out.length();
-                out.text(server.node()).varint(owes ? (silentNs + answer.lagNs + answer.holdNs) / Timing.MS : 0);
+                out.text(server.node()).varint(owes ? (silentNs + answer.holdNs) / Timing.MS : 0);
                 out.bool(!absent);
                 out.truncate(out.length() > Datagram.MAX_MESSAGE_BYTES ? length : out.length());
             }

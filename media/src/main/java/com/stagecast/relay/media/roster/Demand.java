@@ -21,7 +21,7 @@ public record Demand(int servers, int joinedServers) {
     /** With six cells this full, the listeners of a lost one fit in the rest, and a crowd has room while servers start. */
     private static final double TARGET_SHARE = 5.0 / 8;
 
-    /** A server that is short of CPU or bandwidth counts as full. Call it on the voice server's thread. */
+    /** A server that is short of CPU or bandwidth, or slow, counts as full. Call it on the voice server's thread. */
     public static Demand of(Peers peers, Catalog catalog, String cell) {
         List<Node> live = catalog.nodes(Role.VOICE, cell).stream()
                 .filter(server -> peers.isLive(server.name()))

@@ -13,6 +13,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  * @param serving whether it has a catalog and a feed
  * @param committing whether it reaches its directory
  * @param busy whether it has no time for work that can wait
+ * @param latenessMs how late it has been over the last minute
+ * @param weight see {@link Weight}
  * @param seatsTaken which passes its seats when it has inherited listeners
  * @param forJoins how many newcomers it asks the doors for
  * @param forTickets how many listeners of the cell's other servers it asks them for
@@ -24,6 +26,8 @@ record Load(
         boolean serving,
         boolean committing,
         boolean busy,
+        int latenessMs,
+        int weight,
         int seatsTaken,
         int forJoins,
         int forTickets,
@@ -35,6 +39,7 @@ record Load(
 
     Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).bool(busy);
+        out.varint(latenessMs).varint(weight);
         queue.write(out.varint(seatsTaken).varint(forJoins).varint(forTickets).varint(unseated));
         return out.list(
                 crowds.long2IntEntrySet(),
@@ -46,6 +51,8 @@ record Load(
                 in.bool(),
                 in.bool(),
                 in.bool(),
+                in.count(),
+                Math.min(in.count(), Weight.FULL),
                 in.count(),
                 in.count(),
                 in.count(),

@@ -48,6 +48,7 @@ public final class Peers {
     private final Long2IntOpenHashMap listenersByRoom = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap crowdsElsewhere = new Long2IntOpenHashMap();
     private final Unseated unseated = new Unseated();
+    private final Weight weight = new Weight();
     private final Writer out = new Writer();
     private QueueState queue = QueueState.EMPTY;
     private Machines machines = new Machines(List.of());
@@ -62,6 +63,7 @@ public final class Peers {
     private boolean busy;
     private boolean overworked;
     private int inheritance;
+    private long latenessNs;
     private long reportAtNs;
     private boolean stale = true;
     private boolean keepsSeats;
@@ -153,6 +155,11 @@ public final class Peers {
     /** Takes note of whether the processor lacks the time for what this server would inherit. */
     public void setOverworked(boolean isOverworked) {
         overworked = isOverworked;
+    }
+
+    /** Takes how late this server has been over the last minute. */
+    public void setLateness(long ns) {
+        latenessNs = ns;
     }
 
     /** The servers that can take a listener: by a join, or else by a ticket. */
@@ -308,13 +315,42 @@ public final class Peers {
         return report != null && !report.load().busy() && isLive(name);
     }
 
+    /** Whether this server has more listeners than its {@link Weight} allows. */
+    boolean isOverweight() {
+        return weight.isExceededBy(seatsTaken, evenSeats);
+    }
+
+    /** Whether another server is less slow than this one, and has the seats and the time for one more listener. */
+    boolean isBetterPlace(String name) {
+        Report report = reports.get(name);
+        return report != null
+                && report.load().weight() > weight.percent()
+                && report.load().forJoins() > 0
+                && seatsToSpare(name) > 0;
+    }
+
+    /** A server that has yet to report has its full weight. */
+    int weightOf(String name) {
+        Report report = reports.get(name);
+        return report == null ? Weight.FULL : report.load().weight();
+    }
+
     /** 0 if it is busy, however few sit there. */
     int seatsToSpare(String name) {
+        return hasTime(name) ? healthySeats(name) : 0;
+    }
+
+    /** Its free seats, counting only its weight's share of all that it has. */
+    int healthySeats(String name) {
         Report report = reports.get(name);
         Node node = mesh.catalog().node(name);
-        return report == null || node == null || !hasTime(name)
+        return report == null || node == null
                 ? 0
-                : node.seats() - report.load().seatsTaken();
+                : weighted(node.seats(), report.load().weight()) - report.load().seatsTaken();
+    }
+
+    private static int weighted(int seats, int weight) {
+        return (int) ((long) seats * weight / Weight.FULL);
     }
 
     void count(long room, int change) {
@@ -340,13 +376,24 @@ public final class Peers {
             reportAtNs = now + REPORT_NS;
             reports.values().removeIf(report -> now - report.atNs() >= SILENT_AFTER_NS);
             takeStock();
+            weigh(now);
             int joins = offer(Math.min(seatsForNewcomers() - seatsTaken, Math.max(room, deserted)));
             // Even past its reserve, only a server that is really out of room sends the cell's own listeners away.
             int tickets = Math.max(
                     (int) ((seatsWithReserve - seatsTaken) * queue.room()),
                     room > 0 || seatsTaken < seatsWithReserve ? 1 : 0);
             Load load = new Load(
-                    feedAlive, committing, busy, seatsTaken, joins, tickets, unseated.recent(now), queue, crowds());
+                    feedAlive,
+                    committing,
+                    busy,
+                    (int) (latenessNs / Timing.MS),
+                    weight.percent(),
+                    seatsTaken,
+                    joins,
+                    tickets,
+                    unseated.recent(now),
+                    queue,
+                    crowds());
             note(self.name(), new Report(load, mesh.voucherKey(), 0, now));
             int length = load.write(out).raw(mesh.voucherKey()).length();
             for (Link peer : mesh.links(Role.VOICE)) {
@@ -426,6 +473,17 @@ public final class Peers {
         env.counters().get(Vitals.STRAY_PEERS_GAUGE).set(stray);
     }
 
+    private void weigh(long nowNs) {
+        long[] othersNs = reports.entrySet().stream()
+                .filter(each -> !each.getKey().equals(self.name())
+                        && each.getValue().load().serving())
+                .mapToLong(each -> each.getValue().load().latenessMs() * Timing.MS)
+                .toArray();
+        weight.update(latenessNs, othersNs, nowNs);
+        env.counters().get("lateness_ms").set(latenessNs / Timing.MS);
+        env.counters().get("weight_percent").set(weight.percent());
+    }
+
     private void note(String node, Report report) {
         Report before = reports.put(node, report);
         stale |= before == null
@@ -463,9 +521,11 @@ public final class Peers {
                     && node.drainByMs() == 0
                     && isLive(name)
                     && (env.nowNs() - report.atNs() <= REPORT_NS || !isSuspect.test(name))) {
-                serving.add(new Placement.Server(node, report.load().forTickets()));
+                serving.add(new Placement.Server(
+                        node, report.load().forTickets(), report.load().weight()));
                 if (report.load().committing()) {
-                    committing.add(new Placement.Server(node, report.load().forJoins()));
+                    committing.add(new Placement.Server(
+                            node, report.load().forJoins(), report.load().weight()));
                 }
             }
         });
@@ -477,8 +537,8 @@ public final class Peers {
                 .max()
                 .orElse(0);
 
-        forTickets = new Placement(serving);
-        forJoins = new Placement(committing);
+        forTickets = Placement.byWeight(serving);
+        forJoins = Placement.byWeight(committing);
         cellsWelcome = QueueState.welcomeAt(evenWait(forJoins).waitNs());
         env.counters().get("cell_servers_live").set(serving.size());
     }

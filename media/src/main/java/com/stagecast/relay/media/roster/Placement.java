@@ -27,7 +27,22 @@ public final class Placement {
     private final int live;
     private final List<Server> withSeats;
 
-    record Server(Node node, int freeSeats) {}
+    record Server(Node node, int freeSeats, int weight) {
+        Server(Node node, int freeSeats) {
+            this(node, freeSeats, Weight.FULL);
+        }
+
+        Server weighted() {
+            return new Server(node, (int) Math.ceilDiv((long) freeSeats * weight, Weight.FULL), weight);
+        }
+    }
+
+    /** Each server's free seats count by its {@link Weight}. A slow seat is better than none, so the last ones count in full. */
+    static Placement byWeight(List<Server> servers) {
+        Placement weighted =
+                new Placement(servers.stream().map(Server::weighted).toList());
+        return weighted.withSeats.isEmpty() ? new Placement(servers) : weighted;
+    }
 
     Placement(List<Server> servers) {
         this(servers.size(), servers);

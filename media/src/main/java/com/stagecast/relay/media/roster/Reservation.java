@@ -3,6 +3,7 @@ package com.stagecast.relay.media.roster;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import org.jspecify.annotations.Nullable;
 
 /** The places that this server has taken on one other, which stands by for that many of its listeners. */
 public final class Reservation {
@@ -17,6 +18,12 @@ public final class Reservation {
 
     /** Whether it is among the best that there are: on another machine, and reporting. */
     boolean preferred;
+
+    /** Whether its server has lately said that it serves. */
+    boolean live;
+
+    /** Its server's {@link Weight}. */
+    int weight = Weight.FULL;
 
     private final int session;
 
@@ -46,8 +53,27 @@ public final class Reservation {
         return link.sessions() != session || mesh.link(link.node(), link.role()) != link;
     }
 
+    /** Takes the latest word on its server, and says whether anything has changed. */
+    @SuppressWarnings("ReferenceEquality") // the catalog keeps a node until it changes
+    boolean update(@Nullable Node known, boolean isLost, Peers peers) {
+        Node current = known == null ? server : known;
+        boolean isLive = peers.isLive(link.node());
+        int newWeight = peers.weightOf(link.node());
+        boolean changed = current != server || isLost != lost || isLive != live || newWeight != weight;
+        server = current;
+        lost = isLost;
+        live = isLive;
+        weight = newWeight;
+        return changed;
+    }
+
     /** How large this would be with some more listeners, for the size of its server. */
     double shareWith(int more) {
-        return (double) (listeners + more) / server.seats();
+        return (listeners + more) / size();
+    }
+
+    /** Its server's seats, by its weight. Never 0, since a slow standby is better than none. */
+    double size() {
+        return server.seats() * ((double) Math.max(1, weight) / Weight.FULL);
     }
 }

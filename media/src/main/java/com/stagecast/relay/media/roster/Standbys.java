@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Voucher;
 import com.stagecast.relay.protocol.wire.Role;
@@ -12,17 +13,19 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Who stands by for each of this server's listeners. They are dealt over the servers of the other machines, in proportion
- * to those servers' seats, and dealt again as servers come and go. Every server does the same for its own, so whichever
+ * to those servers' seats and {@linkplain Weight weights}, and dealt again as servers come and go. Every server does the same for its own, so whichever
  * machine is lost, each survivor inherits its share and no more.
  *
  * <p>A listener who needs a standby is given one at once. A busy server waits for each listener's next ping, which
@@ -41,8 +44,13 @@ public final class Standbys {
     /** A server that starts in a rush has the only free seats, and needs its first seconds to fill them. */
     private static final long WARM_NS = 3 * Timing.SECOND;
 
+    /** A slow server takes at least this long to send a full house away. Each move costs the others two handshakes' work. */
+    private static final long EMPTY_IN_NS = 8 * Timing.SECOND;
+
     /** Shares that differ by less are left alone, since listeners who come and go keep them a little apart. */
     static final double UNEVEN = 1.125;
+
+    private static final int UNFIT = -1;
 
     private final Env env;
     private final Mesh mesh;
@@ -53,12 +61,15 @@ public final class Standbys {
     /** A large server that replaced all of a lost standby's places at once would hold up its frames, and swamp the others. */
     private final Allowance replacements = new Allowance(Timing.SECOND / 8000, 64 * Timing.MS);
 
+    private final Allowance moves;
+    private final Counter sentAway;
     private final Map<String, Reservation> byServer = new LinkedHashMap<>();
+    private final List<Reservation> ranked = new ArrayList<>();
     private List<Reservation> sound = List.of();
     private List<Reservation> candidates = List.of(); // those of them on other machines, if there are any
     private Predicate<String> isSuspect = _ -> false;
     private long evenOutAtNs;
-    private boolean sendsAway;
+    private double candidatesSize;
     private boolean suspectsAll;
     private int draining;
 
@@ -67,6 +78,8 @@ public final class Standbys {
         this.mesh = mesh;
         this.self = self;
         this.peers = peers;
+        moves = new Allowance(EMPTY_IN_NS / Math.max(1, self.seats()), Timing.SECOND / 4);
+        sentAway = env.counters().get("sent_away_total");
         lots = new SplittableRandom(env.random().nextLong());
     }
 
@@ -95,15 +108,15 @@ public final class Standbys {
         return sound.stream().anyMatch(each -> peers.seatsToSpare(each.server.name()) > 0);
     }
 
+    /** Whether any other server that stays has a free seat, and is not too slow for it. */
+    public boolean haveHealthySeats() {
+        return sound.stream().anyMatch(each -> peers.healthySeats(each.server.name()) > 0);
+    }
+
     /** Whether a listener would now move to a server that is busy, or that it must leave again. */
     public boolean shouldWait(Claim claim) {
         Reservation held = claim.standby;
         return held != null && !candidates.isEmpty() && (held.lost || !peers.hasTime(held.server.name()));
-    }
-
-    /** While this is set, every listener whose standby has time {@linkplain #shouldMove should move}. */
-    public void setSendsAway(boolean sends) {
-        sendsAway = sends;
     }
 
     /** Takes a place for a listener whose standby can never change. Null if this server is alone. */
@@ -127,11 +140,11 @@ public final class Standbys {
         return name(claim, best(claim.seat().room(), avoid, _ -> true));
     }
 
-    /** For a listener whose standby may have been lost, or was only the best that there was. */
+    /** For a listener whose standby may have been lost, has turned slow, or was only the best that there was. */
     public @Nullable Node replace(Claim claim, long nowNs) {
         Reservation held = claim.standby;
         if (held != null && !held.lost) {
-            return held.preferred ? null : evenOut(claim, held, "", _ -> true, nowNs);
+            return held.preferred && held.weight == Weight.FULL ? null : evenOut(claim, held, "", _ -> true, nowNs);
         }
         boolean canWait = peers.isBusy() || (held != null && held.drains && draining > 1);
         return canWait || !replacements.trySpend(nowNs) ? null : assign(claim, "");
@@ -149,15 +162,18 @@ public final class Standbys {
     /** The same, for a listener that has this other server besides. */
     public @Nullable Node spare(long room, String other, String avoid) {
         Node known = mesh.catalog().node(other);
-        List<Reservation> wanted = new ArrayList<>(sound);
-        wanted.removeIf(each -> each.server.name().equals(other));
-        wanted = prefer(wanted, each -> each.preferred);
-        wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
-        wanted = prefer(wanted, each -> known == null || !each.server.machine().equals(known.machine()));
-        wanted = ofRoom(room, wanted);
-        double lot = lots.nextDouble() * seatsOf(wanted);
+        List<Reservation> wanted = ofRoom(
+                room,
+                bestRanked(each -> each.server.name().equals(other)
+                        ? UNFIT
+                        : rank(
+                                each,
+                                avoid,
+                                known == null || !each.server.machine().equals(known.machine()),
+                                true)));
+        double lot = lots.nextDouble() * sizeOf(wanted);
         for (Reservation each : wanted) {
-            lot -= each.server.seats();
+            lot -= each.size();
             if (lot < 0) {
                 return each.server;
             }
@@ -190,16 +206,25 @@ public final class Standbys {
         return name(claim, best(claim.seat().room(), avoid, canDial));
     }
 
+    /** Whether a listener should now move to its standby, because this server is slow and that one has room. */
+    public boolean trySendAway(Claim claim) {
+        Reservation standby = claim.standby;
+        boolean sends = peers.isOverweight()
+                && standby != null
+                && !standby.lost
+                && peers.isBetterPlace(standby.server.name())
+                && moves.trySpend(env.nowNs());
+        sentAway.add(sends ? 1 : 0);
+        return sends;
+    }
+
     /**
      * Whether a listener should now move to its standby, to free this server's reserve for the next loss. The chance
      * is such that one ping from everybody in the cell fills the standby once.
      */
     public boolean shouldMove(Claim claim) {
         Reservation standby = claim.standby;
-        if (standby == null || standby.lost) {
-            return false;
-        }
-        return sendsAway ? peers.hasTime(standby.server.name()) : isChosen(peers.reliefFrom(standby.server), standby);
+        return standby != null && !standby.lost && isChosen(peers.reliefFrom(standby.server), standby);
     }
 
     private boolean isChosen(double wanted, Reservation standby) {
@@ -208,32 +233,50 @@ public final class Standbys {
 
     /** Looks at the other servers, and says whether one that stood by for somebody has just been lost. */
     public boolean step() {
-        suspectsAll = mesh.links(Role.VOICE).stream().allMatch(link -> !link.isUp() || isSuspect.test(link.node()));
-        boolean anyLost = false;
-        for (Reservation each : byServer.values()) {
-            Node server = mesh.catalog().node(each.link.node());
-            boolean lost = each.isForgotten(mesh) || !isFit(each.link, server);
-            anyLost |= lost && !each.lost && each.listeners > 0;
-            each.lost = lost;
-            each.drains = !each.isForgotten(mesh) && isDraining(server) && isAlive(each.link);
-            each.server = server == null ? each.server : server;
+        List<Link> links = mesh.links(Role.VOICE);
+        suspectsAll = true;
+        for (int i = 0; suspectsAll && i < links.size(); i++) {
+            suspectsAll = !links.get(i).isUp() || isSuspect.test(links.get(i).node());
         }
-        byServer.values().removeIf(each -> each.isForgotten(mesh) || (each.lost && each.listeners == 0));
-        draining = isDraining(mesh.catalog().node(self.name())) ? 1 : 0;
-        for (Link link : mesh.links(Role.VOICE)) {
-            Node server = mesh.catalog().node(link.node());
-            draining += link.isDialed() && isDraining(server) && link.isUp() ? 1 : 0;
-            if (link.isDialed() && server != null && isFit(link, server)) {
-                byServer.computeIfAbsent(link.node(), _ -> new Reservation(link, server, env.nowNs()));
+        boolean anyLost = false;
+        boolean changed = false;
+        for (Iterator<Reservation> all = byServer.values().iterator(); all.hasNext(); ) {
+            Reservation each = all.next();
+            Node server = mesh.catalog().node(each.link.node());
+            boolean forgotten = each.isForgotten(mesh);
+            boolean lost = forgotten || !isFit(each.link, server);
+            anyLost |= lost && !each.lost && each.listeners > 0;
+            each.drains = !forgotten && isDraining(server) && isAlive(each.link);
+            changed |= each.update(server, lost, peers);
+            if (forgotten || (lost && each.listeners == 0)) {
+                all.remove();
             }
         }
+        draining = isDraining(mesh.catalog().node(self.name())) ? 1 : 0;
+        for (Link link : links) {
+            Node server = link.isDialed() ? mesh.catalog().node(link.node()) : null;
+            draining += isDraining(server) && link.isUp() ? 1 : 0;
+            if (server != null && !byServer.containsKey(link.node()) && isFit(link, server)) {
+                Reservation fresh = new Reservation(link, server, env.nowNs());
+                fresh.update(server, false, peers);
+                byServer.put(link.node(), fresh);
+                changed = true;
+            }
+        }
+        if (changed) {
+            listCandidates();
+        }
+        return anyLost;
+    }
+
+    private void listCandidates() {
         sound = byServer.values().stream().filter(each -> !each.lost).toList();
         // A server that has just started reaches its peers before they report to it, and may be about to crash again.
-        sound = prefer(sound, each -> peers.isLive(each.server.name()));
+        sound = prefer(sound, each -> each.live);
         candidates = prefer(sound, each -> !each.server.machine().equals(self.machine()));
+        candidatesSize = sizeOf(candidates);
         byServer.values().forEach(each -> each.preferred = false);
         candidates.forEach(each -> each.preferred = true);
-        return anyLost;
     }
 
     /** How many of this server's listeners another stands by for. */
@@ -273,20 +316,40 @@ public final class Standbys {
 
     /** The least used of the room's servers. A small room has few, and goes past one that has its full share. */
     private @Nullable Reservation best(long room, String avoid, Predicate<Node> canDial) {
-        List<Reservation> wanted = new ArrayList<>(sound);
-        wanted.removeIf(each -> !canDial.test(each.server));
-        if (wanted.isEmpty()) {
-            return null;
+        double fullShare = peers.seats() / candidatesSize;
+        long warmByNs = peers.isBusy() ? env.nowNs() - WARM_NS : Long.MAX_VALUE;
+        List<Reservation> wanted = bestRanked(each -> canDial.test(each.server)
+                ? rank(each, avoid, each.madeNs < warmByNs, each.shareWith(0) < fullShare)
+                : UNFIT);
+        return wanted.isEmpty()
+                ? null
+                : Collections.min(ofRoom(room, wanted), Comparator.comparingDouble(each -> each.shareWith(1)));
+    }
+
+    /** Each merit outweighs all that follow it. */
+    private static int rank(Reservation each, String avoid, boolean merit, boolean leastMerit) {
+        return (each.preferred ? 16 : 0)
+                + (each.server.name().equals(avoid) ? 0 : 8)
+                + (each.weight > 0 ? 4 : 0)
+                + (merit ? 2 : 0)
+                + (leastMerit ? 1 : 0);
+    }
+
+    /** The sound servers of the highest rank, in a list that is good until the next call. Every ping comes here twice. */
+    private List<Reservation> bestRanked(ToIntFunction<Reservation> rankOf) {
+        ranked.clear();
+        int highest = UNFIT + 1;
+        for (Reservation each : sound) {
+            int rank = rankOf.applyAsInt(each);
+            if (rank > highest) {
+                highest = rank;
+                ranked.clear();
+            }
+            if (rank == highest) {
+                ranked.add(each);
+            }
         }
-        double fullShare = (double) peers.seats() / seatsOf(candidates);
-        wanted = prefer(wanted, each -> each.preferred);
-        wanted = prefer(wanted, each -> !each.server.name().equals(avoid));
-        if (peers.isBusy()) {
-            long nowNs = env.nowNs();
-            wanted = prefer(wanted, each -> nowNs - each.madeNs > WARM_NS);
-        }
-        wanted = prefer(wanted, each -> each.shareWith(0) < fullShare);
-        return Collections.min(ofRoom(room, wanted), Comparator.comparingDouble(each -> each.shareWith(1)));
+        return ranked;
     }
 
     private List<Reservation> ofRoom(long room, List<Reservation> all) {
@@ -305,12 +368,12 @@ public final class Standbys {
         return standby.server;
     }
 
-    private static long seatsOf(List<Reservation> servers) {
-        long seats = 0;
+    private static double sizeOf(List<Reservation> servers) {
+        double size = 0;
         for (Reservation each : servers) {
-            seats += each.server.seats();
+            size += each.size();
         }
-        return seats;
+        return size;
     }
 
     /** Those that pass a test, or all if none does. */

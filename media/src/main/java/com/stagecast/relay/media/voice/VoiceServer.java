@@ -6,6 +6,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.door.Door;
 import com.stagecast.relay.media.roll.Absences;
+import com.stagecast.relay.media.roll.Patience;
 import com.stagecast.relay.media.roster.Peers;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.roster.Standbys;
@@ -15,6 +16,7 @@ import com.stagecast.relay.media.voice.credential.Receipts;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.load.Grayness;
+import com.stagecast.relay.media.voice.load.Lateness;
 import com.stagecast.relay.media.voice.load.Outlook;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Panel;
@@ -41,6 +43,7 @@ import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -60,6 +63,7 @@ public final class VoiceServer implements Machine {
     private final Sender sender;
     private final Panel panel;
     private final Grayness grayness;
+    private final Lateness lateness = new Lateness();
     private final ThreadPace threadPace;
     private final Audiences audiences;
     private final Seats seats;
@@ -211,18 +215,40 @@ public final class VoiceServer implements Machine {
         // rest.
         roster.peers().setRoom(strain.isFull() ? 0 : Integer.MAX_VALUE, strain.isBusy() || !fed);
         roster.peers().setOverworked(strain.isOverworked());
-        grayness.step(strain, roster.standbys().haveTime(), nowNs);
-        roster.standbys().setSendsAway(grayness.sendsListenersAway());
+        boolean standbysHaveTime = roster.standbys().haveTime();
+        grayness.step(strain, standbysHaveTime, nowNs);
         absences.setGray(grayness.isGray());
+        lateness.add(delayNs(strain), nowNs);
+        roster.peers().setLateness(lateness.ns());
         boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
+        long silentNs = strain.cycle() * Pace.USUAL_FRAME_NS + shardsBehindNs();
+        long holdNs =
+                strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS + shards.longestSilenceNs() + panel.sharedNs();
         absences.state(
                 hasListeners || roster.peers().anyListeners(),
                 fed && !shards.isAnyStalled(),
                 strain.lagNs(),
-                strain.cycle() * Pace.USUAL_FRAME_NS
-                        + Schedule.GRACE_NS
-                        + shards.longestSilenceNs()
-                        + panel.sharedNs());
+                holdNs,
+                Patience.ns(strain.lagNs(), lateness.worstNs(), silentNs, standbysHaveTime));
+    }
+
+    /** How long a frame would now wait for the hub, and then for the slowest shard. It shows on an empty server too. A queue on its link counts only if it is this server's alone. */
+    private long delayNs(Strain strain) {
+        long inShardsNs = Math.max(strain.lagNs(), shardsBehindNs());
+        long delayNs = absences.takeWorstReadDelayNs() + inShardsNs;
+        return grayness.isGray() && strain.delivery() == Strain.Delivery.LATE ? Timing.MAX_AGE_NS : delayNs;
+    }
+
+    /** They have only just been asked in this step. */
+    private long shardsBehindNs() {
+        return Math.max(0, shards.longestSilenceNs() - Pace.STEP_NS);
+    }
+
+    /** Whether nothing need be shed, since the standbys play meanwhile, and have seats for those who can move. */
+    private boolean expectsRelief() {
+        return grayness.isAlone()
+                && seats.table.reporters() > 0
+                && roster.standbys().haveHealthySeats();
     }
 
     /** Lets every thread set its pace, and returns how the worst of them fares. */
@@ -233,7 +259,7 @@ public final class VoiceServer implements Machine {
                 panel.sharedNs(),
                 panel.sharedNs(seats.table.reporters() + seats.table.strained(), seated),
                 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)),
-                panel.isAudioQueued() && !grayness.expectsRelief(),
+                panel.isAudioQueued() && !expectsRelief(),
                 grayness.wasGray(),
                 seats.table.isDeserted());
         shards.sendOutlook(outlook, admission.vacancy());

@@ -2,23 +2,18 @@ package com.stagecast.relay.media.voice.load;
 
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
-import com.stagecast.relay.protocol.wire.Timing;
 
 /**
  * Whether this server is <i>gray</i>: it cannot deliver on time, although most of its listeners' standbys could. Those
  * standbys then play as if it had failed. If they are in trouble too, the cell is overloaded, and only shedding helps.
  */
 public final class Grayness {
-    /** Trouble that ends sooner is a stall, for which nobody need move. */
-    private static final long STALL_NS = Timing.MAX_AGE_NS;
-
     private final Counter episodes;
     private boolean suspect;
     private boolean gray;
     private long overloadNs = Long.MIN_VALUE / 2; // Standbys that the cover filled have time again as soon as it ends.
     private long grayNs = Long.MIN_VALUE / 2;
     private long wellNs;
-    private long notLateNs;
     private long nowNs;
 
     public Grayness(Counters counters) {
@@ -39,7 +34,6 @@ public final class Grayness {
         gray = nowNs - wellNs >= Steps.ROUND_NS;
         grayNs = gray ? nowNs : grayNs;
         episodes.add(gray && !wasGray ? 1 : 0);
-        notLateNs = gray && isLate ? notLateNs : nowNs;
     }
 
     public boolean isGray() {
@@ -51,17 +45,8 @@ public final class Grayness {
         return nowNs - grayNs < Pace.NETWORK_MEMORY_NS;
     }
 
-    /** Whether each listener who pings is to move to its standby. That ends by itself once the rest are served on time. */
-    public boolean sendsListenersAway() {
-        return nowNs - notLateNs > STALL_NS;
-    }
-
-    /** Whether shedding can wait, because not every listener has yet pinged and been sent away. */
-    public boolean expectsRelief() {
-        return isAlone() && nowNs - notLateNs < STALL_NS + Pace.MEMORY_NS;
-    }
-
-    private boolean isAlone() {
+    /** Whether the trouble, if there is any, is this server's own: most of its listeners' standbys have had time all along. */
+    public boolean isAlone() {
         return nowNs - overloadNs >= Pace.MEMORY_NS;
     }
 }

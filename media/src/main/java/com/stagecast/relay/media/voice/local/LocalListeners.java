@@ -270,7 +270,8 @@ public final class LocalListeners {
         @Override
         public boolean shouldMove() {
             Claim claim = claim();
-            return claim != null && seats.standbys().shouldMove(claim);
+            return claim != null
+                    && (seats.standbys().trySendAway(claim) || seats.standbys().shouldMove(claim));
         }
 
         @Override

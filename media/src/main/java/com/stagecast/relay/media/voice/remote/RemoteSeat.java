@@ -33,6 +33,7 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     private final int lotForPanel;
     private final long openedNs;
     private boolean drawnForPanel;
+    private boolean knowsStandby; // its last ping named the one that it is to have
     private boolean plays;
     private boolean isHeard;
     private byte reportSerial;
@@ -111,7 +112,10 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             Reply.Advice word = advice != null ? advice : toRepeat;
             toRepeat = advice;
             if (word != null) {
+                knowsStandby = false;
                 send(word);
+            } else if (knowsStandby && server.seats().standbys().trySendAway(claim())) {
+                askToMove(false);
             }
         }
     }
@@ -151,7 +155,8 @@ final class RemoteSeat extends Seat implements SeatAtHub {
         Reply.Advice advice = Reply.Advice.NONE;
         if (state() == State.SEATED) {
             advice = advice(server.seats().standbys().onPing(claim(), ping.other(), ping.avoid(), nowNs), ping.avoid());
-            if (advice.standby() == null && server.seats().standbys().shouldMove(claim())) {
+            knowsStandby = advice.standby() == null;
+            if (knowsStandby && server.seats().standbys().shouldMove(claim())) {
                 askToMove(false);
             }
         } else if (plays) { // its own server cannot replace a spare that it has used

@@ -1,0 +1,129 @@
+package com.stagecast.relay.system.listen;
+
+import static com.stagecast.relay.protocol.wire.Timing.MS;
+import static com.stagecast.relay.protocol.wire.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sim.Stall;
+import com.stagecast.relay.testing.Slow;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Offers, standbys and seats follow each voice server's lateness over the last minute, against its cell's. */
+@Slow
+class SlowMachineTest {
+    private static final int LISTENERS = 120;
+
+    private Show show;
+    private List<SimNode> servers;
+    private SimNode slow;
+
+    @Test
+    void aSlowServerLosesItsListenersAndItsPartAsAStandbyWithNoFrameMissed() {
+        seat(100);
+        assertThat(seatedOn(slow)).isGreaterThan(LISTENERS / 8);
+        stall(slow, 30);
+        show.run(20_000);
+
+        assertThat(seatedOn(slow)).isZero();
+        assertThat(show.phones).noneMatch(phone -> slow.node().name().equals(phone.machine.standby()));
+        assertThat(show.phones).allMatch(phone -> phone.moves <= 1);
+        assertThat(show.mostMissed()).isZero();
+        assertThat(show.worstGapMs()).isLessThan(160);
+
+        show.seat(40, 20);
+        assertThat(slow.counter("listeners")).isZero();
+    }
+
+    @Test
+    void listenersLeaveAtABoundedPace() {
+        seat(48);
+        stall(slow, 30);
+        long most = 0;
+        for (int second = 0; second < 20; second++) {
+            long before = slow.counter("sent_away_total");
+            show.run(1000);
+            most = Math.max(most, slow.counter("sent_away_total") - before);
+        }
+        assertThat(most).isBetween(1L, 8L);
+    }
+
+    @Test
+    void nobodyMovesWhenAllAreSlow() {
+        seat(100);
+        servers.forEach(server -> stall(server, 30));
+        show.run(20_000);
+
+        assertThat(servers).allMatch(server -> server.counter("lateness_ms") > 80);
+        assertThat(show.count("sent_away_total")).isZero();
+        assertThat(show.moves()).isZero();
+    }
+
+    @Test
+    void aFewLongPausesCostAServerNoWeight() {
+        seat(100);
+        slow.process()
+                .setStalls(LongStream.of(1, 4, 7)
+                        .map(second -> show.world.nowNs() + second * SECOND)
+                        .mapToObj(fromNs -> new Stall(fromNs, fromNs + 200 * MS))
+                        .toList()
+                        .stream());
+        show.run(12_000);
+        assertThat(slow.counter("weight_percent")).isEqualTo(100);
+        assertThat(show.moves()).isZero();
+    }
+
+    @Test
+    void aSlowSeatIsBetterThanNone() {
+        seat(44);
+        stall(slow, 60);
+        show.run(20_000);
+        assertThat(slow.counter("weight_percent")).isZero();
+
+        show.seat(40, 20);
+        assertThat(seatedOn(slow)).isGreaterThan(20);
+    }
+
+    @Test
+    void aServerThatHasRecoveredGetsItsWeightBackSlowlyAndThenNewcomers() {
+        show = new Show(Scale.of(1, 4, 100), 1);
+        show.seat(8, 20);
+        slow = show.nodes(Role.VOICE, 0).getFirst();
+        stall(slow, 10);
+        show.run(55_000);
+        assertThat(slow.counter("weight_percent")).isZero();
+        show.run(25_000);
+        assertThat(slow.counter("weight_percent")).isBetween(20L, 80L);
+        show.run(25_000);
+        assertThat(slow.counter("weight_percent")).isEqualTo(100);
+
+        show.seat(300, 20);
+        assertThat(seatedOn(slow)).isGreaterThan(40);
+    }
+
+    private void seat(int seatsPerServer) {
+        show = new Show(Scale.of(1, 4, seatsPerServer), 1);
+        show.seat(LISTENERS, 20);
+        show.run(3000);
+        servers = show.nodes(Role.VOICE, 0);
+        slow = show.serverOf(show.phones.getFirst());
+    }
+
+    /** For 130 ms of each second, and at another moment on each server. That is too short for a listener to leave by itself. */
+    private void stall(SimNode server, int seconds) {
+        long startNs = show.world.nowNs() + show.nodes(Role.VOICE, 0).indexOf(server) * 250 * MS;
+        server.process()
+                .setStalls(LongStream.range(0, seconds)
+                        .mapToObj(second -> new Stall(0, 130 * MS).laterBy(startNs + second * SECOND)));
+    }
+
+    private long seatedOn(SimNode server) {
+        return show.phones.stream()
+                .filter(phone -> show.serverOf(phone).equals(server))
+                .count();
+    }
+}
