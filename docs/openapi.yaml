@@ -204,6 +204,7 @@ paths:
                   cells:
                     type: array
                     items: { type: object, properties: { cell: { type: string }, listeners: { type: integer } } }
+                  complete: { $ref: "#/components/schemas/Complete" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -253,6 +254,7 @@ paths:
                         reports: { type: integer }
                         share_percent: { type: number }
                         poor_percent: { type: number }
+                  complete: { $ref: "#/components/schemas/Complete" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -277,6 +279,7 @@ paths:
                     description: Every seat of up to `limit` participants, with each one's newest last.
                     items: { $ref: "#/components/schemas/Listener" }
                   next: { $ref: "#/components/schemas/Next" }
+                  complete: { $ref: "#/components/schemas/Complete" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -301,6 +304,7 @@ paths:
                     type: array
                     description: What a list shows of this participant, with the newest last.
                     items: { $ref: "#/components/schemas/Listener" }
+                  complete: { $ref: "#/components/schemas/Complete" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -364,6 +368,7 @@ paths:
                         cell: { type: string }
                   cursor: { type: string }
                   missed: { $ref: "#/components/schemas/Missed" }
+                  complete: { $ref: "#/components/schemas/Complete" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -512,6 +517,7 @@ paths:
                     type: array
                     description: The same for those whose floor is changing hands, those that send over 48 kbit/s, those that are unprotected, and those with a lost voice.
                     items: { $ref: "#/components/schemas/RoomNow" }
+                  complete: { $ref: "#/components/schemas/Complete" }
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -772,6 +778,7 @@ components:
         cell: { type: string }
         generation: { $ref: "#/components/schemas/Generation" }
         server: { type: string }
+    Complete: { type: boolean, description: "False if `silent_cells` names a cell. Listeners may then be missing, and a seat that is shown may be one that its listener has left. Do not act on such an answer: ask again." }
     SilentCells: { type: array, items: { type: string }, description: "Cells that did not answer and are left out, or whose part may be out of date." }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
     ExpectedRevision: { type: integer, default: -1, description: "Applies only if this is the room's `stage_revision`, or for a recording call its `recording_revision`. -1 means any." }

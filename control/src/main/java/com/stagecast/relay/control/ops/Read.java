@@ -69,7 +69,8 @@ public sealed interface Read<A> extends Request<A> {
      * @param deadAir the largest rooms with listeners whose holder is lost, silent or late, whatever was searched for
      */
     record Overview(
-            List<RoomNow> rooms, int next, List<RoomNow> deadAir, List<RoomNow> unusual, List<String> silentCells) {}
+            List<RoomNow> rooms, int next, List<RoomNow> deadAir, List<RoomNow> unusual, List<String> silentCells)
+            implements FromCells {}
 
     /**
      * A room at this moment.
@@ -108,7 +109,7 @@ public sealed interface Read<A> extends Request<A> {
     }
 
     /** {@code silentCells} did not answer, so their listeners are left out, here and in the other answers. */
-    record Counts(long listeners, List<CellCount> cells, List<String> silentCells) {}
+    record Counts(long listeners, List<CellCount> cells, List<String> silentCells) implements FromCells {}
 
     record CellCount(String cell, long listeners) {}
 
@@ -124,21 +125,23 @@ public sealed interface Read<A> extends Request<A> {
             long generation,
             String server,
             List<Listener> seats,
-            List<String> silentCells) {}
+            List<String> silentCells)
+            implements FromCells {}
 
     /** The steps of a frame's path to a listener, in order. */
     record Diagnosis(List<Finding> findings) {}
 
     record Finding(String step, boolean ok, String detail) {}
 
-    record ListenerPage(List<Listener> listeners, String next, List<String> silentCells) {}
+    record ListenerPage(List<Listener> listeners, String next, List<String> silentCells) implements FromCells {}
 
     record Listener(String participant, String cell, long generation, String server) {}
 
     /** {@code missed} says that events after the given id are no longer kept. {@code next} is the id to go on from. */
     record EventPage(List<Event> events, long next, boolean missed) {}
 
-    record PresencePage(List<Presence> events, String cursor, boolean missed, List<String> silentCells) {}
+    record PresencePage(List<Presence> events, String cursor, boolean missed, List<String> silentCells)
+            implements FromCells {}
 
     /** Of the events of one participant and cell, the last is true. So is the last of all of a participant's. */
     record Presence(String participant, long generation, boolean present, String cell) {}

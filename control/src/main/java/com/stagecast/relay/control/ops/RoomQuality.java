@@ -17,7 +17,8 @@ public record RoomQuality(
         List<Spread> measures,
         List<OfClient> clients,
         List<OfCell> cells,
-        List<String> silentCells) {
+        List<String> silentCells)
+        implements FromCells {
     /** Each percentile is rounded up to the bound of a histogram's bucket. */
     public record Spread(String measure, int p50, int p90, int p99) {}
 

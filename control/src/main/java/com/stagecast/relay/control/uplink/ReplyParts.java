@@ -18,15 +18,15 @@ public final class ReplyParts {
     private final TreeMap<Integer, byte[]> parts = new TreeMap<>();
     private long reply;
 
-    /** Each part: the question's nonce, a number that tells this reply from repeats, the part's index and the total. */
-    static void send(Link link, long nonce, long reply, Writer whole) {
+    /** Each part: the question's nonce, a number that tells this reply from repeats, the part's index and the total, which is returned. */
+    static int send(Link link, long nonce, long reply, Writer whole) {
         int total = Math.ceilDiv(whole.length(), PART_BYTES);
         Writer out = new Writer();
         for (int index = 0; index < total; index++) {
             int start = index * PART_BYTES;
             out.clear().choice(Topic.CELL).u64(nonce).u64(reply).varint(index).varint(total);
-            link.send(out.raw(whole.array(), start, Math.min(PART_BYTES, whole.length() - start)));
-        }
+            link.send(out.raw(whole.array(), start, Math.min(PART_BYTES, whole.length() - start))); }
+return total;
     }
 
     /** Takes what follows the nonce, and returns the whole reply once it is there. */

@@ -38,6 +38,7 @@ public final class Uplink {
     private final CellRecords records;
     private final QualityPolls polls;
     private final CellReport report;
+    private final ReadQueue reads;
     private final RoomServerList roomServers;
     private final SequencedMap<Long, Link> leaseRequests = new LinkedHashMap<>();
     private final Map<String, Reported> reported = new HashMap<>();
@@ -57,12 +58,14 @@ public final class Uplink {
         this.records = records;
         polls = new QualityPolls(env, mesh);
         report = new CellReport(mesh);
+        reads = new ReadQueue(env, records);
         roomServers = new RoomServerList(mesh, context.self().cell());
     }
 
     /** Takes over the mesh's topics {@code FENCE}, {@code CELL} and {@code QUALITY}. */
     public static Uplink serve(NodeContext context, Mesh mesh, CellRecords records) {
         Uplink uplink = new Uplink(context, mesh, records);
+        mesh.tellWhetherLeads(records::isLeader);
         mesh.on(Topic.FENCE, uplink::onFence);
         mesh.on(Topic.CELL, uplink::onQuestion);
         return uplink;
@@ -70,7 +73,7 @@ public final class Uplink {
 
     /** Returns when to call again. */
     public long onTick(long nowNs) {
-        return Math.min(polls.onTick(nowNs), report.onTick(nowNs));
+        return Math.min(polls.onTick(nowNs), Math.min(report.onTick(nowNs), reads.onTick(nowNs)));
     }
 
     /** A message with no reply in it says that questions are waiting for the directory. */
@@ -153,7 +156,7 @@ public final class Uplink {
         if (!records.isLeader()) {
             return;
         }
-        if (env.waitedNs() > BEHIND_NS && env.nowNs() >= warnAtNs) {
+        if (env.waitedNs() + reads.waitedNs() > BEHIND_NS && env.nowNs() >= warnAtNs) {
             warnAtNs = env.nowNs() + BEHIND_NS;
             mesh.links(Role.REGISTRY).forEach(member -> member.send(out.clear().choice(Topic.CELL)));
         }
@@ -184,9 +187,8 @@ public final class Uplink {
         }
     }
 
-    /** A leader that has been replaced is the last to know, so only the log can say that its records are the cell's. */
     private <R> void answer(Link to, long nonce, Question<R> question, Supplier<R> reply) {
-        records.catchUp(() -> reply(to, nonce, question, reply.get()));
+        reads.add(nonce, standing -> reply(to, nonce, standing, question, reply.get()));
     }
 
     private List<CellRecords.Crowd> crowds(long after) {
@@ -208,9 +210,12 @@ public final class Uplink {
     }
 
     private <R> void reply(Link to, long nonce, Question<R> question, R reply) {
-        boolean isCurrent = records.isCurrent();
-        out.clear().bool(isCurrent).list(isCurrent ? records.unaccounted() : List.<String>of(), Writer::text);
+        reply(to, nonce, Standing.of(records), question, reply);
+    }
+
+    private <R> int reply(Link to, long nonce, Standing standing, Question<R> question, R reply) {
+        out.clear().bool(standing.isCurrent()).list(standing.unaccounted(), Writer::text);
         question.writeReply(out, reply);
-        ReplyParts.send(to, nonce, env.random().nextLong(), out);
+        return ReplyParts.send(to, nonce, env.random().nextLong(), out);
     }
 }

@@ -26,8 +26,10 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.SimProcess;
@@ -535,8 +537,19 @@ class CellSurveyTest {
         RoomServer(Node node) {
             NodeContext context = context(node);
             env = context.env();
-            mesh = ((SimProcess) context.env()).run(new Mesh(context, Role.DIRECTORY));
-            Uplink.serve(context, mesh, this);
+            mesh = new Mesh(context, Role.DIRECTORY);
+            Uplink uplink = Uplink.serve(context, mesh, this);
+            ((SimProcess) env).run(new Machine() {
+                @Override
+                public void onDatagram(Address from, Reader datagram) {
+                    mesh.onDatagram(from, datagram);
+                }
+
+                @Override
+                public long onTick() {
+                    return Math.min(uplink.onTick(env.nowNs()), mesh.onTick());
+                }
+            });
         }
 
         void report(String bridge) {

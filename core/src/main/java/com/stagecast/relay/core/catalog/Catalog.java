@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ public final class Catalog {
     private final NavigableMap<Long, Recording> recordings = new TreeMap<>();
     private final Long2IntOpenHashMap removalsByRoom = new Long2IntOpenHashMap();
     private final Map<Lane, List<String>> voters = new EnumMap<>(Lane.class);
+
+    /** Made when they are asked for, and dropped when a node changes. */
+    private final Map<Role, List<Node>> nodesByRole = new EnumMap<>(Role.class);
+
+    private final Map<Role, Map<String, List<Node>>> nodesByCell = new EnumMap<>(Role.class);
     private RoomTable rooms = new RoomTable.Builder().build();
     private long version;
     private long heardOfVersion;
@@ -114,6 +120,7 @@ public final class Catalog {
     public void restore(long newVersion, Records records) {
         List.of(nodes, cells, slots, removedParticipants, denials, recordings, removalsByRoom, voters)
                 .forEach(each -> each.clear());
+        onNodesChanged();
         unlisted.clear();
         weight = 0;
         retiredTokenKeys = 0;
@@ -168,11 +175,18 @@ public final class Catalog {
     }
 
     public List<Node> nodes(Role role) {
-        return nodes.values().stream().filter(node -> node.has(role)).toList();
+        return nodesByRole.computeIfAbsent(
+                role,
+                _ -> nodes.values().stream().filter(node -> node.has(role)).toList());
     }
 
     public List<Node> nodes(Role role, String cell) {
-        return nodes(role).stream().filter(node -> node.cell().equals(cell)).toList();
+        return nodesByCell
+                .computeIfAbsent(
+                        role,
+                        _ -> nodes(role).stream()
+                                .collect(Collectors.groupingBy(Node::cell, Collectors.toUnmodifiableList())))
+                .getOrDefault(cell, List.of());
     }
 
     public @Nullable Cell cell(String name) {
@@ -312,6 +326,7 @@ public final class Catalog {
             case Node node -> {
                 put(nodes, node.name(), node);
                 unlisted.remove(node.name());
+                onNodesChanged();
             }
             case Cell cell -> {
                 put(cells, cell.name(), cell);
@@ -333,13 +348,21 @@ public final class Catalog {
         }
     }
 
+    private void onNodesChanged() {
+        nodesByRole.clear();
+        nodesByCell.clear();
+    }
+
     private <K, E extends Entry> void put(Map<K, E> table, K key, E entry) {
         weight += Weight.of(entry) - Weight.of(table.put(key, entry));
     }
 
     private void remove(Entry.Removal removal) {
         switch (removal.kind()) {
-            case NODE -> weight -= Weight.of(nodes.remove(removal.key()));
+            case NODE -> {
+                weight -= Weight.of(nodes.remove(removal.key()));
+                onNodesChanged();
+            }
             case CELL -> {
                 weight -= Weight.of(cells.remove(removal.key()));
                 voters.clear();

@@ -2,7 +2,7 @@ package com.stagecast.relay.control.registry.reports;
 
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RefusedException;
-import com.stagecast.relay.control.registry.watch.CellSurvey;
+import com.stagecast.relay.control.registry.watch.Cells;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -25,19 +25,18 @@ final class LookUps {
     private static final int MAX_WAITING = 256;
 
     private final Env env;
-    private final CellSurvey survey;
+
     private final Queue<Waiting> waiting = new ArrayDeque<>();
 
     private record Waiting(long untilNs, Runnable lookAgain, Runnable giveUp) {}
 
-    LookUps(Env env, CellSurvey survey) {
+    LookUps(Env env) {
         this.env = env;
-        this.survey = survey;
     }
 
     /** Calls back by {@code latestNs}, unless it throws as {@link Cells#ask} does. */
-    void start(Room room, String participant, long latestNs, Consumer<Read.Assignment> done) {
-        new ListenerReads(survey.until(latestNs)).assignment(room, participant, found -> {
+    void start(Room room, String participant, Cells cells, long latestNs, Consumer<Read.Assignment> done) {
+        new ListenerReads(cells).assignment(room, participant, found -> {
             long againNs = env.nowNs() + PAUSE_NS;
             Runnable giveUp = () -> done.accept(withItsCellSilent(found));
             if (!isInDoubt(found)) {
@@ -45,7 +44,7 @@ final class LookUps {
             } else if (againNs + LAST_LOOK_NS > latestNs || waiting.size() >= MAX_WAITING) {
                 giveUp.run();
             } else {
-                waiting.add(new Waiting(againNs, () -> start(room, participant, latestNs, done), giveUp));
+                waiting.add(new Waiting(againNs, () -> start(room, participant, cells, latestNs, done), giveUp));
             }
         });
     }

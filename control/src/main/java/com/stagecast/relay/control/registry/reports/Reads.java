@@ -43,7 +43,7 @@ public final class Reads {
     private final Recorders recorders;
     private final Keyring keys;
     private final LookUps lookUps;
-    private final Intake pages;
+    private final Intake turns;
 
     public Reads(
             Env env,
@@ -62,13 +62,13 @@ public final class Reads {
         this.cluster = cluster;
         this.keys = keys;
         this.env = env;
-        pages = new Intake(env, survey::isKeptUpWith);
-        lookUps = new LookUps(env, survey);
+        turns = new Intake(env, survey::isKeptUpWith);
+        lookUps = new LookUps(env);
     }
 
     /** Returns when to call again. */
     public long onTick(long nowNs) {
-        return Math.min(pages.onTick(nowNs), lookUps.onTick(nowNs));
+        return Math.min(turns.onTick(nowNs), lookUps.onTick(nowNs));
     }
 
     /** Calls one of the two back, now or when the cells have replied. */
@@ -84,15 +84,17 @@ public final class Reads {
         switch (read) {
             case Read.ListListeners r -> awaitTurn(r.room(), begin, refuse);
             case Read.ListPresence r -> awaitTurn(r.room(), begin, refuse);
+            case Read.GetAssignment r -> awaitTurn(r.room(), begin, refuse);
+            case Read.GetCounts r -> awaitTurn(r.room(), begin, refuse);
             default -> begin.run();
         }
     }
 
-    /** A page is the one answer that costs a cell's directory much, and hand-offs need that directory too. */
+    /** These are the reads that a backend can send by the thousand, and joins and hand-offs need the cells' directories too. */
     private void awaitTurn(String room, Runnable begin, Consumer<RefusedException> refuse) {
         String why =
-                "the cells are asked for more pages than they can write; repeat the call, with fewer readers at once";
-        pages.add(env.random().nextLong(), room, begin, () -> {
+                "the cells are asked more about listeners than they can answer; repeat the call, with fewer readers at once";
+        turns.add(env.random().nextLong(), room, begin, () -> {
             if (survey.leaveLoneLaggardBehind()) {
                 begin.run();
             } else {
@@ -105,9 +107,9 @@ public final class Reads {
             Read<?> read, long takenNs, String leader, Consumer<Object> done, Consumer<RefusedException> refuse) {
         long latestNs = takenNs + CELLS_ANSWER_WITHIN_NS;
         Cells cells = survey.until(latestNs);
-        ListenerReads listeners = new ListenerReads(cells);
         ReadBudget.Share share = budget.open(refuse);
-        Consumer<Object> donePage = page -> {
+
+        Consumer<Object> doneAndPaid = page -> {
             share.close();
             done.accept(page);
         };
@@ -119,9 +121,18 @@ public final class Reads {
             case Read.ListEvents r -> done.accept(events(r));
             case Read.ListRecordings r -> done.accept(recorders.list(r));
             case Read.ListWebhooks _ -> done.accept(webhooks());
-            case Read.GetCounts r -> listeners.counts(room(r.room()), done::accept);
+            case Read.GetCounts r ->
+                new ListenerReads(survey.until(latestNs, share)).counts(room(r.room()), doneAndPaid::accept);
             case Read.GetQuality r -> quality.ofRoom(room(r.room()), cells, env.nowNs(), done::accept);
-            case Read.GetAssignment r -> lookUps.start(room(r.room()), r.participant(), latestNs, done::accept);
+            case Read.GetAssignment r -> {
+                Room room = room(r.room());
+                lookUps.start(
+                        room,
+                        r.participant(),
+                        survey.until(latestNs, share, cell -> mayHaveSeats(room, cell)),
+                        latestNs,
+                        doneAndPaid::accept);
+            }
             case Read.Diagnose r ->
                 diagnoses.start(
                         room(r.room()),
@@ -131,17 +142,24 @@ public final class Reads {
                         done::accept);
             case Read.ListListeners r ->
                 new ListenerReads(survey.until(latestNs, share))
-                        .listeners(room(r.room()), r.after(), r.limit(), donePage::accept);
+                        .listeners(room(r.room()), r.after(), r.limit(), doneAndPaid::accept);
             case Read.ListPresence r ->
                 new PresenceRead(
                                 survey.until(latestNs, share),
                                 room(r.room()).id(),
                                 state.events().lastGap(),
                                 r.cursor(),
-                                donePage::accept)
+                                doneAndPaid::accept)
                         .start();
             case Read.GetCluster _ -> describeCluster(cells, leader, done);
         }
+    }
+
+    /** A cell that a room has been taken from may still have its listeners, and a restore may have lost word of that. */
+    private boolean mayHaveSeats(Room room, String cell) {
+        return room.allows(cell)
+                || state.isAssignedSince(room, room.id())
+                || room.id() <= state.events().lastGap();
     }
 
     /** Asks both questions at once, so that a silent cell is waited for only once. */

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -125,20 +124,22 @@ public final class CellSurvey implements Cells {
             }
         }
 
-        /** Those who may yet answer. A cell with no link up is not waited for. */
-        List<Link> awaited() {
+        /** A cell with no link up is not waited for. */
+        boolean awaitsAny() {
             return mesh.links(Role.DIRECTORY).stream()
-                    .filter(link -> link.isUp() && unanswered.containsKey(link.cell()))
-                    .toList();
+                    .anyMatch(link -> unanswered.containsKey(link.cell()) && link.isUp());
         }
 
         void ask() {
             timesAsked++;
             askAtNs = Math.min(deadlineNs, env.nowNs() + ASK_AGAIN_NS);
-            for (Link link : awaited()) {
-                partsAskedFor.put(link, ReplyParts.MAX_PARTS);
-                link.send(Objects.requireNonNull(unanswered.get(link.cell())).write(out, nonce));
-            }
+            unanswered.forEach((cell, question) -> {
+                // Only a leader replies. If none did, another member may have become that since its last ping.
+                for (Link link : timesAsked == 1 ? Mesh.leadersAmong(membersOf(cell)) : membersOf(cell)) {
+                    partsAskedFor.put(link, ReplyParts.MAX_PARTS);
+                    link.send(question.write(out, nonce));
+                }
+            });
         }
 
         void hold(int bytes) {
@@ -152,7 +153,7 @@ public final class CellSurvey implements Cells {
         }
 
         void finishIfOver() {
-            if (isRefused() || awaited().isEmpty() || env.nowNs() >= deadlineNs) {
+            if (isRefused() || !awaitsAny() || env.nowNs() >= deadlineNs) {
                 open.remove(nonce);
                 counted -= isCounted ? 1 : 0;
                 silent.addAll(unanswered.keySet());
@@ -185,12 +186,19 @@ public final class CellSurvey implements Cells {
      * A laggard that has no room for it is not asked, and so is silent.
      */
     public Cells until(long latestNs, ReadBudget.@Nullable Share share) {
+        return until(latestNs, share, _ -> true);
+    }
+
+    /** The same for a read to which only some cells matter. The others are not asked, and are not silent. */
+    public Cells until(long latestNs, ReadBudget.@Nullable Share share, Predicate<String> matters) {
         String spared = share == null || laggard.isEmpty() || asked(laggard).hasRoom() ? "" : laggard;
         return new Cells() {
             @Override
             public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
                 checkRoom();
-                start(toEveryCell(questionForCell), latestNs, true, share, spared, done);
+                Map<String, Question<R>> questions = toEveryCell(questionForCell);
+                questions.keySet().removeIf(matters.negate());
+                start(questions, latestNs, true, share, spared, done);
             }
 
             @Override
@@ -205,7 +213,7 @@ public final class CellSurvey implements Cells {
         until(Long.MAX_VALUE).ask(questionForCell, done);
     }
 
-    /** Whether every cell that answers, but for a laggard, keeps up with the reads of pages so far. */
+    /** Whether every cell that answers, but for a laggard, keeps up with the reads of listeners so far. */
     public boolean isKeptUpWith() {
         behindAtNs.values().removeIf(atNs -> env.nowNs() - atNs > TIMEOUT_NS);
         laggard = behindAtNs.containsKey(laggard) ? laggard : "";
@@ -234,6 +242,12 @@ public final class CellSurvey implements Cells {
                 .toList();
         laggard = worst.size() == 1 && mesh.catalog().cells().size() > 1 ? worst.getFirst() : "";
         return !laggard.isEmpty();
+    }
+
+    private List<Link> membersOf(String cell) {
+        return mesh.links(Role.DIRECTORY).stream()
+                .filter(link -> link.cell().equals(cell) && link.isUp())
+                .toList();
     }
 
     private InFlight asked(String cell) {
