@@ -54,6 +54,10 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A base says when its source began](decisions/bases-carry-their-birth.md)
 - [Barriers and calls wait in queues](decisions/barrier-queues.md)
 - [The registry refuses overload in one line](decisions/registry-overload.md)
+- [A recount goes to its asker, at its asker's pace](decisions/recounts.md)
+- [Nobody is judged silent by a node that is not listening](decisions/not-listening.md)
+- [A member's work grows with hand-offs, and not with the cluster](decisions/registry-traffic.md)
+- [Look-ups come after joins](decisions/look-ups-after-joins.md)
 - [A cued hand-off](decisions/cued-hand-off.md)
 - [Cheaper hand-offs, and refusals that cost the leader nothing](decisions/cheaper-hand-offs.md)
 - [Mixing several voices before the floor](decisions/mixing-before-the-floor.md)

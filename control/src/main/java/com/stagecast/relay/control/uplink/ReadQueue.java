@@ -5,7 +5,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 
 /**
  * The registry's questions, on their way through the directory's log. A leader that has been replaced is the last to know, so only
@@ -28,11 +27,11 @@ final class ReadQueue {
     private static final long TURN_NS = Timing.MS;
 
     /** Or after this many datagrams. A longer burst that is reordered falls out of its session's window. */
-private static final int DATAGRAMS_PER_TURN = 32;
+    private static final int DATAGRAMS_PER_TURN = 32;
 
-private static final long LEAST_REST_NS = Timing.MS / 10;
+    private static final long LEAST_REST_NS = Timing.MS / 10;
 
-private final Env env;
+    private final Env env;
     private final CellRecords records;
     private final SequencedMap<Long, Asked> ready = new LinkedHashMap<>();
     private Map<Long, Asked> gathering = new LinkedHashMap<>();
@@ -41,11 +40,11 @@ private final Env env;
     private long restUntilNs;
 
     /** Sends a reply, and returns how many datagrams it took. */
-interface Reply {
-int send(Standing standing);
-}
+    interface Reply {
+        int send(Standing standing);
+    }
 
-private record Asked(long atNs, Reply reply) {}
+    private record Asked(long atNs, Reply reply) {}
 
     ReadQueue(Env env, CellRecords records) {
         this.env = env;
@@ -99,7 +98,7 @@ private record Asked(long atNs, Reply reply) {}
         long beganNs = env.nowNs();
         Standing standing = Standing.of(records);
         int datagrams = 0;
-do {
+        do {
             Asked next = ready.pollFirstEntry().getValue();
             if (beganNs - next.atNs() < LIFE_NS) {
                 datagrams += next.reply().send(standing);

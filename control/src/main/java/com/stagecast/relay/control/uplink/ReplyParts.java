@@ -25,8 +25,9 @@ public final class ReplyParts {
         for (int index = 0; index < total; index++) {
             int start = index * PART_BYTES;
             out.clear().choice(Topic.CELL).u64(nonce).u64(reply).varint(index).varint(total);
-            link.send(out.raw(whole.array(), start, Math.min(PART_BYTES, whole.length() - start))); }
-return total;
+            link.send(out.raw(whole.array(), start, Math.min(PART_BYTES, whole.length() - start)));
+        }
+        return total;
     }
 
     /** Takes what follows the nonce, and returns the whole reply once it is there. */
