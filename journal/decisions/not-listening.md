@@ -9,7 +9,7 @@ No log said why. Reading the code gave three ways:
 - A bridge's report of 26 brokers took two datagrams, and each counted alone. With one lost, the bridge seemed to say that it heard none of the brokers in it.
 - A leader that missed peers for 3 s handed over, even to a member that was as far behind.
 
-Which of them struck on the night is not known. `RegistryBehindTest` shows the first on the old build.
+Which of them struck on the night is not known. In `RegistryBehindTest`, the old build gives up the lead when its socket drops one broker's answers.
 
 ## Options
 

@@ -1,0 +1,32 @@
+# Look-ups come after joins
+
+## The problem
+
+In a push of 1.2 million listeners, 3,300 look-ups a second kept each directory's leader 90% busy. Each was sent 4.7 questions for one answered look-up.
+A look-up went to all 18 members, again every 250 ms, with no back-pressure. Each reply took a command in the log and several scans of all the cluster's nodes.
+And an answer that lacked the listener's cell showed an abandoned seat elsewhere, with only `silent_cells` to say so. Our own audit misread that as a lost join.
+
+## What changed
+
+| Change | Instead of |
+|---|---|
+| A member's pings say whether it leads, and a question goes to that one. A repeat goes to all | Remembering who replied last, which costs 250 ms after each election |
+| A look-up in a room that was created for some cells, and never assigned others, asks only those | Trusting `cells` always. A cell that a room was taken from may still have its listeners |
+| Look-ups and counts wait in the pages' line, under each cell's window | A second window |
+| Questions of 5 ms share one command in the log, and one look at whether the records are current | Caching that for a round, which could call a list current when it has just ceased to be |
+| A directory that is over 90% busy gives replies a tenth of its time, and tells the registry when they wait | Strict priority, under which a long rush would leave the operator blind too |
+| The catalog keeps its nodes by role and cell | |
+| Answers have `complete` | Failing the call, which would let one dead cell stop all look-ups |
+
+## The gain
+
+`LookUpsTest` simulates directories that take 0.5 ms for each datagram, and offers 5,000 look-ups a second. The changes were measured only together.
+
+| | 300 joins, alone | Beside the look-ups | Complete answers a second |
+|---|---|---|---|
+| Before | 70 ms | not done in 10 s | 24 |
+| After | 70 ms | 60 ms | 501. The rest are refused as `overloaded` |
+
+## What failed
+
+Replies that had shared a command left together. Three long pages are 66 datagrams, the simulated network reordered them past the session's window, and `SlowReadTest` lost two reads of 600. A turn now ends after 32 datagrams.
