@@ -227,6 +227,11 @@ public final class SimProcess implements Env {
         core.spend(costNs);
     }
 
+    /** How far its work has put it ahead of the world. */
+    public long aheadNs() {
+        return core.aheadNs();
+    }
+
     /** Adds to a datagram's cost each time that it raises this counter. */
     public void setCostNs(String counter, long eachNs) {
         dearWork = counters.get(counter);

@@ -100,9 +100,7 @@ final class FaultyRole implements Env, Machine {
             flood.overhear(from, datagram);
         }
         machine().onDatagram(from, datagram);
-        if (conditions.readNs() > 0 && host instanceof SimProcess simulated) {
-            simulated.spend(conditions.readNs());
-        } else if (conditions.readNs() > 0) {
+        if (conditions.readNs() > 0 && !(host instanceof SimProcess)) { // which has a cost for datagrams instead
             LockSupport.parkNanos(conditions.readNs());
         }
     }

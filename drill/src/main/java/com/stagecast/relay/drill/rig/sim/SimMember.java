@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +82,9 @@ final class SimMember {
         hasFlooded = true;
     }
 
-    ReplicatedLog open(Env env, ReplicatedState state) {
-        Life born = new Life(env, state);
+    /** @param aheadNs how far the thread is ahead of the world, which must not learn of a command before its time */
+    ReplicatedLog open(Env env, ReplicatedState state, LongSupplier aheadNs) {
+        Life born = new Life(env, state, aheadNs);
         Disk found = disk;
         env.post(() -> born.restore(found));
         life = born;
@@ -145,6 +147,7 @@ final class SimMember {
     private final class Life implements ReplicatedLog, Fellows {
         private final Env env;
         private final ReplicatedState state;
+        private final LongSupplier aheadNs;
         private final Deque<Submission> waiting = new ArrayDeque<>();
         private @Nullable SimMember leader;
         private Supplier<byte[]> report = () -> new byte[0];
@@ -152,7 +155,8 @@ final class SimMember {
         private int applied;
         private int snapshotAt;
 
-        Life(Env env, ReplicatedState state) {
+        Life(Env env, ReplicatedState state, LongSupplier aheadNs) {
+            this.aheadNs = aheadNs;
             this.env = env;
             this.state = state;
             planSnapshot();
@@ -166,7 +170,15 @@ final class SimMember {
             }
             Submission submission = new Submission(command.clone(), done);
             waiting.add(submission);
-            group.propose(SimMember.this, submission);
+            if (aheadNs.getAsLong() == 0) {
+                group.propose(SimMember.this, submission);
+            } else {
+                world.after(aheadNs.getAsLong(), () -> {
+                    if (life == this && waiting.contains(submission)) {
+                        group.propose(SimMember.this, submission);
+                    }
+                });
+            }
         }
 
         /**

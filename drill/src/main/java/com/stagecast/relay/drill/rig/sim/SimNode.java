@@ -163,6 +163,9 @@ public final class SimNode {
         SimMixers mixers = new SimMixers(beside, harness);
         life = new Life(process, harness, mixers);
         harness.impose(conditions);
+        if (conditions.readNs() > 0) {
+            setCosts(process, conditions.readNs());
+        }
         machine = build(withDisk(context(harness.env(role(), process))), harness);
         if (machine instanceof Broker broker) {
             Mixers.follow(context(process), broker.mesh(), mixers);
@@ -189,7 +192,11 @@ public final class SimNode {
     private Machine build(NodeContext context, Harness harness) {
         ReplicatedLog.Opener opener = harness.log(role(), state -> {
             records = state;
-            return Objects.requireNonNull(member).open(context.env(), state);
+            return Objects.requireNonNull(member)
+                    .open(
+                            context.env(),
+                            state,
+                            () -> conditions.readNs() > 0 ? process().aheadNs() : 0);
         });
         return switch (role()) {
             case VOICE -> new VoiceServer(context, new VoiceOptions(servers.framesPerDatagram(), servers.shards()));
@@ -231,6 +238,9 @@ public final class SimNode {
     }
 
     void impose(Conditions imposed) {
+        if (life != null && imposed.readNs() != conditions.readNs()) {
+            setCosts(life.process, imposed.readNs());
+        }
         conditions = imposed;
         if (imposed.flooding() && member != null) {
             member.onFlood();
@@ -238,6 +248,12 @@ public final class SimNode {
         if (life != null) {
             life.harness.impose(imposed);
         }
+    }
+
+    /** Work puts a thread ahead of the world. Any cost of sending makes what it sends wait until the world has caught up. */
+    private void setCosts(SimProcess process, long readNs) {
+        long usualNs = role() == Role.VOICE ? servers.datagramCostNs() : 0;
+        process.setDatagramCostsNs(Math.max(usualNs, Math.min(1, readNs)), usualNs + readNs);
     }
 
     void setStalls(IntFunction<Stream<Stall>> ofThread) {
