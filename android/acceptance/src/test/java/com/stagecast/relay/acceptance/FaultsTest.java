@@ -23,10 +23,12 @@ public class FaultsTest extends WithSampleApp {
         phone.await("its own report", () -> stagecast("room why final " + name).contains("android, by udp"));
 
         AtomicInteger changes = new AtomicInteger();
-        assertShortGap("a change of address", window -> gapMsThrough(window, () -> {
-            Phone.useLink(1 + changes.incrementAndGet() % 2);
-            phone.announceNetwork(101 + changes.get());
-        }));
+        assertShortGap(
+                "a change of address",
+                window -> gapMsThrough(window, () -> {
+                    Phone.useLink(1 + changes.incrementAndGet() % 2);
+                    phone.announceNetwork(101 + changes.get());
+                }));
 
         assertShortGap("a killed server", window -> {
             if (window.isRepeat()) {
@@ -35,7 +37,8 @@ public class FaultsTest extends WithSampleApp {
             }
             String server = Cluster.serverOf(name).orElseThrow();
             long gapMs = gapMsThrough(window, () -> Cluster.shell("kill -9 $(cat cluster/run/" + server + ".pid)"));
-            phone.await("another seat", () -> !Cluster.serverOf(name).orElse(server).equals(server));
+            phone.await(
+                    "another seat", () -> !Cluster.serverOf(name).orElse(server).equals(server));
             Cluster.shell("nsenter --net=/proc/1/ns/net release/stagecast up >/dev/null");
             return gapMs;
         });
