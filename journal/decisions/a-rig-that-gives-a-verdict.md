@@ -9,7 +9,7 @@ Three shows ran at full size on 0.5.0, and [none gave a verdict](../measurements
 | Hosts that stalled for 100 ms or more | 55 | 30 | 29 |
 
 A cluster of 250 machines costs 34 core-hours for each idle minute, so a start cannot simply be put off for longer.
-Everything below was tried on one busy machine, with up to nine hosts on four cores. None of it had run at full size when this was written.
+Everything below was tried on one busy machine, with up to nine hosts on four cores. It has since played the rehearsal twice on nine machines of 2 cores, but had not run at full size when this was written.
 
 ## Starting
 
@@ -29,6 +29,8 @@ Each show gets a fresh JVM, and so does the judge: a hang or a full heap then co
 Hosts used to linger for 17 s after a show, in case another still needed their nodes. Now they stop when all have their records. A show of 55 s, with its lead and sound check, took 58 to 59 s from the cue to its end, where the limit is 72.
 
 We killed one machine before the start: the meeting named it after 20 s, and the spare had its part 7 s later. Another, killed in a show, was named after 20 s, and that run was void.
+
+On the nine machines each show lost 30 s while its voice hosts made their start cache, the second too, because the parts had moved. Now every machine makes it once, as soon as its speed is measured. At the lowest priority that failed once on starved cores, so it runs at the usual one. The first show still waits for it.
 
 The test of speed takes 2 s, and cannot find a machine whose time is stolen later. So the rank also counts the share that was stolen in the shows so far. Whether that predicts anything is not measured.
 
@@ -62,6 +64,9 @@ The second row shows a limit of the rule. A listener that is silent for seconds 
 - An answer counted as whole although the listener's own cell was silent. Skipping every answer with any silent cell would have ended the audit at the first lost cell, so only that cell's silence counts.
 - The speakers of rooms with no listener all ran on the casters' thread. They are now spread over the listeners' hosts.
 - The registry, brokers and bridges had 256 MiB to 1 GiB of heap. They now have the manual's.
+
+One rehearsal failed because a listener never heard, and the report did not say who. It now gives the join's trace. That was a phone which rejoined 5.5 s before the end. Its hellos went unanswered for 3.9 s, at two a second, and 2.3 s of that were its own link's bursts.
+The judge was right by its rule: a burst that is counted in packets is no excuse for never hearing, since it lasts the longer, the less a client sends. The rule and the scenario stay as they are.
 
 ## What the trunks cost
 

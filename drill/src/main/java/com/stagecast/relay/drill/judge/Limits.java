@@ -53,7 +53,8 @@ final class Limits {
         long neverHeard = evidence.tally.get(Sum.NEVER_HEARD);
         if (neverHeard > 0) {
             broken.add(neverHeard
-                    + " listeners waited through 5 s of speech or more, outside faults, and never heard any");
+                    + " listeners waited through 5 s of speech or more, outside faults, and never heard any: "
+                    + evidence.describe(evidence.tally.neverHeard));
         }
         fencing.stuck.stream().findFirst().ifPresent(first -> {
             Finding finding = new Finding(0, first.requestedNs(), first.what());

@@ -5,6 +5,8 @@ import com.stagecast.relay.drill.hosts.Plan;
 import com.stagecast.relay.drill.meet.CheckIn.State;
 import com.stagecast.relay.drill.meet.Notice.Step;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.local.Jvm;
+import com.stagecast.relay.server.local.StartCache;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,6 +32,7 @@ public final class Attendee {
     private @Nullable HostProcess part;
     private byte @Nullable [] records;
     private boolean hasDelivered;
+    private boolean hasBegunCache;
 
     /** {@code address} is the one at which the other machines reach this one. */
     public Attendee(List<Path> planFolders, List<Plan> plans, InetAddress address, Path work, Consumer<String> progress)
@@ -92,6 +95,10 @@ public final class Attendee {
         }
         if (notice.step() == Step.GATHER && speed == null) {
             speed = Speed.measure(atArrival);
+            if (!hasBegunCache) {
+                hasBegunCache = true;
+                StartCache.ofLauncher().ifPresent(cache -> Thread.startVirtualThread(() -> make(cache)));
+            }
         } else if (part == null && notice.cast().containsValue(address)) {
             part = new HostProcess(planFolders.get(notice.show()), plans.get(notice.show()), notice, address, work);
             progress.accept("Playing " + part);
@@ -103,6 +110,15 @@ public final class Attendee {
             }
             boolean isMidShow = part != null && part.timeLeftNs() > Plan.LINGER_NS + IN_A_SHOW_EVERY_NS;
             LockSupport.parkNanos(isMidShow ? IN_A_SHOW_EVERY_NS : CHECK_IN_EVERY_NS);
+        }
+    }
+
+    /** Every machine makes it while the first show's nodes wait for theirs, since any may get nodes in a later show. */
+    private void make(StartCache cache) {
+        try {
+            cache.make(Jvm.LOADED);
+        } catch (IOException e) {
+            progress.accept("No start cache could be made: " + e.getMessage());
         }
     }
 

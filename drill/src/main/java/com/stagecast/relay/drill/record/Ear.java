@@ -408,6 +408,9 @@ public final class Ear {
         }
         if (neverHeard && kind != Wait.Kind.OVERLOAD) {
             tally.add(Sum.NEVER_HEARD, 1);
+            String what = "%s began to join at %.3f s, and its own link was out for %d ms; in ms from then: %s"
+                    .formatted(who, startNs / 1e9, link.outageNs(startNs, nowNs) / Timing.MS, trace);
+            tally.neverHeard = new Finding(1, nowNs, what);
         } else if (kind == Wait.Kind.JOIN && (!cleanLink || programme.faultyNs(startNs, nowNs) > 0)) {
             kind = Wait.Kind.JOIN_IN_FAULT;
         }

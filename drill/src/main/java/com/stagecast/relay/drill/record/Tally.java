@@ -59,6 +59,9 @@ public final class Tally {
     /** How long each added cell took to serve a listener, by its event's place in the scenario. */
     public final SortedMap<Integer, Long> servingNsByEvent = new TreeMap<>();
 
+    /** One of those who are counted in {@link Sum#NEVER_HEARD}. */
+    public Finding neverHeard = Finding.of(0);
+
     /** When the last listener that had to wait for a seat heard, or gave up. */
     public long overloadEndedNs;
 
@@ -160,6 +163,7 @@ public final class Tally {
         other.waits.all().forEach(waits::add);
         other.moves.forEach((key, move) -> moves.merge(key, move, Move::plus));
         other.singleWaits.forEach((name, times) -> singleWaits(name).add(times));
+        neverHeard = neverHeard.what().isEmpty() ? other.neverHeard : neverHeard;
         nearlyLate.add(other.nearlyLate);
         controlCalls.add(other.controlCalls);
         servingNsByEvent.putAll(other.servingNsByEvent);

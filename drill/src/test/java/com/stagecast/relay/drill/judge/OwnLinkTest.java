@@ -40,7 +40,12 @@ class OwnLinkTest {
         run.join(false).link().onBurst(SECOND, 8 * SECOND);
         run.join(false).link().onBurst(SECOND, 3 * SECOND);
 
-        assertThat(run.judge().details()).containsEntry("listeners_never_heard", 3.0);
+        Report report = run.judge();
+
+        assertThat(report.details()).containsEntry("listeners_never_heard", 3.0);
+        assertThat(report.problems())
+                .anyMatch(problem -> problem.contains("never heard any: listener 3 in match")
+                        && problem.contains("out for 2000 ms"));
     }
 
     @Test

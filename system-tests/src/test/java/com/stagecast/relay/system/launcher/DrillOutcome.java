@@ -19,7 +19,7 @@ record DrillOutcome(int status, String output, JsonNode report) {
     /** All that a stall can cause. Order, age, fencing, records and crashes are not among it. */
     private static final Pattern TIMED =
             Pattern.compile("^(gap_ms|latency_p99_ms|delivered|stale_send_s|half_joins) is "
-                    + "|^the load fell short|and never heard any$|hand-offs took 5 s or more|" + CLIENTS_HELD_UP);
+                    + "|^the load fell short|and never heard any: |hand-offs took 5 s or more|" + CLIENTS_HELD_UP);
 
     /** Waits for the command, and fails at once for a problem that no stall excuses. */
     static DrillOutcome of(Command drill, Path reportFile, Window window) throws Exception {
