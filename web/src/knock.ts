@@ -1,7 +1,7 @@
 import type { Link } from "./link.js";
 import { sleep } from "./sleep.js";
 
-/** A server that is short of time for handshakes turns newcomers away sooner than this. */
+/** Only a server that is frozen, or in a rush, takes longer to shake hands. */
 const PATIENCE_MS = 1000;
 
 /**

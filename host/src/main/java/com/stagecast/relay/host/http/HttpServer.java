@@ -29,6 +29,8 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import io.netty.handler.ssl.SslHandler;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1, with a limit on everything that a client controls. */
@@ -132,7 +134,7 @@ public final class HttpServer implements AutoCloseable {
                         counters,
                         new Places(maxConnections, counters),
                         budget,
-                        new Handshakes(threads, stack, onTlsThread)))
+                        new Handshakes(threads, onTlsThread)))
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -196,20 +198,25 @@ public final class HttpServer implements AutoCloseable {
         @Override
         protected void initChannel(SocketChannel channel) {
             Address host = Address.of(channel.remoteAddress()).host();
-            if (handshakes.isFullFor(host)) {
-                counters.dropped("http_too_many_handshakes").increment();
-                var _ = channel.close();
-                return;
-            }
             if (!places.admit(channel)) {
                 return;
             }
-            Tab tab = new Tab(channel, budget, tls != null);
+            Tab tab = new Tab(channel, budget);
             channel.pipeline()
                     .addLast(tab, new Turnstile(slices.computeIfAbsent(channel.eventLoop(), Slices::new), host, tab));
-            if (tls != null) {
-                channel.pipeline().addLast(tls.newHandler(stack, channel.alloc(), handshakes.of(host)));
+            if (tls == null) {
+                addHttp(channel, tab);
+                return;
             }
+            Supplier<SslHandler> newTls = () -> tls.newHandler(stack, channel.alloc(), handshakes.of(host));
+            channel.pipeline().addLast(new ClientHello(handshakes, host, counters, newTls, answered -> {
+                channel.pipeline().addLast(answered);
+                addHttp(channel, tab);
+                tab.onTls();
+            }));
+        }
+
+        private void addHttp(SocketChannel channel, Tab tab) {
             HttpDecoderConfig limits = new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)

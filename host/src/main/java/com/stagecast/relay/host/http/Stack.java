@@ -47,9 +47,4 @@ enum Stack {
     Class<? extends ServerChannel> listener() {
         return this == NATIVE ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
-
-    /** About half a second's work for one thread. */
-    int mostWaitingHandshakes() {
-        return this == NATIVE ? 512 : 128;
-    }
 }

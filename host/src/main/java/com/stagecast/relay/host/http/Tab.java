@@ -31,7 +31,7 @@ final class Tab extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final InetAddress from;
     private final Budget budget;
-    private final int ownBytes;
+    private int ownBytes = PLAIN_BYTES;
     private boolean carriesSession;
     private long unparsedBytes;
     private long unfinishedBytes;
@@ -41,11 +41,10 @@ final class Tab extends ChannelInboundHandlerAdapter {
     private boolean advanced;
     private boolean inFragments;
 
-    Tab(SocketChannel channel, Budget budget, boolean hasTls) {
+    Tab(SocketChannel channel, Budget budget) {
         this.channel = channel;
         this.budget = budget;
         from = channel.remoteAddress().getAddress();
-        ownBytes = hasTls ? TLS_BYTES : PLAIN_BYTES;
     }
 
     /** Makes headers that are counted as they are parsed. */
@@ -65,6 +64,12 @@ final class Tab extends ChannelInboundHandlerAdapter {
                 context.fireChannelRead(piece);
             }
         };
+    }
+
+    /** It has been given a TLS engine. */
+    void onTls() {
+        ownBytes = TLS_BYTES;
+        update();
     }
 
     /** A read has had its turn. */

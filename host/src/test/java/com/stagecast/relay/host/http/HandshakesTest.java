@@ -10,15 +10,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
 
 @Timeout(60)
 @RealTime
 class HandshakesTest {
     private static final Address GREEDY = Address.ipv4(1, 0);
     private static final Address HONEST = Address.ipv4(2, 0);
-    private static final int MOST = Stack.JDK.mostWaitingHandshakes();
+    private static final int MANY = 1000;
 
-    private final Handshakes handshakes = new Handshakes(1, Stack.JDK, () -> {});
+    private final Handshakes handshakes = new Handshakes(1, () -> {});
     private final CompletableFuture<Void> released = new CompletableFuture<>();
 
     @BeforeEach
@@ -36,27 +41,39 @@ class HandshakesTest {
         released.complete(null);
     }
 
-    @Test
-    void aHostThatFillsTheQueueWaitsOnlyBehindItself() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHostThatFillsTheQueueWaitsOnlyBehindItself(boolean withHellos) {
         AtomicInteger served = new AtomicInteger();
-        for (int i = 0; i < MOST; i++) {
-            handshakes.of(GREEDY).execute(served::incrementAndGet);
+        Executor greedy = withHellos ? work -> handshakes.begin(GREEDY, work) : handshakes.of(GREEDY);
+        CompletableFuture<Integer> ahead = new CompletableFuture<>();
+        for (int i = 0; i < MANY; i++) {
+            greedy.execute(served::incrementAndGet);
+            if (i == MANY / 2) {
+                handshakes.begin(HONEST, () -> ahead.complete(served.get()));
+            }
         }
-        assertThat(handshakes.isFullFor(GREEDY)).isTrue();
-        assertThat(handshakes.isFullFor(HONEST)).isFalse();
-
-        CompletableFuture<Integer> ahead = CompletableFuture.supplyAsync(served::get, handshakes.of(HONEST));
         release();
 
-        assertThat(ahead.join()).isOne();
+        assertThat(ahead.join()).isLessThanOrEqualTo(1);
     }
 
     @Test
-    void aCrowdOfHostsStillFillsIt() {
-        for (int i = 0; i < MOST; i++) {
-            handshakes.of(Address.ipv4(100 + i, 0)).execute(() -> {});
+    void aCrowdIsServedNewestFirstAndThoseWhoLeftNotAtAll() {
+        List<Integer> served = new ArrayList<>();
+        CompletableFuture<Void> last = new CompletableFuture<>();
+        handshakes.begin(HONEST, () -> last.complete(null));
+        for (int i = 0; i < MANY; i++) {
+            int number = i;
+            Handshakes.Turn turn = handshakes.begin(Address.ipv4(100 + i, 0), () -> served.add(number));
+            if (i % 2 == 1) {
+                turn.cancel();
+            }
         }
+        release();
+        last.join();
 
-        assertThat(handshakes.isFullFor(HONEST)).isTrue();
+        assertThat(served).hasSize(MANY / 2).allMatch(number -> number % 2 == 0);
+        assertThat(served.reversed()).isSorted();
     }
 }
