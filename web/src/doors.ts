@@ -2,7 +2,7 @@ import type { RelayError } from "./relay-error.js";
 import { canonical, isBehindProxy } from "./urls.js";
 
 /** These say nothing against the server, which has taken the token and knows the room. */
-const NO_FAULT = ["asked_to_move", "overloaded", "udp_blocked", "unsupported_browser"];
+const NO_FAULT = ["asked_to_move", "overloaded", "too_many_peer_connections", "udp_blocked", "unsupported_browser"];
 
 /** By then a new room has reached every server that is in touch. */
 const ROOM_ARRIVES_MS = 3000;

@@ -68,12 +68,18 @@ export function newestGrant(status: Status): number {
 type Message =
   | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number; slackMs?: number })
   | { type: "receipt"; receipt: string }
+  | { type: "answer"; sdp: string; session: string }
   | { type: "standby"; url: string; ticket: string }
   | { type: "yield" | "beacon" | "survey" }
   | { type: "end"; reason: string; retryMs: number; elsewhere: string | null };
 
+/** A socket's first text, or what makes that once the socket is open. */
+export type Greeting = string | (() => Promise<string>);
+
 export interface LineEvents {
   onOpen?(): void;
+  /** The server has taken the offer that came with the token. */
+  onAnswer?(sdp: string, session: string): void;
   onStatus(status: Status): void;
   onReceipt(receipt: string): void;
   onAudio?(message: ArrayBuffer): void;
@@ -96,6 +102,7 @@ export class Line {
   readonly #events: LineEvents;
   #patienceMs: number;
   #messages = 0;
+  #owesGreeting: boolean;
   #holdsAnswer = false;
   #hurriedMs = -Infinity;
   /** How much longer an answer may take if all the server's browsers ask at once. */
@@ -104,20 +111,24 @@ export class Line {
   #otherMachines: string[] | undefined;
   #watchdog: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(url: URL, credential: string, events: LineEvents, standsBy = false) {
+  constructor(url: URL, greeting: Greeting, events: LineEvents, standsBy = false) {
     this.#events = events;
+    this.#owesGreeting = typeof greeting !== "string";
     this.#patienceMs = standsBy ? STANDBY_SILENT_MS : SILENT_MS;
     this.#socket = new WebSocket(url.href.replace(/^http/, "ws"));
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
       events.onOpen?.();
-      this.#socket.send(credential);
-      this.#ask();
+      if (typeof greeting === "string") return this.#greet(greeting);
+      greeting().then(
+        (text) => this.#socket.readyState === WebSocket.OPEN && this.#greet(text),
+        (error) => this.#end(error instanceof RelayError ? error : new RelayError("unreachable")),
+      );
     };
     this.#socket.onmessage = ({ data }) => this.#onMessage(data);
     this.#socket.onclose = () => this.#end(new RelayError("connection_lost"));
     this.clock.onForgotten = () => {
-      if (this.#socket.readyState !== WebSocket.OPEN) return;
+      if (!this.#isGreeted) return;
       this.#ask();
       this.#hurry();
     };
@@ -135,7 +146,7 @@ export class Line {
     const before = this.#messages;
     await sleep(Math.max(0, this.#hurriedMs + HURRY_EVERY_MS - performance.now()));
     if (this.#messages === before) {
-      if (this.#socket.readyState === WebSocket.OPEN) this.#hurry();
+      if (this.#isGreeted) this.#hurry();
       await sleep(this.clock.rttMs + this.#slackMs + ANSWER_MARGIN_MS);
     }
     return this.#messages > before;
@@ -143,9 +154,16 @@ export class Line {
 
   /** docs/protocol-web.md says what each order does. */
   order(
-    what: "cover" | "beacons" | `grant ${number}` | `show ${string}` | `quality ${string}` | `stuck ${string}`,
+    what:
+      | "cover"
+      | "beacons"
+      | "leave"
+      | `grant ${number}`
+      | `show ${string}`
+      | `quality ${string}`
+      | `stuck ${string}`,
   ): void {
-    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(`!${what}`);
+    if (this.#isGreeted) this.#socket.send(`!${what}`);
   }
 
   /** Answers no status until then, since the first answer ends the listener's earlier seat in the cell. */
@@ -175,6 +193,17 @@ export class Line {
     this.#socket.close();
   }
 
+  /** Whether it is open and has sent its first text, which the server takes for the credential. */
+  get #isGreeted(): boolean {
+    return this.#socket.readyState === WebSocket.OPEN && !this.#owesGreeting;
+  }
+
+  #greet(text: string): void {
+    this.#owesGreeting = false;
+    this.#socket.send(text);
+    this.#ask();
+  }
+
   #onMessage(data: string | ArrayBuffer): void {
     this.#messages++;
     if (typeof data !== "string") {
@@ -185,6 +214,8 @@ export class Line {
     const message: Message = JSON.parse(data);
     if (message.type === "end") {
       this.#end(new RelayError(message.reason, message.retryMs, message.elsewhere ?? undefined));
+    } else if (message.type === "answer") {
+      this.#events.onAnswer?.(message.sdp, message.session);
     } else if (message.type === "receipt") {
       this.#events.onReceipt(message.receipt);
     } else if (message.type === "standby") {

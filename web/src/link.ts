@@ -1,4 +1,4 @@
-import { Line, type Status } from "./line.js";
+import { type Greeting, Line, type Status } from "./line.js";
 import { emptyReading, type Reading } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import type { ServerClock } from "./server-clock.js";
@@ -40,6 +40,7 @@ export class Link {
 
   takeReading: () => Promise<Reading> = async () => emptyReading();
   onSurvey: (line: Line) => void = () => {};
+  onAnswer: (sdp: string, session: string) => void = () => {};
 
   /** Is shown each status. */
   watcher: (status: Status) => void = () => {};
@@ -90,10 +91,15 @@ export class Link {
   }
 
   /** Opens this link's WebSocket, and resolves with its first status. */
-  openLine(url: URL, credential: string, onAudio?: (message: ArrayBuffer, clock: ServerClock) => void): Promise<Line> {
+  openLine(
+    url: URL,
+    credential: Greeting,
+    onAudio?: (message: ArrayBuffer, clock: ServerClock) => void,
+  ): Promise<Line> {
     return new Promise((resolve) => {
       const line: Line = new Line(url, credential, {
         onOpen: this.onReached,
+        onAnswer: (sdp, session) => this.onAnswer(sdp, session),
         onAudio: (message) => onAudio?.(message, line.clock),
         onStatus: (status) => {
           this.report(status);

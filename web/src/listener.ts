@@ -16,7 +16,7 @@ import { Splice } from "./splice.js";
 import { type Transport, Transports } from "./transports.js";
 import { watchUdp } from "./udp-watch.js";
 import { baseUrls } from "./urls.js";
-import { arrivals, delayMeter, negotiate, peerConnection, readings } from "./webrtc.js";
+import { arrivals, delayMeter, peerConnection, play, readings } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
 const SPREAD_MS = 3000;
@@ -128,26 +128,28 @@ export class Listener extends Keeper {
 
   protected override async dial(link: Link, base: URL, token: string): Promise<void> {
     link.onSurvey = (line) => line.order(this.#meter.report(link.transport, line.clock.rttMs));
-    if (link.transport === "webrtc") {
-      const peer = peerConnection(link);
-      const delayMs = delayMeter(peer);
-      const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
-      link.stream = new MediaStream([receiver.track]);
-      link.receiver = receiver;
-      watchOrderedPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
-      watchUdp(link, () => arrivals(peer));
-      const takeReading = readings(peer);
-      link.takeReading = async () => {
-        const reading = await takeReading();
-        return { ...reading, delayMs: reading.delayMs && reading.delayMs + (link.status?.ageMs ?? 0) };
-      };
-      link.latencyMs = async () => {
-        const here = await delayMs();
-        return here === undefined ? undefined : here + (link.status?.ageMs ?? 0);
-      };
-      return negotiate(link, peer, new URL("whep", base), token);
-    }
+    if (link.transport === "webrtc") return play(link, base, token, () => this.#makePeer(link));
     return this.#dialSockets(link, base, token);
+  }
+
+  #makePeer(link: Link): RTCPeerConnection {
+    const peer = peerConnection(link);
+    const delayMs = delayMeter(peer);
+    const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
+    link.stream = new MediaStream([receiver.track]);
+    link.receiver = receiver;
+    watchOrderedPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
+    watchUdp(link, () => arrivals(peer));
+    const takeReading = readings(peer);
+    link.takeReading = async () => {
+      const reading = await takeReading();
+      return { ...reading, delayMs: reading.delayMs && reading.delayMs + (link.status?.ageMs ?? 0) };
+    };
+    link.latencyMs = async () => {
+      const here = await delayMs();
+      return here === undefined ? undefined : here + (link.status?.ageMs ?? 0);
+    };
+    return peer;
   }
 
   #dialSockets(link: Link, base: URL, token: string): Promise<void> {

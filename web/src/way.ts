@@ -7,7 +7,7 @@ import { watchPulse } from "./pulse.js";
 import { encodeMicrophone, requireEncoder } from "./socket-microphone.js";
 import { type Team, Teammate } from "./teammate.js";
 import type { Transport } from "./transports.js";
-import { negotiate, peerConnection } from "./webrtc.js";
+import { peerConnection, publish } from "./webrtc.js";
 
 /** What a speaker's ways share. */
 export interface Caster extends Team {
@@ -66,7 +66,7 @@ export class Way extends Teammate {
     if (this.transport === "webrtc") {
       const peer = peerConnection(link);
       sender = peer.addTransceiver(track, { direction: "sendonly" }).sender;
-      return negotiate(link, peer, new URL(`whip?${query}`, base), token);
+      return publish(link, peer, new URL(`whip?${query}`, base), token);
     }
     requireEncoder();
     const line = await link.openLine(new URL(`speak?${query}`, base), token);

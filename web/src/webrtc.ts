@@ -10,33 +10,63 @@ const HTTP_MS = 6000;
 /** How the relay refuses an offer as such. Any other answer that is not in its words comes from something in between. */
 const BAD_OFFER = [400, 413, 415, 422];
 
-/** Makes a peer connection, which the caller gives its one audio transceiver before it calls `negotiate`. */
+/** Makes a peer connection, which the caller gives its one audio transceiver. */
 export function peerConnection(link: Link): RTCPeerConnection {
-  if (typeof RTCPeerConnection === "undefined") throw new RelayError("udp_blocked");
-  const peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  requireWebRtc();
+  let peer: RTCPeerConnection;
+  try {
+    peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  } catch {
+    // Chromium allows a page 500, and counts the closed ones until it has collected them.
+    throw new RelayError("too_many_peer_connections");
+  }
   link.onClose(() => peer.close());
   return peer;
 }
 
-/** Posts an offer to a WHIP or WHEP endpoint, waits until media can flow, and follows the session's status. */
-export async function negotiate(link: Link, peer: RTCPeerConnection, endpoint: URL, token: string): Promise<void> {
-  await peer.setLocalDescription(askForStereo(await peer.createOffer()));
+/**
+ * Sends a listener's offer on the socket that then brings its status, and waits until media can flow. `makePeer` is called
+ * only once a server has been reached, so the tries of an outage use up no peer connections.
+ */
+export async function play(link: Link, base: URL, token: string, makePeer: () => RTCPeerConnection): Promise<void> {
+  requireWebRtc();
+  let peer: RTCPeerConnection | undefined;
+  let session: URL | undefined;
+  link.onClose(() => {
+    if (session && !link.status) deleteSession(session);
+    else link.line?.order("leave");
+  });
+  const answered = new Promise<string>((resolve) => {
+    link.onAnswer = (sdp, name) => {
+      session = new URL(`sessions/${name}`, base);
+      resolve(sdp);
+    };
+  });
+  const ready = link.openLine(new URL("play", base), async () => {
+    peer = makePeer();
+    return `${token}\n${await offerOf(peer)}`;
+  });
+  const answer = await answered;
+  link.standbyOffered = answer.split("a=candidate:").length > 2;
+  await Promise.all([ready, peer && connect(link, peer, answer)]);
+}
+
+/** Posts a speaker's offer to a WHIP endpoint, waits until media can flow, and follows the session's status. */
+export async function publish(link: Link, peer: RTCPeerConnection, endpoint: URL, token: string): Promise<void> {
+  const offer = await offerOf(peer);
   const response = await fetch(endpoint, {
     method: "POST",
     headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/sdp" },
-    body: peer.localDescription?.sdp,
+    body: offer,
     signal: AbortSignal.timeout(HTTP_MS),
   });
   const body = await response.text();
   if (response.status !== 201) throw refusal(response, body);
 
   const session = new URL(response.headers.get("Location") ?? "", response.url);
-  // If the server has died, its standby finds out that we left when we stop answering.
-  link.onClose(() => void fetch(session, { method: "DELETE", keepalive: true }).catch(() => {}));
+  link.onClose(() => deleteSession(session));
   const ready = link.openLine(new URL("../follow", session), session.pathname.split("/").at(-1) ?? "");
-  link.standbyOffered = body.split("a=candidate:").length > 2;
-  await peer.setRemoteDescription({ type: "answer", sdp: body });
-  await Promise.all([ready, connected(link, peer)]);
+  await Promise.all([ready, connect(link, peer, body)]);
 }
 
 /** The mean time that audio has lately spent in the network and the jitter buffer. */
@@ -70,13 +100,28 @@ async function inbound(peer: RTCPeerConnection): Promise<Partial<RTCInboundRtpSt
   return [...(await peer.getStats()).values()].find((report) => report.type === "inbound-rtp") ?? {};
 }
 
+function requireWebRtc(): void {
+  if (typeof RTCPeerConnection === "undefined") throw new RelayError("udp_blocked");
+}
+
+/** If the server has died, its standby finds out that we left when we stop answering. */
+function deleteSession(session: URL): void {
+  fetch(session, { method: "DELETE", keepalive: true }).catch(() => {});
+}
+
+async function offerOf(peer: RTCPeerConnection): Promise<string> {
+  await peer.setLocalDescription(askForStereo(await peer.createOffer()));
+  return peer.localDescription?.sdp ?? "";
+}
+
 /** Chromium mixes what it receives down to mono, unless its own offer says otherwise. */
 function askForStereo({ type, sdp = "" }: RTCSessionDescriptionInit): RTCSessionDescriptionInit {
   const opus = /a=rtpmap:(\d+) opus\//i.exec(sdp)?.[1];
   return { type, sdp: sdp.replace(new RegExp(`a=fmtp:${opus} (?!.*stereo=)`), "$&stereo=1;") };
 }
 
-function connected(link: Link, peer: RTCPeerConnection): Promise<void> {
+async function connect(link: Link, peer: RTCPeerConnection, answer: string): Promise<void> {
+  await peer.setRemoteDescription({ type: "answer", sdp: answer });
   const timer = setTimeout(() => link.lose(new RelayError("udp_blocked")), CONNECT_MS);
   link.onClose(() => clearTimeout(timer));
   return new Promise((resolve) => {

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Cluster as Told } from "../console/api.js";
 import { eventually, WEB } from "./support/cluster.js";
+import { refuseOffers } from "./support/offers.js";
 import { Studio } from "./support/studio.js";
 
 const PATIENCE_MS = 120_000;
@@ -47,7 +48,7 @@ test("browsers listen on a joined server, and go on elsewhere when it gets SIGTE
     await studio.listenAt(page, joined.name, { ...access, transport });
     await studio.hears(page, "ana");
     // A listener waits up to 3 s before it moves, and its server may be gone by then. This one always finds it gone.
-    if (name === "late") await page.route(`${access.url}/v1/whep`, (route) => route.abort());
+    if (name === "late") await refuseOffers(page, access.url);
     pages.push(page);
   }
 

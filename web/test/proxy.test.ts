@@ -57,11 +57,19 @@ for (const [transport, flags] of [
 
 test("behind a load balancer, a session is followed and ended at its own node", async (t) => {
   const [owner, other] = [await cluster.url("cell-2-3"), await cluster.url("cell-1-3")];
-  const url = await reverseProxy(t, cluster.dir, { "/v1/whep": owner, "/v1/": other });
+  const url = await reverseProxy(t, cluster.dir, {
+    "/v1/whep": owner,
+    "/v1/whip": owner,
+    "/v1/play": owner,
+    "/v1/": other,
+  });
   const room = await studio.room();
   const page = await studio.page(t);
   await studio.listenAt(page, "cell-2-3", { url, token: await cluster.token(room, "fan") });
   assert.deepEqual(await page.evaluate(() => probe.states), ["connected"]);
+  const speaker = { url, token: await cluster.token(room, "ana", "speaker"), transport: "webrtc" as const };
+  await page.evaluate((options) => probe.speak(options), speaker);
+  await eventually("a speaker's status", () => page.evaluate(() => probe.speaker?.status?.server === "cell-2-3"));
 
   const stock = await studio.page(t);
   const token = await cluster.token(room, "stock");

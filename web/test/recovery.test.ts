@@ -3,6 +3,7 @@ import { after, before, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Transport } from "../src/index.js";
 import { type Cluster, eventually } from "./support/cluster.js";
+import { nextAnswer } from "./support/offers.js";
 import { Studio } from "./support/studio.js";
 import { UdpGate } from "./support/udp-gate.js";
 
@@ -69,7 +70,7 @@ test("a listener that does not reach its standby at first gets one when it can",
   await listen(page, await studio.room(), "cell-2-1", "webrtc");
   await standbyIs(page, false);
   // By then the browser has given that address up.
-  await page.waitForResponse(/v1\/whep/);
+  await nextAnswer(page);
   gate.blocks = () => false;
   await standbyIs(page, true, 40_000);
 });
@@ -89,9 +90,7 @@ test("a listener that joined a lone server gets a standby when another starts", 
   const room = await studio.room();
   await listen(page, room, "cell-2-1", "webrtc");
   await standbyIs(page, true);
-  const alone = page.waitForResponse(async (answer) => {
-    return answer.status() === 201 && (await answer.text()).split("a=candidate").length === 2;
-  });
+  const alone = nextAnswer(page, (sdp) => sdp.split("a=candidate").length === 2);
   await studio.kill(t, "cell-2-2");
   await alone;
   await eventually("a lone server", () => page.evaluate(() => probe.listener?.status?.move === false));
@@ -99,14 +98,19 @@ test("a listener that joined a lone server gets a standby when another starts", 
   await standbyIs(page, true);
 });
 
-test("what a proxy answers in the relay's place ends no listener", async (t) => {
+test("what a proxy answers in the relay's place ends no speaker", async (t) => {
   const page = await studio.page(t);
   const statuses = [429, 408, 404, 200];
-  await page.route(/v1\/whep/, (route) => {
+  await page.route(/v1\/whip/, (route) => {
     const status = statuses.shift();
     return status ? route.fulfill({ status, body: "<html>Not now</html>" }) : route.continue();
   });
-  await listen(page, await studio.room(), "cell-2-1");
+  const options = {
+    ...(await access(await studio.room(), ["cell-2-1"], "ana", "speaker")),
+    transport: "webrtc" as const,
+  };
+  await page.evaluate((given) => probe.speak(given), options);
+  await eventually("the air", () => page.evaluate(() => probe.speaker?.status?.onAir));
   assert.deepEqual(statuses, []);
 });
 

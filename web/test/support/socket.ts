@@ -19,6 +19,7 @@ export class Socket {
 
   send(text: string): void {
     this.said.push(text);
+    if (text.includes("\n")) this.tell({ type: "answer", sdp: "", session: "s" });
   }
 
   close(): void {
@@ -31,6 +32,7 @@ export class Socket {
 
   accept(server: string, status: object = {}, withBeacon = true): this {
     this.onopen?.();
+    if (this.url.endsWith("/play")) this.onopen = undefined; // or each call would make a peer connection
     const clock = { asked: String(performance.now()), heardMs: 0, sentMs: 0 };
     this.tell({ type: "status", server, machine: server, grant: 1, ready: true, ...clock, ...status });
     if (withBeacon) this.tell({ type: "beacon" });

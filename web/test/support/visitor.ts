@@ -50,9 +50,11 @@ export class Visitor {
   /** Listens at the node that served the page. If it is sent on, as from a busy one, it starts over. */
   async listensAt(node: string, onSentOn = () => {}): Promise<void> {
     let redirected = false;
-    this.page.on("response", (response) => {
-      redirected ||= response.status() === 307;
-    });
+    this.page.on("websocket", (socket) =>
+      socket.on("framereceived", ({ payload }) => {
+        redirected ||= socket.url().endsWith("/play") && payload.includes('"elsewhere":"');
+      }),
+    );
     await eventually(`a seat at ${node}`, async () => {
       redirected = false;
       await this.press("Listen");

@@ -115,7 +115,7 @@ public final class Edge implements Signalling.Openers {
         new SessionRoutes(context.env()::post, sessionRequests, signposts).addTo(new AnyOrigin(routes));
         RoomPage.addTo(routes);
         new Sockets(context, voice, signposts, httpCounters)
-                .addTo(routes, doorman, this::speak, resources, config.ownVoice());
+                .addTo(routes, doorman, this::speak, this, resources, config.ownVoice());
     }
 
     /** The sessions that requests can name. */

@@ -171,6 +171,11 @@ public final class Resources {
                     }
 
                     @Override
+                    public void leave() {
+                        resource.session.close();
+                    }
+
+                    @Override
                     public void close() {
                         resource.follower = null;
                     }

@@ -26,7 +26,10 @@ public interface Session {
     /** Ends it at the client's wish. */
     void close();
 
-    /** The same, and then says whether it is sure not to come back with the node's next run. */
+    /** Ends the WebRTC session that this one only follows. */
+    default void leave() {}
+
+    /** As {@link #close}, and then says whether it is sure not to come back with the node's next run. */
     default void closeForGood(Consumer<Boolean> done) {
         close();
         done.accept(true);

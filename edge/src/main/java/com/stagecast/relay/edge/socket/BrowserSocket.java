@@ -54,6 +54,9 @@ final class BrowserSocket extends SocketHandler implements Client {
     /** From a WebRTC client that gets no audio, and so has no other sign that its path is alive. */
     private static final String SEND_BEACONS = ORDER + "beacons";
 
+    /** From a WebRTC client, in place of a DELETE, which would take another connection. */
+    private static final String LEAVE = ORDER + "leave";
+
     private static final long BEACONS_PER_ORDER = 2 * Timing.SECOND / BEACON_EVERY_NS;
 
     private static final Pattern BIND = Pattern.compile("grant ([1-9]\\d{0,17})");
@@ -81,6 +84,11 @@ final class BrowserSocket extends SocketHandler implements Client {
     /** Asks for the session, on the voice server's thread. */
     interface Opener {
         void open(String credential, Channel channel, Client client);
+
+        /** Is called before that, on the HTTP thread. */
+        default String credentialIn(String firstText) {
+            return firstText;
+        }
     }
 
     BrowserSocket(Sockets sockets, Opener opener) {
@@ -153,9 +161,10 @@ final class BrowserSocket extends SocketHandler implements Client {
     private void onText(String text) {
         if (!introduced) {
             introduced = true;
+            String shown = opener.credentialIn(text);
             sockets.env.post(() -> {
-                credential = text;
-                opener.open(text, channel(), this);
+                credential = shown;
+                opener.open(shown, channel(), this);
             });
         } else if (text.equals(ANSWER_NOW)) {
             if (!hurried) {
@@ -177,6 +186,8 @@ final class BrowserSocket extends SocketHandler implements Client {
                 if (report != null && session != null) {
                     Session.Status own = session.status();
                     sockets.voice.local().onReport(own.room(), own.participant(), report);
+                } else if (session != null && text.equals(LEAVE)) {
+                    session.leave();
                 } else if (session instanceof SocketListener listener) {
                     listener.onOrder(order);
                 } else if (session != null && isBinding) {
@@ -303,12 +314,10 @@ final class BrowserSocket extends SocketHandler implements Client {
         boolean hadSession = session != null;
         session = null;
         String owner = sockets.signposts.ownerOf(credential);
-        ObjectNode end = message("end")
-                .put(
-                        "reason",
-                        reason == null ? "connection_lost" : reason.name().toLowerCase(Locale.ROOT))
-                .put("retryMs", retryMs)
-                .put("elsewhere", owner != null ? owner : sockets.signposts.elsewhere(credential, reason));
+        ObjectNode end = end(
+                reason == null ? "connection_lost" : reason.name().toLowerCase(Locale.ROOT),
+                retryMs,
+                owner != null ? owner : sockets.signposts.elsewhere(credential, reason));
         Backlog.insist(channel(), text(end));
         if (hadSession) {
             closeOnceRead(channel());
@@ -326,6 +335,10 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     Channel channel() {
         return Objects.requireNonNull(channel);
+    }
+
+    static ObjectNode end(String reason, int retryMs, @Nullable String elsewhere) {
+        return message("end").put("reason", reason).put("retryMs", retryMs).put("elsewhere", elsewhere);
     }
 
     static ObjectNode message(String type) {

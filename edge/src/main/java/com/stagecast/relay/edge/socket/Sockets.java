@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.socket;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.edge.http.Signalling;
 import com.stagecast.relay.edge.http.Signposts;
 import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.edge.session.Client;
@@ -49,11 +50,14 @@ public final class Sockets {
         statusQueue = new StatusQueue(env, voice.mesh().feed());
     }
 
-    public void addTo(Routes routes, Doorman doorman, Speaking speaker, Resources resources, Address ownVoice) {
+    public void addTo(Routes routes, Doorman doorman, Speaking speaker, Signalling.Openers openers, Resources resources, Address ownVoice) {
         SocketListeners listeners = new SocketListeners(this);
         routes.webSocket("/v1/listen", request -> listening(listeners, request));
         routes.webSocket("/v1/standby", request -> standingBy(listeners, wantsPlaces(request)));
         routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
+        routes.webSocket(
+                "/v1/play",
+                request -> new BrowserSocket(this, new SocketOffer(this, openers, resources, Address.of(request.remote()))));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
         routes.webSocket(
