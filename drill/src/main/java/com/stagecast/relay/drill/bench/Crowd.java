@@ -134,6 +134,16 @@ final class Crowd implements AutoCloseable {
         });
     }
 
+    /** Ends the window, and forgets what was played in it. */
+    void forget() {
+        count(Long.MAX_VALUE, Long.MAX_VALUE);
+        each(section -> {
+            section.tally().latencyUs.reset();
+            section.ears().forEach(Ear::forget);
+            return section;
+        });
+    }
+
     Heard heard() {
         Histogram all = new Tally().latencyUs;
         long fewest = Long.MAX_VALUE;

@@ -27,6 +27,11 @@ final class Ear implements ListenerEvents {
         return played;
     }
 
+    void forget() {
+        played = 0;
+        worstGapNs = 0;
+    }
+
     boolean isOnMeasuredServer() {
         return onMeasuredServer;
     }

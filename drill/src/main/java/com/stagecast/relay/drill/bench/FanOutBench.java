@@ -90,13 +90,25 @@ final class FanOutBench {
     private String rush(Crowd crowd) {
         long cpuNs = testbed.cpuNs(Testbed.SERVER);
         long startNs = System.nanoTime();
+        crowd.count(startNs, Long.MAX_VALUE);
         int hearing = crowd.stampede(trial.allListeners());
+        long tookNs = System.nanoTime() - startNs;
+        long spentNs = testbed.cpuNs(Testbed.SERVER) - cpuNs;
+        Crowd.Heard seated = crowd.heard();
+        crowd.forget();
+        Scrape after = testbed.scrape(Testbed.SERVER);
         return String.format(
                 Locale.ROOT,
-                "rush_hearing=%d rush_s=%.1f rush_server_cpu_s=%.1f%n",
+                "rush_hearing=%d rush_s=%.1f rush_server_cpu_s=%.1f rush_p99_ms=%.0f rush_lag_ms=%d%n"
+                        + "rush_closed=%.0f rush_gave_up=%.0f rush_busy=%.0f%n",
                 hearing,
-                (System.nanoTime() - startNs) / 1e9,
-                (testbed.cpuNs(Testbed.SERVER) - cpuNs) / 1e9);
+                tookNs / 1e9,
+                spentNs / 1e9,
+                seated.p99Ms(),
+                seated.lagNs() / Timing.MS,
+                after.sum("dropped_total", "http_too_many_handshakes"),
+                after.sum("dropped_total", "http_left_waiting"),
+                after.sum("dropped_total", "busy"));
     }
 
     /** The doors choose each real listener's server, so the measured one may have got less than its share. A few may leave it yet. */

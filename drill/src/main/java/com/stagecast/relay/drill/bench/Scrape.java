@@ -11,8 +11,17 @@ public record Scrape(String text) {
 
     /** The sum over all labels, which is 0 for a metric that is not there. */
     public double sum(String metric) {
+        return sumOf(metric, "");
+    }
+
+    /** The same for the lines in which some label has this value. */
+    public double sum(String metric, String value) {
+        return sumOf(metric, '"' + value + '"');
+    }
+
+    private double sumOf(String metric, String part) {
         return text.lines()
-                .filter(line -> line.startsWith("stagecast_" + metric + "{"))
+                .filter(line -> line.startsWith("stagecast_" + metric + "{") && line.contains(part))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                 .sum();
     }
