@@ -50,14 +50,21 @@ public final class Sockets {
         statusQueue = new StatusQueue(env, voice.mesh().feed());
     }
 
-    public void addTo(Routes routes, Doorman doorman, Speaking speaker, Signalling.Openers openers, Resources resources, Address ownVoice) {
+    public void addTo(
+            Routes routes,
+            Doorman doorman,
+            Speaking speaker,
+            Signalling.Openers openers,
+            Resources resources,
+            Address ownVoice) {
         SocketListeners listeners = new SocketListeners(this);
         routes.webSocket("/v1/listen", request -> listening(listeners, request));
         routes.webSocket("/v1/standby", request -> standingBy(listeners, wantsPlaces(request)));
         routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
         routes.webSocket(
                 "/v1/play",
-                request -> new BrowserSocket(this, new SocketOffer(this, openers, resources, Address.of(request.remote()))));
+                request -> new BrowserSocket(
+                        this, new SocketOffer(this, openers, resources, Address.of(request.remote()))));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
         routes.webSocket(
