@@ -134,6 +134,9 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A browser notices a change of network by asking](decisions/browser-change-of-network.md)
 - [A rush of browsers on one core](decisions/a-rush-of-browsers.md)
 - [DTLS without a thread for each handshake](decisions/dtls-without-threads.md)
+- [TLS hellos wait, and are answered off the sockets' thread](decisions/hellos-that-wait.md)
+- [A listener's offer goes on its status socket](decisions/the-offer-on-the-socket.md)
+- [A rush of browsers, again](measurements/a-rush-of-browsers-again.md)
 - [A browser's resumption, and its change of room](decisions/browser-resumption.md)
 
 ## Running it
