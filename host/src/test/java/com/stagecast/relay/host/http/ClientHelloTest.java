@@ -60,16 +60,17 @@ class ClientHelloTest {
     }
 
     @Test
-    void aCrowdWaitsForItsHandshakesAndThoseWhoLeaveCostNone() throws Exception {
+    void aCrowdWaitsForItsHandshakesWhileSomeLeave() throws Exception {
         start(Stack.NATIVE);
         byte[] hello = hello();
         for (int i = 0; i < 800; i++) {
             send(hello);
         }
+        await(() -> counters.get("http_connections").value() == 800);
         for (Socket leaver : clients.subList(700, 800)) {
             leaver.close();
         }
-        await(() -> counters.dropped("http_left_waiting").value() == 100);
+        await(() -> counters.get("http_connections").value() == 700);
         threadIsFree.complete(null);
 
         for (Socket client : clients.subList(0, 700)) {
