@@ -59,7 +59,7 @@ class EdgeRoutesTest {
     private static final String OFFER = WhepPlayer.offer(new DtlsIdentity(), 1);
     private static final String SENDING = OFFER.replace("recvonly", "sendonly");
     private static final String FRAGMENT = "application/trickle-ice-sdpfrag";
-    private static final List<String> FOR_LISTENERS = List.of("POST /v1/whep", "GET /v1/listen");
+    private static final List<String> FOR_LISTENERS = List.of("POST /v1/whep", "GET /v1/listen", "GET /v1/play");
     private static final List<String> FOR_SPEAKERS = List.of("POST /v1/whip", "PUT /v1/rtp/{ssrc}", "GET /v1/speak");
     private static final List<String> BY_SECRET_NAME = List.of(
             "DELETE /v1/sessions/{name}",
@@ -157,7 +157,8 @@ class EdgeRoutesTest {
             assertThat(knock(route, token(minter, "ana", "final", Access.LISTENER, 60_000)))
                     .contains("wrong_role");
         }
-        assertThat(knock(route, token(minter, "ana", "final", needed, 60_000))).containsAnyOf("201 ", "\"status\"");
+        assertThat(knock(route, token(minter, "ana", "final", needed, 60_000)))
+                .containsAnyOf("201 ", "\"status\"", "\"answer\"");
     }
 
     @ParameterizedTest
@@ -267,8 +268,9 @@ class EdgeRoutesTest {
         String[] parts = route.replaceAll("\\{\\w+}", "7").split(" ", 2);
         String answer;
         if (parts[0].equals("GET")) {
+            String first = route.endsWith("play") ? token + "\n" + OFFER : token;
             answer = firstText(parts[1], socket -> {
-                var _ = socket.sendText(token, true).join().sendText("0", true);
+                var _ = socket.sendText(first, true).join().sendText("0", true);
             });
         } else {
             HttpResponse<String> response =
