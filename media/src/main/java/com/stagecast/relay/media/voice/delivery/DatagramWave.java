@@ -62,6 +62,15 @@ final class DatagramWave extends MemberWave<Recipient> {
         }
     }
 
+    /** It sends the bundle that it has begun, since a server that is catching up may take as long again over its next. */
+    @Override
+    void onServerBack(boolean forgotten, long nowNs) {
+        if (next < schedule.backlog.end()) {
+            schedule.send(this, nowNs);
+        }
+        super.onServerBack(forgotten, nowNs);
+    }
+
     @Override
     protected long send(long from, long to, boolean chained, long promiseNs, long nowNs) {
         return author.send(this, from, to, chained, promiseNs, nowNs);

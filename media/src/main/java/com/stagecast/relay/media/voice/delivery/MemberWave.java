@@ -67,7 +67,7 @@ public abstract class MemberWave<M extends MemberWave.Member<M>> extends Wave {
     }
 
     @Override
-    final void onServerBack(boolean forgotten, long nowNs) {
+    void onServerBack(boolean forgotten, long nowNs) {
         List.copyOf(members).forEach(member -> member.onWaveStops(forgotten, nowNs));
     }
 }
