@@ -24,6 +24,10 @@ public final class CellFeed {
 
     private static final long DEAD_AFTER_NS = LONGEST_QUIET_NS + 15 * Timing.MS;
 
+    /** Silence is counted for this long after the socket was surely read. It is too short to make a live feed look dead. */
+    private static final long UNREAD_NS = 12 * Timing.MS;
+
+    private final Env env;
     private final Mesh mesh;
     private final DeposedLane deposed;
     private final Bookmarks bookmarksA;
@@ -32,9 +36,14 @@ public final class CellFeed {
     private final Subscriber laneB;
     private final Map<Lane, List<Link>> bridgesByLane = new EnumMap<>(Lane.class);
     private List<Link> sortedBridges = List.of();
+    private long tickedNs;
+    private long readUpToNs; // the tick before the last, after which the socket has been read
 
     public CellFeed(Env env, Mesh mesh, FrameSink sink) {
+        this.env = env;
         this.mesh = mesh;
+        tickedNs = env.nowNs();
+        readUpToNs = tickedNs;
         deposed = new DeposedLane(env, mesh.catalog(), sink);
         bookmarksA = new Bookmarks(mesh);
         bookmarksB = new Bookmarks(mesh);
@@ -84,7 +93,7 @@ public final class CellFeed {
 
     /** The same for one lane of a room that may have just ended. */
     public boolean isAlive(Room room, Lane lane) {
-        return (lane == Lane.A ? laneA : laneB).isAlive(room, DEAD_AFTER_NS);
+        return (lane == Lane.A ? laneA : laneB).isAlive(room, deadAfterNs());
     }
 
     public boolean isAlive(long room, Lane lane) {
@@ -94,10 +103,17 @@ public final class CellFeed {
 
     /** The bridge that passes on what it gets of the room in this lane, or null if that has gone quiet. */
     public @Nullable Link feederOf(Room room, Lane lane) {
-        return (lane == Lane.A ? laneA : laneB).feederOf(room, DEAD_AFTER_NS);
+        return (lane == Lane.A ? laneA : laneB).feederOf(room, deadAfterNs());
+    }
+
+    /** A thread that stands still between reading and ticking has heard nothing, though the frames wait in its socket. */
+    private long deadAfterNs() {
+        return DEAD_AFTER_NS + Math.max(0, env.nowNs() - readUpToNs - UNREAD_NS);
     }
 
     public long onTick() {
+        readUpToNs = tickedNs;
+        tickedNs = env.nowNs();
         return Math.min(Math.min(laneA.onTick(), laneB.onTick()), deposed.onTick());
     }
 
