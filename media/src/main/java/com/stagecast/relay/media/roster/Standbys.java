@@ -301,6 +301,9 @@ public final class Standbys {
     }
 
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, Predicate<Node> canDial, long nowNs) {
+        if (peers.isOverweight() && held.preferred && held.weight == Weight.FULL) {
+            return null; // It is about to move there.
+        }
         Reservation best = nowNs < evenOutAtNs ? null : best(claim.seat().room(), avoid, canDial);
         if (best != null && held.preferred && peers.isBusy() && peers.seatsToSpare(best.server.name()) <= 0) {
             evenOutAtNs = nowNs + ROUND_NS;
