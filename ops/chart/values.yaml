@@ -20,6 +20,8 @@ cores: 4
 memory: 4Gi
 # 0 is 4,000 for each core, up to 50,000.
 seats: 0
+# The most that a machine's network lets it send. The server bundles frames to stay below it. 0 if it is not known.
+packetsPerSecond: 0
 
 # The first of the server's eight ports on its machine.
 port: 7400

@@ -71,6 +71,9 @@ spec:
             - --token-file=/etc/stagecast/join/token
             - --cell={{ .Values.cell }}
             - --seats={{ int .Values.seats | default (min 50000 (mul 4000 .Values.cores)) }}
+            {{- if .Values.packetsPerSecond }}
+            - --packets-per-second={{ int .Values.packetsPerSecond }}
+            {{- end }}
             {{- if .Values.tlsSecret }}
             - --tls-cert=/etc/stagecast/tls/tls.crt
             - --tls-key=/etc/stagecast/tls/tls.key

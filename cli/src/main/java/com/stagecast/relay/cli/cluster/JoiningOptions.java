@@ -52,6 +52,9 @@ final class JoiningOptions {
     @Option(names = "--seats", paramLabel = "N", description = "Default: 4,000 for each core, up to 50,000.")
     private @Nullable Integer seats;
 
+    @Option(names = "--packets-per-second", paramLabel = "N", description = "The most that its network lets it send.")
+    private @Nullable Integer packetsPerSecond;
+
     @Option(
             names = "--metrics-address",
             paramLabel = "IP:PORT",
@@ -80,6 +83,7 @@ final class JoiningOptions {
         putIfGiven(node, "bind", bind);
         putIfGiven(node, "machine", machine);
         putIfGiven(node, "seats", seats);
+        putIfGiven(node, "packets_per_second", packetsPerSecond);
         putIfGiven(node, "metrics_address", metricsAddress);
         putIfGiven(node, "public_url", publicUrl);
         return new JoinSettings(

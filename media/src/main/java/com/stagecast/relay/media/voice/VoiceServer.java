@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice;
 
+import com.stagecast.relay.media.voice.load.PacketBudget;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.catalog.Node;
@@ -19,7 +20,7 @@ import com.stagecast.relay.media.voice.load.Grayness;
 import com.stagecast.relay.media.voice.load.Lateness;
 import com.stagecast.relay.media.voice.load.Outlook;
 import com.stagecast.relay.media.voice.load.Pace;
-import com.stagecast.relay.media.voice.load.Panel;
+import com.stagecast.relay.media.voice.load.OwnLink;
 import com.stagecast.relay.media.voice.load.Strain;
 import com.stagecast.relay.media.voice.load.ThreadPace;
 import com.stagecast.relay.media.voice.local.LocalListeners;
@@ -61,7 +62,7 @@ public final class VoiceServer implements Machine {
     private final Roster roster;
     private final Absences absences;
     private final Sender sender;
-    private final Panel panel;
+    private final PacketBudget packets;
     private final Grayness grayness;
     private final Lateness lateness = new Lateness();
     private final ThreadPace threadPace;
@@ -77,6 +78,8 @@ public final class VoiceServer implements Machine {
     private final LocalListeners local;
     private final Egress egress;
     private final Second second;
+    private OwnLink link = OwnLink.CALM;
+    private boolean isQueueShared; // with the standbys, so that their cover would only add to it
     private long stepAtNs;
 
     public VoiceServer(NodeContext context) {
@@ -91,7 +94,7 @@ public final class VoiceServer implements Machine {
         roster.standbys().setSuspects(absences::isGone);
         sender = new Sender(env, options.framesPerDatagram());
         framesPerDatagram = env.counters().get("frames_per_datagram");
-        panel = new Panel(env.random());
+        packets = options.packets();
         grayness = new Grayness(env.counters());
         threadPace = new ThreadPace(sender.pace);
         audiences = new Audiences(env, mesh, sender);
@@ -101,7 +104,7 @@ public final class VoiceServer implements Machine {
         deadAir = new DeadAir(env.counters(), audiences, roster.peers(), mesh.catalog());
         admission = new Admission(context, mesh, roster, rules, seats, sender.pace, sender.headroom);
         door = new Door(context, mesh, roster.peers());
-        Function<Shard.Way, Hub> hub = way -> new RemoteListeners(env, admission, seats, panel, door, way);
+        Function<Shard.Way, Hub> hub = way -> new RemoteListeners(env, admission, seats, door, way);
         Shard.Way direct = new Shard.Way(Mailbox.DIRECT, null, mesh::onDatagram);
         connections = new Connections(env, sender.pace, admission.gate(), hub.apply(direct), Mailbox.DIRECT);
         shards = new Shards(
@@ -216,14 +219,14 @@ public final class VoiceServer implements Machine {
         roster.peers().setRoom(strain.isFull() ? 0 : Integer.MAX_VALUE, strain.isBusy() || !fed);
         roster.peers().setOverworked(strain.isOverworked());
         boolean standbysHaveTime = roster.standbys().haveTime();
-        grayness.step(strain, standbysHaveTime, nowNs);
+        grayness.step(strain, standbysHaveTime && !isQueueShared, nowNs);
         absences.setGray(grayness.isGray());
         lateness.add(delayNs(strain), nowNs);
         roster.peers().setLateness(lateness.ns());
         boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
         long silentNs = strain.cycle() * Pace.USUAL_FRAME_NS + shardsBehindNs();
         long holdNs =
-                strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS + shards.longestSilenceNs() + panel.sharedNs();
+                strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS + shards.longestSilenceNs() + link.queueNs();
         absences.state(
                 hasListeners || roster.peers().anyListeners(),
                 fed && !shards.isAnyStalled(),
@@ -253,17 +256,16 @@ public final class VoiceServer implements Machine {
 
     /** Lets every thread set its pace, and returns how the worst of them fares. */
     private Strain adapt(int seated, long nowNs) {
-        panel.step(nowNs);
+        Shard.Report inShards = shards.total();
+        link = connections.links().plus(inShards.links()).ownLink(link.isFull(), seats.table.reporters() + seats.table.strained(), seated);
+        isQueueShared = (link.warns() && !roster.standbys().haveTime()) || (isQueueShared && link.isThinned());
         Outlook outlook = new Outlook(
                 absences.readDelayNs(),
-                panel.sharedNs(),
-                panel.sharedNs(seats.table.reporters() + seats.table.strained(), seated),
+                link,
                 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)),
-                panel.isAudioQueued() && !expectsRelief(),
-                grayness.wasGray(),
-                seats.table.isDeserted());
+                !expectsRelief() || isQueueShared,
+ packets.leastFrames(seated + Math.min(seated, roster.peers().inheritance())));
         shards.sendOutlook(outlook, admission.vacancy());
-        Shard.Report inShards = shards.total();
         QueueState queues = admission.gate().state().plus(inShards.queue());
         roster.peers().setQueue(queues);
         env.counters().get("joins_waiting").set(queues.waiting());

@@ -31,7 +31,7 @@ public sealed interface Request {
     /**
      * Renews the lease, asks the time, and states what the listener wants of this server.
      *
-     * @param askedNs the listener's clock, which the server echoes, and by which it times a panel member's reports
+     * @param askedNs the listener's clock, which the server echoes, and by which it times the listener's reports
      * @param wantsSeat whether this is to be its server, rather than its standby
      * @param repeats if bit n is set, each frame is to be sent again with the frame n + 1 after it; {@link #FAR} and {@link #COMPACT}
      * @param other the name of its other server: to its server the standby, and to its standby the server. Empty for none

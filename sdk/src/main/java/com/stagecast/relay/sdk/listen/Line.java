@@ -426,11 +426,9 @@ final class Line implements Failover.Standby {
 
     /** How soon a ping is repeated if it has no answer. */
     enum Urgency {
-        /** Another server plays for this one, which must not wake to several pings from each listener. */
-        COVERED,
-        USUAL,
-        /** It tells of loss that the server has yet to act on, and has to get through that loss. */
-        NEWS
+        /** It is only news, which the server need not answer. Or another plays for it, and it must not wake to several pings. */
+        LOW,
+        USUAL
     }
 
     void ping(Request.Ping ping, Urgency urgency, long nowNs) {
@@ -440,10 +438,8 @@ final class Line implements Failover.Standby {
         boolean isFirst = unansweredSinceNs == 0;
         unansweredSinceNs = isFirst ? nowNs : unansweredSinceNs;
         boolean leaseIsSafe = nowNs - unansweredSinceNs < PING_INTERVAL_NS / 2;
-        if (urgency == Urgency.COVERED || (heard.isBusy(nowNs) && leaseIsSafe)) {
+        if (urgency == Urgency.LOW || (heard.isBusy(nowNs) && leaseIsSafe)) {
             pingAtNs = backoff.nextNs(Backoff.LONGEST_NS, nowNs);
-        } else if (urgency == Urgency.NEWS && leaseIsSafe) {
-            pingAtNs = backoff.nextNs(0, PING_THROUGH_LOSS_NS / 4, nowNs);
         } else {
             long throughLossNs = jam.settling.isCrowded(nowNs) ? Timing.MAX_AGE_NS : PING_THROUGH_LOSS_NS;
             long atMostNs = heard.isPlaying(nowNs) ? throughLossNs : Backoff.LONGEST_NS;

@@ -27,7 +27,7 @@ final class Lines {
     /** After this long without an answer from its standby, a listener asks its server for another. */
     private static final long STANDBY_SILENT_NS = 1500 * Timing.MS;
 
-    /** A member of the server's panel reports a change of this much at once. */
+    /** A listener whom its server has asked for news reports a change of this much at once. */
     private static final int NEWS_MS = 25;
 
     /** After a standby and a spare have refused, the next would too, and is asked for only with the usual ping. */
@@ -44,6 +44,7 @@ final class Lines {
     private int askedRepeats;
     private int refusals; // by standbys, since one last had us
     private boolean onPanel;
+    private boolean toldOnlyNews;
     private boolean ticketIgnored;
     private int reportedMs;
 
@@ -261,17 +262,18 @@ final class Lines {
             newest = null;
         }
         boolean wantsMore = Integer.bitCount(repeats) > Integer.bitCount(askedRepeats);
+        boolean isOnlyNews = hasNews() && !wantsMore && (toldOnlyNews || !line.owesAnswer(nowNs));
         if (wantsMore || hasNews()) {
             line.pingAfresh();
         }
         if (line.isPingDue(nowNs)) {
             reportedMs = strainMs(line);
             askedRepeats = repeats;
+            toldOnlyNews = isOnlyNews;
             String name = newest == null ? "" : newest.server();
             boolean covered = !line.heard.isSound(nowNs) && promisedByAnotherNs(line, nowNs) != 0;
-            Line.Urgency urgency = onPanel && line.heard.isLosing() && line.heard.isPlaying(nowNs)
-                    ? Line.Urgency.NEWS
-                    : covered ? Line.Urgency.COVERED : Line.Urgency.USUAL;
+            // News of a queue is not repeated into it. News of loss alone has to get through that loss.
+            Line.Urgency urgency = covered || (isOnlyNews && reportedMs != Request.MOST_STRAIN_FROM_LOSS_MS) ? Line.Urgency.LOW : Line.Urgency.USUAL;
             line.ping(
                     new Request.Ping(
                             nowNs,

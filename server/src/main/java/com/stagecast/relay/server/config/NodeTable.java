@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.config;
 
+import com.stagecast.relay.media.voice.load.PacketBudget;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.core.catalog.Node;
@@ -32,6 +33,7 @@ final class NodeTable {
             "machine",
             "seats",
             "frames_per_datagram",
+            "packets_per_second",
             "send_threads",
             "xdp_interface",
             "public_url",
@@ -63,7 +65,7 @@ final class NodeTable {
         onlyFor(in, roles, List.of("cell"), Role.VOICE, Role.BRIDGE, Role.DIRECTORY, Role.RECORDER);
         onlyFor(in, roles, List.of("lane"), Role.BRIDGE, Role.BROKER);
         onlyFor(in, roles, List.of("spare"), Role.BROKER);
-        onlyFor(in, roles, List.of("seats", "frames_per_datagram", "send_threads", "xdp_interface"), Role.VOICE);
+        onlyFor(in, roles, List.of("seats", "frames_per_datagram", "packets_per_second", "send_threads", "xdp_interface"), Role.VOICE);
         onlyFor(in, roles, List.of("public_url", "rtp_from", "demo_backend"), Role.VOICE);
         Address address = address(in, names, "address", 0x10000 - NodeConfig.PORTS);
         InetAddress ip = address.toSocketAddress().getAddress();
@@ -87,7 +89,12 @@ final class NodeTable {
         VoiceTuning tuning = new VoiceTuning(
                 wholeOrAuto(in, "frames_per_datagram", VoiceTuning.MOST_FRAMES),
                 wholeOrAuto(in, "send_threads", 64),
-                in.text("xdp_interface", ""));
+                in.text("xdp_interface", ""),
+                wholeOrAuto(in, "packets_per_second", 100_000_000));
+        long leastPackets = PacketBudget.leastFor(node.seats());
+        if (tuning.packetsPerSecond() != VoiceTuning.AUTO && tuning.packetsPerSecond() < leastPackets) {
+            throw in.bad("packets_per_second", "is too low for %d seats, which need %d. Lower the seats".formatted(node.seats(), leastPackets));
+        }
         InetAddress bind = in.has("bind") ? ip(in, "bind", in.text("bind")) : NodeConfig.usualBind(node);
         if (!node.otherAddresses().isEmpty() && !bind.equals(NodeConfig.usualBind(node))) {
             throw in.bad("bind", "must be \"::\", or left out, for a node with other_addresses");
@@ -124,6 +131,7 @@ final class NodeTable {
         if (node.has(Role.VOICE)) {
             out.put("seats", node.seats());
             putUnless(out, "frames_per_datagram", config.tuning().framesPerDatagram(), VoiceTuning.AUTO);
+            putUnless(out, "packets_per_second", config.tuning().packetsPerSecond(), VoiceTuning.AUTO);
             putUnless(out, "send_threads", config.tuning().sendThreads(), VoiceTuning.AUTO);
             putUnless(out, "xdp_interface", config.tuning().xdpInterface(), "");
             config.edge()

@@ -8,8 +8,9 @@ import com.stagecast.relay.media.voice.VoiceOptions;
  * @param framesPerDatagram 1 to {@link #MOST_FRAMES}, or {@link #AUTO} to follow the load
  * @param sendThreads how many threads serve listeners, or {@link #AUTO} to follow the number of cores
  * @param xdpInterface the network interface to send on through AF_XDP, or empty to let the node choose
+ * @param packetsPerSecond the most that its network allows, or {@link #AUTO} if that is not known
  */
-public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInterface) {
+public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInterface, int packetsPerSecond) {
     public static final int AUTO = 0;
     public static final int MOST_FRAMES = VoiceOptions.MOST_FRAMES;
     public static final VoiceTuning DEFAULT = new VoiceTuning(AUTO, AUTO, "");
@@ -18,6 +19,10 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
 
     /** What one thread serves with a frame in each datagram. More threads would only wake for each frame. */
     private static final int LEAST_SEATS_A_THREAD = 2000;
+
+    public VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInterface) {
+        this(framesPerDatagram, sendThreads, xdpInterface, AUTO);
+    }
 
     /**
      * The seats for a voice server on a machine of this size. On plain UDP they fill two fifths of its cores at three frames

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.testing.KnownIssue;
-import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,16 +18,6 @@ class KnownGapsTest {
         String shallow = read("network-overload").replace("queue_ms = 500", "queue_ms = 100");
 
         assertThat(SeedRun.run(Scenario.parse(shallow)).violations()).isEmpty();
-    }
-
-    /** Few seeds show it, and a change to the servers' traffic shifts which. {@code drill fuzz} with that scenario finds another. */
-    @Test
-    @Slow
-    @KnownIssue("gap_ms is")
-    void soDoesOneBehindADeepQueueWhenTheServersTrySendingMore() throws IOException {
-        Scenario unlucky = Scenario.parse(read("network-overload")).withSeed(190);
-
-        assertThat(SeedRun.run(unlucky).violations()).isEmpty();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.voice.delivery;
 
+import org.jspecify.annotations.Nullable;
+import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.protocol.listen.AudioHead;
@@ -17,6 +19,12 @@ public final class Broadcast implements DatagramWave.Author {
     /** Frames beyond two bundles. A player has concealed any more by the time that they come, and most such requests are false alarms. */
     private static final int MOST_MADE_UP = 6;
 
+    /** A round trip on a far link. */
+    private static final long COVER_ARRIVES_NS = 200 * Timing.MS;
+
+    private static final int LEAST_IN_VAIN = 3;
+    private static final int IN_VAIN_ONE_IN = 3;
+
     public final Schedule schedule;
     public final byte[] roomKey;
     public SpeakerState speaker = SpeakerState.UNKNOWN;
@@ -30,15 +38,16 @@ public final class Broadcast implements DatagramWave.Author {
     private final SteppingStones stones = new SteppingStones();
     private long lastStone = -1;
 
-    private record DatagramTempo(Pace pace) implements Tempo {
+    /** Takes the fewest frames that it bundles. */
+    private record DatagramTempo(Pace pace, int least) implements Tempo {
         @Override
         public int cycle() {
-            return pace.cycle();
+            return Math.max(least, pace.cycle());
         }
 
         @Override
         public int kept() {
-            return pace.kept();
+            return pace.sheds() ? pace.kept() : cycle();
         }
 
         @Override
@@ -52,9 +61,10 @@ public final class Broadcast implements DatagramWave.Author {
         queue = sender.queue;
         pace = sender.pace;
         roomKey = Keys.random(random, Keys.BYTES);
-        schedule = new Schedule(queue, sender.wards, new DatagramTempo(pace), random);
+        schedule = new Schedule(queue, sender.wards, new DatagramTempo(pace, 1), random);
         backlog = schedule.backlog;
-        waves = new Waves<>(schedule, (form, behind) -> new DatagramWave(schedule, this, form, behind));
+        Tempo ifSlow = new DatagramTempo(pace, Thinning.CYCLE);
+        waves = new Waves<>(schedule, (form, behind) -> new DatagramWave(schedule, this, ifSlow, form, behind));
     }
 
     public boolean isFeedAlive() {
@@ -62,8 +72,8 @@ public final class Broadcast implements DatagramWave.Author {
     }
 
     /** See {@link Waves#place}. Only standbys treat far listeners apart. */
-    public boolean place(Recipient member, int repeats, String behind, long nowNs) {
-        return waves.place(member, behind.isEmpty() ? repeats & ~Request.FAR : repeats, behind, nowNs);
+    public boolean place(Recipient member, int repeats, @Nullable Thinning thinning, String behind, long nowNs) {
+        return waves.place(member, DatagramWave.form(behind.isEmpty() ? repeats & ~Request.FAR : repeats, thinning), behind, nowNs);
     }
 
     public void remove(Recipient member) {
@@ -125,16 +135,39 @@ public final class Broadcast implements DatagramWave.Author {
     public void sendStone(DatagramWave wave, long stone, long nowNs) {
         backlog.expire(nowNs);
         if (stone >= backlog.start()) {
-            writeHead(false, 0, stone, false, nowNs);
+            writeHead(null, 0, stone, false, nowNs);
             fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, stone, stone + 1, 0);
         }
     }
 
     @Override
     public long send(DatagramWave wave, long from, long to, boolean chained, long promiseNs, long nowNs) {
+        if (wave.thinning != null && wave.thinning.leavesOutAny() && pace.mayThin()) {
+            return sendThinned(wave, wave.thinning, from, to, promiseNs, nowNs);
+        }
         int repeats = pace.isBusy() || wave.skips || schedule.isLull(nowNs) ? 0 : wave.repeats;
-        writeHead(wave.standsBy(), promiseNs, from, chained, nowNs);
+        writeHead(wave, promiseNs, from, chained, nowNs);
         return fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, from, to, repeats);
+    }
+
+    /** Sends the first run of frames that are kept, or a beacon. Nothing is chained, since the listener is to wait for nothing. */
+    private long sendThinned(DatagramWave wave, Thinning thinning, long from, long to, long promiseNs, long nowNs) {
+        long first = from;
+        while (first < to && !thinning.keeps(backlog.get(first))) {
+            first++;
+        }
+        long end = first;
+        while (end < to && thinning.keeps(backlog.get(end))) {
+            end++;
+        }
+        queue.thinned.add((first - from) * wave.size());
+        writeHead(wave, promiseNs, first, false, nowNs);
+        return fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, first, end, 0);
+    }
+
+    /** How many frames {@link #catchUp} has just sent for these marks. */
+    public int framesBetween(Mark after, Mark upTo) {
+        return after.equals(Mark.NONE) ? 0 : (int) Math.max(0, backlog.after(upTo) - backlog.after(after));
     }
 
     /** Whether a listener with this mark drops all that is being sent. */
@@ -153,7 +186,18 @@ public final class Broadcast implements DatagramWave.Author {
         return sendTo(member, after.equals(Mark.NONE) ? to : Math.min(to, backlog.after(after)), to, true, nowNs);
     }
 
-    /** The same for a listener who asks for cover. If it has no mark, or has missed much, it gets the newest frame. */
+    /** A member who is played to unasked has asked for cover. If many do, the cover is as late as their server, and only fills their link. */
+    public void onAskedWhileCovered(Recipient member, long nowNs) {
+        Wave wave = member.wave;
+        if (wave != null && nowNs - wave.startedNs > COVER_ARRIVES_NS && member.askedInVainNs != wave.startedNs) {
+            member.askedInVainNs = wave.startedNs;
+            if (++wave.askedInVain >= Math.max(LEAST_IN_VAIN, wave.size() / IN_VAIN_ONE_IN)) {
+                pace.onCoverInVain();
+            }
+        }
+    }
+
+    /** The same as {@link #catchUp}, for a listener who asks for cover. If it has no mark, or has missed much, it gets the newest frame. */
     public int cover(Recipient member, Mark after, long nowNs) {
         backlog.expire(nowNs);
         long from = backlog.after(after);
@@ -168,13 +212,13 @@ public final class Broadcast implements DatagramWave.Author {
 
     @Override
     public int sendTo(Recipient member, long from, long to, boolean chained, long nowNs) {
-        Wave wave = member.wave;
+        DatagramWave wave = (DatagramWave) member.wave;
         long promiseNs = wave == null || !wave.plays ? 0 : Math.max(1, wave.dueNs - nowNs);
         long next = from;
         int datagrams = 0;
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
-            writeHead(wave != null && wave.standsBy(), promiseNs, next, chained && next != backlog.start(), nowNs);
+            writeHead(wave, promiseNs, next, chained && next != backlog.start() && (wave == null || wave.thinning == null), nowNs);
             next = fanOut.send(fanOut.only(member), 1, roomKey, backlog, next, to, 0);
             datagrams++;
         } while (next < to);
@@ -182,11 +226,16 @@ public final class Broadcast implements DatagramWave.Author {
     }
 
     /** If the frames from {@code from} on are chained, a listener waits for the one before them. */
-    private void writeHead(boolean unasked, long promiseNs, long from, boolean chained, long nowNs) {
+    private void writeHead(@Nullable DatagramWave wave, long promiseNs, long from, boolean chained, long nowNs) {
+        Thinning thinning = wave == null ? null : wave.thinning;
+        boolean busy = pace.isBusy() || thinning != null;
+        boolean unasked = wave != null && wave.standsBy();
+        // A promise of more than a frame's life tells a listener that no request would help.
+        long patienceNs = Math.max(pace.patienceNs(), thinning == null || !pace.mayThin() ? 0 : thinning.patienceNs());
         fanOut.startBody(
-                AudioHead.flags(isFeedAlive(), speaker, pace.isBusy(), pace.isTight(), schedule.isLull(nowNs), unasked),
-                promiseNs == 0 ? 0 : ms(promiseNs + pace.patienceNs()),
-                ms(schedule.holdNs(schedule.datagrams)),
+                AudioHead.flags(isFeedAlive(), speaker, busy, pace.isTight(), schedule.isLull(nowNs), unasked),
+                promiseNs == 0 ? 0 : ms(promiseNs + patienceNs),
+                ms(schedule.holdNs(wave == null ? schedule.datagrams : wave.tempo())),
                 chained ? backlog.grantBefore(from) : Mark.NONE.grant(),
                 chained ? backlog.sequenceBefore(from) : Mark.NONE.sequence());
     }

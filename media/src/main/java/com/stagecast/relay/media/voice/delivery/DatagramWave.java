@@ -1,10 +1,12 @@
 package com.stagecast.relay.media.voice.delivery;
 
+import com.stagecast.relay.protocol.wire.FrameHead;
+import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.protocol.listen.Request;
 import org.jspecify.annotations.Nullable;
 
-/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings. */
+/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, and above those their thinning. */
 final class DatagramWave extends MemberWave<Recipient> {
     /** Which frames each datagram repeats. */
     final int repeats;
@@ -14,6 +16,9 @@ final class DatagramWave extends MemberWave<Recipient> {
 
     /** See {@link Request#COMPACT}. */
     final boolean readsCompact;
+
+    /** Null unless their links are slow. */
+    final @Nullable Thinning thinning;
 
     /** In the order of the members. Standbys are sent to too seldom to be worth a copy. */
     final @Nullable Recipients recipients;
@@ -25,6 +30,7 @@ final class DatagramWave extends MemberWave<Recipient> {
     long stone = -1;
 
     private final Author author;
+    private final Tempo tempo;
 
     /** Writes the datagrams. */
     interface Author {
@@ -37,10 +43,12 @@ final class DatagramWave extends MemberWave<Recipient> {
         int sendTo(Recipient member, long from, long to, boolean chained, long nowNs);
     }
 
-    DatagramWave(Schedule schedule, Author author, int form, String behind) {
+    DatagramWave(Schedule schedule, Author author, Tempo ifSlow, int form, String behind) {
         super(schedule, form, behind);
         this.author = author;
-        repeats = form & ~(Request.FAR | Request.COMPACT);
+        repeats = form & (Request.FAR - 1);
+        thinning = Thinning.of(form >> Byte.SIZE);
+        tempo = thinning == null ? schedule.datagrams : ifSlow;
         readsCompact = (form & Request.COMPACT) != 0;
         isFar = (form & Request.FAR) != 0;
         recipients = standsBy() ? null : new Recipients();
@@ -48,7 +56,28 @@ final class DatagramWave extends MemberWave<Recipient> {
 
     @Override
     protected Tempo tempo() {
-        return schedule.datagrams;
+        return tempo;
+    }
+
+    /** A slow link gets no copies. */
+    static int form(int repeats, @Nullable Thinning thinning) {
+        return thinning == null ? repeats : thinning.code() << Byte.SIZE;
+    }
+
+    /** A slow link has no room for a frame that is sent twice, or out of turn. */
+    @Override
+    boolean takesOneAt(long owed) {
+        return thinning == null || owed == next;
+    }
+
+    @Override
+    protected boolean hasFixedCuts() {
+        return thinning != null;
+    }
+
+    @Override
+    protected boolean endsBundle(FrameHead frame, int bundle, long nowNs) {
+        return thinning != null && thinning.endsBundle(frame, bundle);
     }
 
     @Override

@@ -47,6 +47,11 @@ public abstract class MemberWave<M extends MemberWave.Member<M>> extends Wave {
         return members.size();
     }
 
+    /** Whether a listener may join it who is owed the frames from this index on. Otherwise that one starts a wave. */
+    boolean takesOneAt(long owed) {
+        return true;
+    }
+
     protected void add(M member) {
         member.wave = this;
         member.indexInWave = members.size();

@@ -9,6 +9,9 @@ import java.util.Random;
 public abstract class Recipient extends MemberWave.Member<Recipient> {
     boolean countedAsStandby;
 
+    /** The {@link Wave#startedNs} of the cover in which it has last asked in vain. */
+    long askedInVainNs;
+
     private final Session session;
     private final long tagHigh;
     private final long tagLow;

@@ -61,6 +61,8 @@ public final class Schedule implements Wave.Conductor {
     public void start(Wave wave, long sinceNs, long nowNs) {
         if (!wave.plays) {
             wave.plays = true;
+            wave.startedNs = nowNs;
+            wave.askedInVain = 0;
             wave.next = backlog.firstSince(sinceNs);
             wave.dueNs = nowNs + promiseNs(wave, nowNs);
             playing.add(wave);

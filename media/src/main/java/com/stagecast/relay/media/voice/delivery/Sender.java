@@ -33,13 +33,12 @@ public final class Sender {
         pace.share.onOwed(seated / pace.framesPerDatagram());
         pace.onWait(outlook.readDelayNs() - Schedule.GRACE_NS);
         pace.setMayShed(outlook.mayShed());
-        pace.adapt(cpu, outlook.queueNs(), nowNs);
-        headroom.forgetCrowdIfGone(outlook.isDeserted() ? 0 : seated, outlook.wasGray());
+        pace.setLeastFrames(outlook.leastFrames());
+        pace.adapt(cpu, outlook.link(), nowNs);
         headroom.step(seated, joining, outlook.growth(), nowNs);
-        pace.onQueueOfAll(outlook.queueOfAllNs());
         return new Strain(
                 headroom.isFull(),
-                pace.isTight() || pace.lacksBandwidth(),
+                pace.isTight() || pace.lacksBandwidth() || pace.hasCoveredInVain(),
                 headroom.lacksTimeFor(outlook.growth()),
                 pace.lagNs(),
                 pace.cycle(),

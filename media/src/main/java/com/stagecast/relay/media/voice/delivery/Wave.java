@@ -28,6 +28,11 @@ public abstract class Wave {
     /** Whether frames were left out just before {@link #next}, which may then lie ahead of the backlog. */
     boolean skips;
 
+    /** Since it last began to play for an absent server: when that was, and how many of its listeners have asked for cover all the same. */
+    long startedNs;
+
+    int askedInVain;
+
     /** When it must be sent something, as its listeners were promised. */
     long dueNs;
 

@@ -66,7 +66,7 @@ public final class Waves<M extends MemberWave.Member<M>, W extends MemberWave<M>
 
     private W waveWithRoom(int form, String behind, long next, long nowNs) {
         for (W wave : all) {
-            if (wave.size() < Wave.CAPACITY && isFor(wave, form, behind)) {
+            if (wave.size() < Wave.CAPACITY && isFor(wave, form, behind) && wave.takesOneAt(next)) {
                 return wave;
             }
         }

@@ -12,7 +12,6 @@ public final class Grayness {
     private boolean suspect;
     private boolean gray;
     private long overloadNs = Long.MIN_VALUE / 2; // Standbys that the cover filled have time again as soon as it ends.
-    private long grayNs = Long.MIN_VALUE / 2;
     private long wellNs;
     private long nowNs;
 
@@ -32,17 +31,11 @@ public final class Grayness {
         wellNs = suspect ? wellNs : nowNs;
         // Servers behind one queue notice it up to a round apart, and cover would fill it at the worst moment.
         gray = nowNs - wellNs >= Steps.ROUND_NS;
-        grayNs = gray ? nowNs : grayNs;
         episodes.add(gray && !wasGray ? 1 : 0);
     }
 
     public boolean isGray() {
         return gray;
-    }
-
-    /** Whether it has been gray within the time for which a full network is remembered. */
-    public boolean wasGray() {
-        return nowNs - grayNs < Pace.NETWORK_MEMORY_NS;
     }
 
     /** Whether the trouble, if there is any, is this server's own: most of its listeners' standbys have had time all along. */

@@ -8,13 +8,9 @@ public final class Headroom {
     /** Where no larger bundle is left, the rest of the core is for pings, refusals and its own changes of speed. */
     private static final double LAST_RESORT_LOAD = 0.73;
 
-    /** One listener in this many, with every frame, takes what all of them took at the last step of shedding. */
-    private static final int FEW_IN = Steps.cycle(Steps.LAST) / Steps.kept(Steps.LAST);
-
     private final Pace pace;
     private final LoadEstimate estimate;
     private double measuredSeats;
-    private int crowd; // the most who were seated since the network was found full
     private long fullUntilNs;
     private long nowNs;
 
@@ -23,30 +19,14 @@ public final class Headroom {
         estimate = pace.estimate;
     }
 
-    public static boolean areFew(int left, int crowd) {
-        return left * FEW_IN < crowd;
-    }
-
     /** Whether a newcomer would harm those who are seated. */
     public boolean isFull() {
-        return nowNs < fullUntilNs;
+        return nowNs < fullUntilNs || pace.isCongestedForAll();
     }
 
     /** Whether so many times the listeners would force a larger bundle than the usual one. */
     public boolean lacksTimeFor(double growth) {
         return estimate.audioLoadAt(pace.usualStep) * growth > Pace.NO_SLACK_LOAD;
-    }
-
-    /**
-     * A full network is remembered for the sake of those who filled it. Once few of them are left it is forgotten, unless they may have
-     * left because of this server. Call it before each {@link #step}.
-     */
-    public void forgetCrowdIfGone(int seated, boolean wasGray) {
-        crowd = pace.wasCongested() && !wasGray ? Math.max(crowd, seated) : 0;
-        if (areFew(seated, crowd) && pace.tryForgetNetwork()) {
-            crowd = 0;
-            fullUntilNs = nowNs;
-        }
     }
 
     /**
@@ -60,13 +40,11 @@ public final class Headroom {
         // A listener shows in the load some three rounds after it was seated.
         measuredSeats += (seated - measuredSeats) * Pace.STEP_NS / (3.0 * Steps.ROUND_NS);
         double unmeasured = Math.clamp((seated + joining) / Math.max(1, measuredSeats), 1, 1 / ADMIT_BELOW_LOAD);
-        if ((pace.isLastResort() && !pace.isConfined())
+        if (pace.sheds()
                 || estimate.audioLoadAt(Steps.MOST_FRAMES) * growth > ADMIT_BELOW_LOAD
                 || estimate.leastAudioLoad() * growth * unmeasured > LAST_RESORT_LOAD) {
             // It stays full for as long as it has been, so a rush's own cost is soon forgotten and the speech's is not.
-            // A calm network may only mean that a neighbour has shed for both.
-            long longestNs = pace.wasCongested() ? Pace.NETWORK_MEMORY_NS : Pace.MEMORY_NS;
-            fullUntilNs = Math.min(nowNs + longestNs, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
+            fullUntilNs = Math.min(nowNs + Pace.MEMORY_NS, Math.max(nowNs, fullUntilNs) + 2 * elapsedNs);
         }
     }
 }

@@ -8,11 +8,9 @@ import com.stagecast.relay.protocol.wire.Timing;
 /**
  * Picks the one of the {@link Steps} at which a thread sends: how much it bundles, or sheds.
  *
- * <p>Its signal is how long audio waits, in this server or in the network that its listeners share. The step rises with
- * the wait and falls when the load would fit a step lower. {@link Headroom} and the patience that the server asks for follow.
- *
- * <p>Only native listeners report the network's queue. Unless enough of the others bear them out, what is shed for it is
- * <i>confined</i> to them: an edge's listeners keep every frame, and newcomers are let in.
+ * <p>Its signal is how long audio waits in this server. The step rises with the wait and falls when the load would fit a step lower.
+ * {@link Headroom} and the patience that the server asks for follow. It never sheds for the network: a {@link Downlink} does that for
+ * each listener.
  */
 public final class Pace {
     /** How often a voice server does its periodic work. */
@@ -31,9 +29,6 @@ public final class Pace {
     /** What a pass over a busy server's listeners takes, with a hiccup. */
     private static final long USUAL_WAIT_NS = 40 * Timing.MS;
 
-    /** Above a phone link's jitter. */
-    static final long USUAL_QUEUE_NS = 60 * Timing.MS;
-
     private static final double TIGHT_LOAD = 0.7;
     private static final double EASY_LOAD = 0.55;
 
@@ -48,44 +43,43 @@ public final class Pace {
     /** Longer than a pause for breath, in which any server is idle. */
     static final long MEMORY_NS = 3 * Timing.SECOND;
 
-    /** Long enough to try each step from six frames down to the usual three. */
-    static final long NETWORK_MEMORY_NS = 4 * MEMORY_NS;
+    /** One listener in this many, with every frame, takes what all of them took at the last step of shedding. */
+    private static final int FEW_IN = Steps.cycle(Steps.LAST) / Steps.kept(Steps.LAST);
 
     public final AudioShare share = new AudioShare();
 
     final LoadEstimate estimate;
     final int usualStep;
 
-    private final int leastStep;
+    private final int fixedStep;
     private final Counter overruns;
+    private int leastStep;
     private int step;
-    private int overrunStep;
+    private int crowd; // the most listeners since its link was found full
     private long datagramsSent;
 
     private long rushNs = Long.MIN_VALUE / 2;
     private long rushUntilNs = Long.MIN_VALUE;
     private long waitNs;
     private long lastWaitNs;
-    private long queueNs;
-    private long lastQueueNs;
     private long roundNs;
     private boolean roundWasHeldUp;
     private long raisedNs;
-    private long loweredNs = Long.MIN_VALUE / 2;
     private long calmSinceNs;
     private long overrunNs = Long.MIN_VALUE / 2;
+    private long suspectNs = Long.MIN_VALUE / 2;
+    private long inVainNs = Long.MIN_VALUE / 2;
     private long queuedNs = Long.MIN_VALUE / 2;
-    private long shedNs = Long.MIN_VALUE / 2;
     private long allOverrunNs = Long.MIN_VALUE / 2;
-    private long behindNs = Long.MIN_VALUE / 2;
     private long saturatedNs = Long.MIN_VALUE / 2;
-    private boolean confined;
+    private OwnLink link = OwnLink.CALM;
     private boolean mayShed = true;
     private long nowNs;
 
     /** Takes a fixed number of frames for each datagram, or 0 to bundle by load. */
     public Pace(Counters counters, int fixedFrames) {
-        leastStep = Math.max(1, fixedFrames);
+        fixedStep = Math.max(1, fixedFrames);
+        leastStep = fixedStep;
         usualStep = fixedFrames == 0 ? USUAL_FRAMES : leastStep;
         estimate = new LoadEstimate(share, leastStep);
         overruns = counters.get("network_overruns_total");
@@ -107,9 +101,14 @@ public final class Pace {
         return Steps.cycle(step);
     }
 
-    /** Leaving frames out of a datagram saves the network's bytes, and nothing of the CPU. */
+    /** Leaving frames out of a datagram saves nothing of the CPU. */
     public int kept() {
-        return wasCongested() ? Steps.kept(step) : Math.max(Steps.kept(step), Math.min(cycle(), estimate.fit()));
+        return Math.max(Steps.kept(step), Math.min(cycle(), estimate.fit()));
+    }
+
+    /** The step at which an edge sheds for a full network, or 0. */
+    int networkStep() {
+        return isCongestedForAll() && link.step() > MOST_FRAMES ? link.step() : 0;
     }
 
     public boolean sheds() {
@@ -138,24 +137,35 @@ public final class Pace {
 
     /** The same for an edge's listeners. */
     public boolean isBusyForEdges() {
-        return confined ? isLate(lagNs()) : isBusy();
+        return sheds() || isCongestedForAll() || isLate(lagNs());
     }
 
-    boolean isConfined() {
-        return confined;
-    }
-
-    /** Whether the network is full, which explains a listener's doubts and has no room for a second stream. */
+    /** Whether the server's own link is full, which explains a listener's doubts and has no room for a second stream. */
     public boolean isCongested() {
         return nowNs - overrunNs < MEMORY_NS;
     }
 
-    /**
-     * Whether the network is full, is calm only because less is sent, or has half the queue that makes it full. Servers
-     * that share a queue thus hear of each other's trouble before any turns gray.
-     */
+    boolean isCongestedForAll() {
+        return nowNs - allOverrunNs < MEMORY_NS;
+    }
+
+    /** See {@link OwnLink#warns}. */
     public boolean lacksBandwidth() {
-        return isCongested() || (wasCongested() && step > leastStep) || queueNs > USUAL_QUEUE_NS / 2;
+        return isCongested() || link.warns();
+    }
+
+    /** Those whom this server covers for another get its audio late too. */
+    public void onCoverInVain() {
+        inVainNs = nowNs;
+    }
+
+    public boolean hasCoveredInVain() {
+        return nowNs - inVainNs < MEMORY_NS;
+    }
+
+    /** Whether slow listeners are thinned. They are not while the server's own link seems to be the cause, and standbys can help. */
+    public boolean mayThin() {
+        return mayShed || nowNs - suspectNs > Timing.SECOND;
     }
 
     /** One late round may be the backlog of a stall, which is over. */
@@ -175,9 +185,12 @@ public final class Pace {
         mayShed = may;
     }
 
-    /** Whether nothing is left to try but to shed. */
-    boolean isLastResort() {
-        return sheds() || (step == MOST_FRAMES && isCongested());
+    /** See {@link Outlook#leastFrames}. */
+    public void setLeastFrames(int frames) {
+        leastStep = Math.max(fixedStep, frames);
+        if (step < leastStep) {
+            setStep(leastStep);
+        }
     }
 
     /** Whether audio has been late for two rounds running in the largest bundles, so that only fewer joins can help it. */
@@ -249,9 +262,8 @@ public final class Pace {
      * Call it every {@link #STEP_NS}.
      *
      * @param newCpu the share of the last moments for which the busiest thread had work
-     * @param reportedNs how long audio waits in the network, as most listeners see it
      */
-    public void adapt(double newCpu, long reportedNs, long timeNs) {
+    public void adapt(double newCpu, OwnLink newLink, long timeNs) {
         long elapsedNs = Math.min(timeNs - nowNs, Steps.ROUND_NS);
         if (isLate(elapsedNs) && !roundWasHeldUp) {
             // The process stood still. Its round starts again, or the one backlog would count as two late rounds.
@@ -260,26 +272,26 @@ public final class Pace {
         }
         nowNs = timeNs;
         estimate.measure(newCpu, elapsedNs);
-        shedNs = sheds() ? nowNs : shedNs;
         saturatedNs = isSaturated() ? nowNs : saturatedNs;
-        // Listeners take the time that a slow wave needs for a queue. Saving bytes for that would only lose frames.
-        queueNs = wasSaturated() && !isCongested() ? 0 : reportedNs;
-        // Loss alone is no queue: it may be this server's own fault, or that of every phone.
-        queuedNs = queueNs > Request.MOST_STRAIN_FROM_LOSS_MS * Timing.MS ? nowNs : queuedNs;
-        if (queueNs > USUAL_QUEUE_NS) {
-            overruns.add(isCongested() ? 0 : 1);
-            // Late reports of one queue say nothing against the steps that were taken to drain it.
-            overrunStep = !isCongested() || loweredNs > overrunNs ? step : overrunStep;
-            overrunNs = nowNs;
+        // Listeners take the time that a slow wave needs for a queue.
+        link = wasSaturated() && !isCongested() ? OwnLink.CALM : newLink;
+        suspectNs = link.isSuspect() ? nowNs : suspectNs;
+        queuedNs = link.queueNs() > 0 ? nowNs : queuedNs;
+        crowd = isCongested() ? Math.max(crowd, link.listeners()) : 0;
+        if (link.listeners() * FEW_IN < crowd) { // Those who filled it have gone.
+            overrunNs = Long.MIN_VALUE / 2;
+            allOverrunNs = overrunNs;
         }
+        overruns.add(link.isFull() && !isCongested() ? 1 : 0);
+        overrunNs = link.isFull() ? nowNs : overrunNs;
+        allOverrunNs = link.isFullForAll() ? nowNs : allOverrunNs;
         int wanted = nowNs - raisedNs >= Steps.ROUND_NS ? wanted() : step;
         if (wanted > step) {
             raisedNs = nowNs;
             setStep(wanted);
-        } else if ((isLate(waitNs) && !sheds()) || isQueueBack() || !wouldFitOneLower()) {
+        } else if ((isLate(waitNs) && !sheds()) || ((isCongested() || link.isRushed()) && !sheds()) || !wouldFitOneLower()) {
             calmSinceNs = nowNs;
         } else if (nowNs - calmSinceNs >= calmNeededNs()) {
-            loweredNs = nowNs;
             setStep(step - 1);
         }
         if (nowNs == raisedNs || nowNs - roundNs >= Steps.ROUND_NS) {
@@ -287,37 +299,17 @@ public final class Pace {
         }
     }
 
-    /** Call it after each {@link #adapt}, with how long audio is known to wait for most of all who are seated. */
-    public void onQueueOfAll(long queueNs) {
-        allOverrunNs = queueNs > USUAL_QUEUE_NS ? nowNs : allOverrunNs;
-        boolean concernsAll = nowNs - allOverrunNs < NETWORK_MEMORY_NS || nowNs - behindNs < MEMORY_NS;
-        confined = !concernsAll && (wasCongested() || (confined && sheds()));
-    }
-
-    /** Goes on as if the network had never been full, unless it is just now. Says whether it does. */
-    boolean tryForgetNetwork() {
-        if (!wasCongested() || overrunNs == nowNs) {
-            return false;
-        }
-        overrunNs = Long.MIN_VALUE / 2;
-        setStep(Math.min(step, MOST_FRAMES));
-        return true;
-    }
-
     private int wanted() {
         // What is draining needs no help. One long wait may be a hiccup, which a server with slack makes up.
-        long queueExcessNs = queueNs < lastQueueNs ? 0 : queueNs - USUAL_QUEUE_NS;
         boolean hasNoSlack = step >= USUAL_FRAMES && step < MOST_FRAMES && estimate.load() > NO_SLACK_LOAD;
         long waitExcessNs = waitNs < lastWaitNs ? 0 : (hasNoSlack ? waitNs : lastWaitNs) - USUAL_WAIT_NS;
         if (step >= MOST_FRAMES) {
-            boolean queued = (mayShed || nowNs - shedNs < NETWORK_MEMORY_NS) && queueExcessNs > 0 && queuedNs == nowNs;
             // A rush of joins passes, and is no reason to shed, until frames wait so long that they are lost anyway.
             boolean lasts = estimate.audioLoad() > EASY_LOAD || Math.min(waitNs, lastWaitNs) > Timing.MAX_AGE_NS / 2;
             boolean behind = waitExcessNs > 0 && estimate.load() > FULL_LOAD && lasts;
-            behindNs = behind ? nowNs : behindNs;
-            return Math.min(Steps.LAST, step + (queued ? 1 + steps(queueExcessNs) : behind ? 1 : 0));
-        } else if (queueExcessNs > 0) {
-            return MOST_FRAMES; // the network's queue is reported late, and has grown meanwhile
+            return Math.min(Steps.LAST, step + (behind && mayShed ? 1 : 0));
+        } else if (isCongested() || link.isRushed()) {
+            return MOST_FRAMES;
         } else if (waitExcessNs > 0) {
             return Math.min(MOST_FRAMES, step + steps(waitExcessNs));
         }
@@ -327,11 +319,6 @@ public final class Pace {
             return Math.max(step + 1, usualStep);
         }
         return isStuck || (step < usualStep && estimate.cpu() > TIGHT_LOAD) ? step + 1 : step;
-    }
-
-    /** Reports trail a growing queue, so one that is half way to full is no calm in which to shed less. */
-    private boolean isQueueBack() {
-        return queueNs > (sheds() && queueNs > lastQueueNs ? USUAL_QUEUE_NS / 2 : USUAL_QUEUE_NS);
     }
 
     private static int steps(long excessNs) {
@@ -345,23 +332,17 @@ public final class Pace {
         return step > leastStep && estimate.load() * estimate.cost(step - 1) < bound * estimate.cost(step);
     }
 
-    /** The dearer a step is to listeners, the sooner it is left. Only trying shows whether the network has room again. */
+    /** The dearer a step is to listeners, the sooner it is left. */
     private long calmNeededNs() {
-        boolean probes = step - 1 <= overrunStep && wasCongested();
-        return step <= usualStep || probes ? MEMORY_NS : (sheds() ? 2 : 4) * Steps.ROUND_NS;
+        return step <= usualStep ? MEMORY_NS : (sheds() ? 2 : 4) * Steps.ROUND_NS;
     }
 
-    private boolean wasSaturated() {
+    public boolean wasSaturated() {
         return nowNs - saturatedNs < Timing.SECOND;
-    }
-
-    boolean wasCongested() {
-        return nowNs - overrunNs < NETWORK_MEMORY_NS;
     }
 
     private void endRound() {
         lastWaitNs = waitNs;
-        lastQueueNs = queueNs;
         waitNs = 0;
         roundWasHeldUp = false;
         roundNs = nowNs;

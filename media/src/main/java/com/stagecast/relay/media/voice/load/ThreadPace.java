@@ -24,12 +24,12 @@ public final class ThreadPace implements Tempo {
 
     @Override
     public int cycle() {
-        return pace.isConfined() ? pace.framesPerDatagram() : pace.cycle();
+        return Math.max(pace.cycle(), Steps.cycle(pace.networkStep()));
     }
 
     @Override
     public int kept() {
-        return pace.isConfined() ? pace.framesPerDatagram() : pace.kept();
+        return pace.networkStep() == 0 ? pace.kept() : Math.min(pace.kept(), Steps.kept(pace.networkStep()));
     }
 
     /** Whether listeners should do without a second stream. */

@@ -1,12 +1,12 @@
 package com.stagecast.relay.media.voice.local;
 
+import com.stagecast.relay.media.voice.load.OwnLink;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.voice.admission.Admission;
 import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.delivery.Schedule;
-import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.media.voice.room.Audience;
 import com.stagecast.relay.media.voice.room.Audiences;
 import com.stagecast.relay.media.voice.seat.Rules;
@@ -51,7 +51,7 @@ public final class LocalListeners {
         /** The client has shown that it got the answer to its join. Only then are the participant's other sessions ended. */
         default void takeUp() {}
 
-        /** Whether its audio comes too late to be played, or much of it is lost. Then it bears out a {@link Panel}. */
+        /** Whether its audio comes too late to be played, or much of it is lost. Then it bears out a full {@link OwnLink}. */
         default void setStrained(boolean strained) {}
 
         /** Has a new receipt signed, if this is a seat and its listener sits. */

@@ -4,7 +4,6 @@ import com.stagecast.relay.media.door.Door;
 import com.stagecast.relay.media.voice.admission.Admission;
 import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.delivery.RoomAudio;
-import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.media.voice.seat.Seat;
 import com.stagecast.relay.media.voice.seat.Seats;
 import com.stagecast.relay.media.voice.shard.Connection;
@@ -27,10 +26,10 @@ public final class RemoteListeners implements Hub {
     private final Admission admission;
     private final Door door;
 
-    public RemoteListeners(Env env, Admission admission, Seats seats, Panel panel, Door door, Shard.Way way) {
+    public RemoteListeners(Env env, Admission admission, Seats seats, Door door, Shard.Way way) {
         this.admission = admission;
         this.door = door;
-        shared = new Shared(env, seats, panel, new Experiences(env.counters()), way);
+        shared = new Shared(env, seats, new Experiences(env.counters()), way);
     }
 
     @Override

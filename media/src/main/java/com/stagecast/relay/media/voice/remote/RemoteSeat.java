@@ -5,9 +5,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.voice.credential.Pass;
-import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.media.voice.seat.Seat;
-import com.stagecast.relay.media.voice.seat.SeatTable;
 import com.stagecast.relay.media.voice.shard.Connection;
 import com.stagecast.relay.media.voice.shard.SeatAtHub;
 import com.stagecast.relay.protocol.door.Receipt;
@@ -30,9 +28,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     private final Connection connection;
     private Address address;
     private Reply.@Nullable Advice toRepeat;
-    private final int lotForPanel;
-    private final long openedNs;
-    private boolean drawnForPanel;
     private boolean knowsStandby; // its last ping named the one that it is to have
     private boolean plays;
     private boolean isHeard;
@@ -42,8 +37,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     RemoteSeat(Shared server, Pass pass, Connection connection, Address address) {
         super(server.seats(), pass);
         this.server = server;
-        lotForPanel = server.panel().newLot();
-        openedNs = server.env().nowNs();
         this.connection = connection;
         this.address = address;
         keyTurn = server.seats().credentials.keyTurn();
@@ -68,7 +61,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
 
     @Override
     protected void onClosed(@Nullable Reason reason) {
-        server.panel().remove(this);
         mail(() -> connection.close(reason));
         audience.releaseAudio(server.way().mirrors());
     }
@@ -81,7 +73,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     @Override
     public void onContested() {
         if (state() == State.SEATED) {
-            server.panel().remove(this);
             mail(connection::onContested);
         }
     }
@@ -102,10 +93,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     protected void tend(long nowNs) {
         if (state() == State.SEATED) {
             server.seats().table.awaitPing(this);
-            if (SeatTable.isOverdue(this) && server.seats().table.isDeserted()) {
-                server.panel().remove(this); // or its last report would stand until its seat expires
-            }
-            drawnForPanel |= server.panel().draws(server.seats().table.reporters());
             Node standby = server.seats().standbys().replace(claim(), nowNs);
             Reply.Advice advice = standby == null ? null : advice(standby, "");
             // A listener cannot tell that its standby has restarted, so nothing else would make up for a lost word.
@@ -136,14 +123,13 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     }
 
     @Override
-    public void onPing(Request.Ping ping, Panel.Report strain) {
+    public void onPing(Request.Ping ping, long nowNs, boolean onPanel) {
         if (state() == State.CLOSED) {
             return;
         }
         server.seats().table.onPing(this);
-        long nowNs = strain.heardNs();
         boolean isCanary =
-                participant.equals(CanaryState.PARTICIPANT); // It is inside the network that the others share.
+                participant.equals(CanaryState.PARTICIPANT);
         Experience report = ping.experience();
         if (report != null && (byte) report.serial() != reportSerial && !isCanary) {
             reportSerial = (byte) report.serial();
@@ -163,9 +149,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             advice =
                     new Reply.Advice(null, introduce(server.seats().standbys().spare(audience.room, ping.other(), "")));
         }
-        int lot = drawnForPanel ? Panel.DRAWN : Panel.lotAfter(nowNs - openedNs, lotForPanel);
-        boolean onPanel = state() == State.SEATED && !isCanary && server.panel().onReport(this, lot, strain);
-        drawnForPanel = false;
         send(new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
         if (keyTurn != server.seats().credentials.keyTurn()) {
             onRenew();
@@ -229,7 +212,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     @Override
     public void onSilence(boolean isSilent) {
         if (isSilent) {
-            server.panel().remove(this);
             server.seats().loans.onSilent(this);
         } else {
             server.seats().loans.onHeard(this);

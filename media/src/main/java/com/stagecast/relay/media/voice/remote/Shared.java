@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice.remote;
 
-import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.media.voice.seat.Seats;
 import com.stagecast.relay.media.voice.shard.Shard;
 import com.stagecast.relay.protocol.env.Env;
@@ -10,4 +9,4 @@ import com.stagecast.relay.protocol.env.Env;
  *
  * @param way leads to that thread
  */
-record Shared(Env env, Seats seats, Panel panel, Experiences experiences, Shard.Way way) {}
+record Shared(Env env, Seats seats, Experiences experiences, Shard.Way way) {}

@@ -1,7 +1,6 @@
 package com.stagecast.relay.media.voice.seat;
 
 import com.stagecast.relay.core.Index;
-import com.stagecast.relay.media.voice.load.Headroom;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -59,7 +58,7 @@ public final class SeatTable {
         return counts[state.ordinal()];
     }
 
-    /** How many of the seated can tell the panel of their queue. An edge's listeners cannot. */
+    /** How many of the seated can report their queue. An edge's listeners cannot. */
     public int reporters() {
         return reporters;
     }
@@ -79,15 +78,6 @@ public final class SeatTable {
     /** How many of the seated should have pinged by now. */
     public int overdue() {
         return overdue;
-    }
-
-    /** Whether so few of the seated still ping that the rest have most likely gone, and not only lost a datagram. */
-    public boolean isDeserted() {
-        return Headroom.areFew(count(Seat.State.SEATED) - overdue, count(Seat.State.SEATED));
-    }
-
-    public static boolean isOverdue(Seat seat) {
-        return seat.roundsSincePing == OVERDUE_ROUNDS;
     }
 
     /** Call it in each round for a seated listener who keeps its seat by pings. */

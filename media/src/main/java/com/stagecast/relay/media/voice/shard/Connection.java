@@ -1,7 +1,6 @@
 package com.stagecast.relay.media.voice.shard;
 
 import com.stagecast.relay.media.voice.delivery.RoomAudio;
-import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
@@ -30,6 +29,9 @@ public final class Connection {
 
     /** A listener's first routine ping comes half a second after its welcome at the soonest. */
     private static final int ROUNDS_TO_SETTLE = 2;
+
+    /** A listener pings every 3 s, and repeats a ping that is not answered. */
+    private static final long OVERDUE_NS = 4 * Timing.SECOND;
 
     private static final Standing[] STANDINGS = Standing.values();
 
@@ -144,7 +146,7 @@ public final class Connection {
             server.liveness().forget(this);
         }
         if (playback != null) {
-            playback.broadcast().remove(playback);
+            playback.close();
         }
         server.onClosed().accept(session.id());
         server.addressChecks().forget(session.id());
@@ -219,8 +221,11 @@ public final class Connection {
         } else if (standing() == Standing.STANDING_BY) {
             playback().place(nowNs);
             tellOfPlaying(nowNs);
-        } else if (greeting == null && !isWatched() && ++roundsSeated == ROUNDS_TO_SETTLE) {
-            server.liveness().watch();
+        } else if (greeting == null && standing() == Standing.SEATED) {
+            playback().endRound(nowNs - (leaseEndNs - LEASE_NS) >= OVERDUE_NS, nowNs);
+            if (!isWatched() && ++roundsSeated == ROUNDS_TO_SETTLE) {
+                server.liveness().watch();
+            }
         }
     }
 
@@ -266,22 +271,27 @@ public final class Connection {
         }
         leaseEndNs = nowNs + LEASE_NS;
         playback().onPing(ping);
+        boolean wasSeated = standing() == Standing.SEATED;
         if (ping.wantsSeat()) {
             sit(); // Its place was reserved, so the hub will agree.
         }
+        boolean isOnlyNews = wasSeated && playback().budget.onReport(ping, nowNs);
         playback().place(nowNs);
-        if (standing() == Standing.STANDING_BY && !playback().plays() && ping.experience() == null) {
+        if (isOnlyNews) {
+            server.liveness().onNews();
+        }
+        boolean onPanel = playback().budget.wantsNews(nowNs);
+        if (!playback().budget.tryAnswer(isOnlyNews, nowNs)) {
+            return;
+        } else if (isOnlyNews && ping.experience() == null && !ping.other().isEmpty() && ping.avoid().isEmpty()) {
+            send(new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, Reply.Advice.NONE)); // It has nothing for the hub.
+            return;
+        } else if (standing() == Standing.STANDING_BY && !playback().plays() && ping.experience() == null) {
             send(new Reply.Pong(ping.askedNs(), nowNs / 1000, false, Reply.Advice.NONE));
             return;
         }
         tellOfPlaying(nowNs);
-        Panel.Report strain = new Panel.Report(
-                session.peer(),
-                ping.strainMs(),
-                ping.askedNs(),
-                nowNs,
-                server.stalls().onTimeNs(nowNs));
-        tell(atHub -> atHub.onPing(ping, strain));
+        tell(atHub -> atHub.onPing(ping, nowNs, onPanel));
     }
 
     /** A listener who needs its standby at once pings it with the hello, and may yet lose the welcome. */
@@ -326,8 +336,8 @@ public final class Connection {
     }
 
     private void sit() {
+        playback().seat(standing() == Standing.JOINING);
         become(Standing.SEATED);
-        playback().seat();
     }
 
     private void become(Standing next) {

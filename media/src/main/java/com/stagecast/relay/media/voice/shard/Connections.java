@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.shard;
 
+import com.stagecast.relay.media.voice.load.Links;
 import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.media.voice.admission.Gate;
@@ -37,7 +38,6 @@ public final class Connections implements Guests {
     private final Hub hub;
     private final Mailbox toHub;
     private final Replies replies;
-    private final Stalls stalls;
     private final Liveness liveness;
     private final Shared shared;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectOpenHashMap<>();
@@ -50,7 +50,6 @@ public final class Connections implements Guests {
         this.toHub = toHub;
         triage = new Triage(env, pace, toHub);
         replies = new Replies(env);
-        stalls = new Stalls(pace, env.nowNs());
         liveness = new Liveness(bySession.values(), env.nowNs());
         shared = new Shared(
                 env,
@@ -60,8 +59,8 @@ public final class Connections implements Guests {
                 new int[Standing.values().length],
                 new AddressChecks(env.random()),
                 replies,
-                stalls,
                 liveness,
+                new Links(),
                 bySession::remove);
     }
 
@@ -81,6 +80,11 @@ public final class Connections implements Guests {
     /** How many of the seated are sent no audio, since they have most likely gone. */
     public int held() {
         return liveness.held();
+    }
+
+    /** It goes on changing, so another thread needs a copy. */
+    public Links links() {
+        return shared.links();
     }
 
     boolean isEmpty() {
@@ -193,7 +197,6 @@ public final class Connections implements Guests {
         boolean mayCheck =
                 (gate.lacksSeats() || gate.lacksTime()) && !shared.pace().isOverloaded();
         liveness.step(mayCheck, gate.lacksTime(), nowNs);
-        stalls.step(nowNs);
         replies.step(nowNs);
     }
 

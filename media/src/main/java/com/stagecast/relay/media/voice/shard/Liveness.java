@@ -27,6 +27,8 @@ final class Liveness {
 
     private static final long JITTER_NS = 50 * Timing.MS;
 
+    private static final double SKIPPED_AFTER_NEWS = 1.0 / 6;
+
     private static final int CHALLENGES = 3;
     private static final long ROUND_NS = 150 * Timing.MS;
 
@@ -39,6 +41,7 @@ final class Liveness {
     private final Queue<Connection> toChallenge = new ArrayDeque<>();
     private int watched;
     private double missing;
+    private double excused;
     private double missingAtStart;
     private long waitedNs;
     private long readUpToNs;
@@ -77,6 +80,11 @@ final class Liveness {
         }
     }
 
+    /** A listener has pinged out of turn, and so skips a ping that would be due in the next half second. */
+    void onNews() {
+        excused = Math.min(excused + SKIPPED_AFTER_NEWS, watched * SKIPPED_AFTER_NEWS);
+    }
+
     /** How many listeners are silent, or may turn out to be. */
     int unanswered() {
         return unanswered.size() + silent.size();
@@ -96,7 +104,9 @@ final class Liveness {
         readUpToNs += elapsedNs;
         waitedNs = 0;
         double perNs = USUAL_SHARE * PINGS_PER_NS * (watched - silent.size());
-        missing += perNs * (double) elapsedNs;
+        double due = perNs * (double) elapsedNs;
+        missing += Math.max(0, due - excused);
+        excused = Math.max(0, excused - due);
         double tooMany = MISSING_BY_CHANCE + perNs * JITTER_NS;
         if (!unanswered.isEmpty()) {
             check();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.shard;
 
+import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Recipient;
@@ -22,6 +23,8 @@ final class Playback extends Recipient {
     /** Stands for the server of a listener who has none. No node has this name, so it is never absent. */
     static final String NOBODY = "?";
 
+    final LinkBudget budget;
+
     private final Shared server;
     private final RoomAudio audio;
     private long spentUntilNs;
@@ -30,6 +33,7 @@ final class Playback extends Recipient {
     private String behind = NOBODY;
     private boolean isSeated;
     private boolean inDoubt;
+    private boolean isThinned;
     private byte repeats;
     private int coveredAfter; // the hash of the mark in its last request for cover
 
@@ -37,6 +41,7 @@ final class Playback extends Recipient {
         super(session, server.env().random());
         this.server = server;
         this.audio = audio;
+        budget = new LinkBudget(server, session.id());
     }
 
     @Override
@@ -45,7 +50,10 @@ final class Playback extends Recipient {
     }
 
     /** From now on it plays unasked. */
-    void seat() {
+    void seat(boolean isNewcomer) {
+        if (!isSeated) {
+            budget.onSeated(isNewcomer, server.env().nowNs());
+        }
         isSeated = true;
     }
 
@@ -67,6 +75,18 @@ final class Playback extends Recipient {
     void onPing(Request.Ping ping) {
         repeats = (byte) ping.repeats();
         behind = ping.wantsSeat() ? NOBODY : server.nameOf(ping.other(), NOBODY);
+    }
+
+    /** Call it about twice a second for a seated listener. */
+    void endRound(boolean isSilent, long nowNs) {
+        if (budget.endRound(isSilent, nowNs)) {
+            place(nowNs);
+        }
+    }
+
+    void close() {
+        budget.discount();
+        broadcast().remove(this);
     }
 
     boolean readsCompact() {
@@ -111,10 +131,20 @@ final class Playback extends Recipient {
     void cover(Mark after, long nowNs) {
         boolean isStuck = !after.equals(Mark.NONE) && after.hashCode() == coveredAfter;
         coveredAfter = after.hashCode();
+        if (!isStuck && !after.equals(Mark.NONE)) {
+            budget.onHearing(nowNs);
+        }
         if (plays()) {
+            long askedNs = coverEndNs - COVER_NS;
             coverEndNs = nowNs + COVER_NS;
-            if (isStuck && !isSeated && !playsUnasked() && !server.pace().isBusy()) {
-                catchUp(after, Mark.LAST, nowNs);
+            if (playsUnasked()) {
+                broadcast().onAskedWhileCovered(this, nowNs);
+            } else if (!isSeated) {
+                budget.onAskedAgain(nowNs - askedNs, nowNs);
+                place(nowNs);
+                if (isStuck && !server.pace().isBusy() && !isThinned) {
+                    repair(after, Mark.LAST, nowNs);
+                }
             }
         } else if (server.pace().isBusy()) {
             // The cell would have noticed a death. Overload explains the listener's doubt, and a second stream would
@@ -123,7 +153,10 @@ final class Playback extends Recipient {
         } else {
             coverEndNs = nowNs + COVER_NS;
             place(nowNs);
-            spentUntilNs += ALLOWANCE.costNs() * broadcast().cover(this, after, nowNs);
+            Mark from = isThinned ? Mark.NONE : after;
+            spentUntilNs += ALLOWANCE.costNs() * broadcast().cover(this, from, nowNs);
+            budget.onSent(broadcast().framesBetween(from, Mark.LAST), nowNs);
+            place(nowNs);
             server.env().counters().get("covers_total").increment();
         }
     }
@@ -131,9 +164,19 @@ final class Playback extends Recipient {
     void onResend(Request.Resend resend, long nowNs) {
         if (server.pace().isBusy()) {
             server.env().counters().dropped("resend_while_busy").increment();
+        } else if (budget.thinning() != null || (budget.isFilling(nowNs) && resend.upTo().equals(Mark.LAST))) {
+            server.env().counters().dropped("resend_to_slow_link").increment();
         } else {
             server.env().counters().get("resends_total").increment();
-            catchUp(resend.after(), resend.upTo(), nowNs);
+            repair(resend.after(), resend.upTo(), nowNs);
+        }
+    }
+
+    private void repair(Mark after, Mark upTo, long nowNs) {
+        catchUp(after, upTo, nowNs);
+        budget.onSent(broadcast().framesBetween(after, upTo), nowNs);
+        if (budget.thinning() != null) {
+            place(nowNs);
         }
     }
 
@@ -144,11 +187,13 @@ final class Playback extends Recipient {
     void endCover(long nowNs) {
         coverEndNs = 0;
         place(nowNs);
+        budget.onHearing(nowNs);
     }
 
     /** Holds its audio back until {@link #onStillThere}. */
     void doubt(long nowNs) {
         inDoubt = true;
+        budget.discount();
         place(nowNs);
     }
 
@@ -168,10 +213,16 @@ final class Playback extends Recipient {
     }
 
     private void place(String waitingFor, long nowNs) {
-        boolean moved = broadcast().place(this, Byte.toUnsignedInt(repeats), waitingFor, nowNs);
+        budget.setCovered(waitingFor.isEmpty(), nowNs);
+        Thinning thinning = waitingFor.isEmpty() ? budget.thinning() : null;
+        boolean moved = broadcast().place(this, Byte.toUnsignedInt(repeats), thinning, waitingFor, nowNs);
         recount();
         if (moved) {
             audio.wake(nowNs);
         }
+        if (thinning != null && !isThinned) {
+            catchUp(Mark.NONE, Mark.LAST, nowNs); // A beacon, since its next datagram comes later than the last has promised.
+        }
+        isThinned = thinning != null;
     }
 }

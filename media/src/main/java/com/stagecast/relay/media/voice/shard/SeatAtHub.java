@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice.shard;
 
-import com.stagecast.relay.media.voice.load.Panel;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
@@ -12,7 +11,7 @@ public interface SeatAtHub {
     void onWelcomed();
 
     /** A ping that needs the hub's advice, or asks for the seat. The seat answers it. */
-    void onPing(Request.Ping ping, Panel.Report strain);
+    void onPing(Request.Ping ping, long nowNs, boolean onPanel);
 
     /** A standby has begun to play, or has sent frames again. */
     void onCover();

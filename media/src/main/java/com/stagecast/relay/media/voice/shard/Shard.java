@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.shard;
 
+import com.stagecast.relay.media.voice.load.Links;
 import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.roll.Absences;
@@ -49,8 +50,8 @@ public final class Shard implements Machine {
     private long hubSilentNs; // counted in steps, so a pause of the whole process adds nothing
 
     /** How a shard fares, and how many listeners it has. */
-    public record Report(Strain strain, int seated, int joining, int unanswered, QueueState queue) {
-        public static final Report EMPTY = new Report(Strain.NONE, 0, 0, 0, QueueState.EMPTY);
+    public record Report(Strain strain, int seated, int joining, int unanswered, QueueState queue, Links links) {
+        public static final Report EMPTY = new Report(Strain.NONE, 0, 0, 0, QueueState.EMPTY, new Links());
     }
 
     /**
@@ -126,7 +127,7 @@ public final class Shard implements Machine {
         int seated = connections.seated();
         int joining = connections.joining();
         Strain strain = sender.step(env.load(), seated - connections.held(), joining, outlook, nowNs);
-        report = new Report(strain, seated, joining, connections.unanswered(), gate.state());
+        report = new Report(strain, seated, joining, connections.unanswered(), gate.state(), connections.links().plus(Report.EMPTY.links()));
         gate.step(nowNs);
         connections.step(nowNs);
     }

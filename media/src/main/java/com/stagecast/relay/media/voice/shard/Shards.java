@@ -40,7 +40,8 @@ public final class Shards implements Absences.Watcher {
                     total.seated() + each.seated(),
                     total.joining() + each.joining(),
                     total.unanswered() + each.unanswered(),
-                    total.queue().plus(each.queue()));
+                    total.queue().plus(each.queue()),
+ total.links().plus(each.links()));
         }
         return total;
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.shard;
 
+import com.stagecast.relay.media.voice.load.Links;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Mailbox;
@@ -21,8 +22,8 @@ record Shared(
         int[] counts,
         AddressChecks addressChecks,
         Replies replies,
-        Stalls stalls,
         Liveness liveness,
+        Links links,
         LongConsumer onClosed) {
     String nameOf(String node, String ifUnknown) {
         return servers.getOrDefault(node, ifUnknown);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.load;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Counters;
@@ -12,7 +13,6 @@ class PaceTest {
     private final Pace pace = new Pace(new Counters(), 1);
     private final Headroom headroom = new Headroom(pace);
     private long nowNs = Timing.SECOND;
-    private boolean concernsAll = true;
 
     @Test
     void theBacklogOfOneStallRaisesNoBundle() {
@@ -37,62 +37,39 @@ class PaceTest {
     }
 
     @Test
-    void aServerThatHasLongShedForTheNetworkAdmitsNobodyInALullOfIt() {
-        queue(8000, 200);
-
-        queue(8000, 0);
+    void aServerAdmitsNobodyWhileItsListenersAreThinnedAndSoonAfterTheyAreNot() {
+        link(8000, new OwnLink(true, true, 200 * Timing.MS, false, true, true, 9, 100));
+        link(8000, new OwnLink(true, true, 0, false, true, true, 9, 100));
         assertThat(pace.sheds()).isFalse();
         assertThat(headroom.isFull()).isTrue();
-
-        queue(10_000, 0);
+        link(6100, OwnLink.CALM);
         assertThat(headroom.isFull()).isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"24, false, false", "25, false, true", "0, true, true"})
-    void aFullNetworkIsForgottenOnceFewAreLeftUnlessTheServerWasGray(int left, boolean wasGray, boolean staysFull) {
-        queue(2000, 200);
-        headroom.forgetCrowdIfGone(100, wasGray);
-        headroom.forgetCrowdIfGone(left, wasGray);
-        assertThat(headroom.isFull()).as("while the queue stands").isTrue();
-
-        queue(20, 0);
-        headroom.forgetCrowdIfGone(left, wasGray);
-        queue(20, 0);
-
-        assertThat(headroom.isFull()).isEqualTo(staysFull);
-        assertThat(pace.sheds()).isEqualTo(staysFull);
     }
 
     @Test
     void aQueueOfTheFewWhoCanReportThinsNoOtherAudioAndShutsNoDoor() {
         ThreadPace edge = new ThreadPace(pace);
-        concernsAll = false;
-        queue(8000, 200);
-        assertThat(pace.sheds()).isTrue();
-
-        for (int step = 0; step < 1000; step++) {
+        for (int step = 0; step < 1400; step++) {
+            link(20, step < 400 ? new OwnLink(true, true, 200 * Timing.MS, false, true, false, 9, 100) : OwnLink.CALM);
             assertThat(edge.kept()).isEqualTo(edge.cycle());
             assertThat(edge.isBusy()).isFalse();
             assertThat(headroom.isFull()).isFalse();
-            queue(20, 0);
         }
-
-        concernsAll = true;
-        queue(2000, 200);
+        link(2000, new OwnLink(true, true, 200 * Timing.MS, false, true, true, 9, 100));
         assertThat(edge.kept()).isLessThan(edge.cycle());
         assertThat(headroom.isFull()).isTrue();
     }
 
-    @Test
-    void aLateReportOfAQueueThatHasDrainedDoesNotProlongTheShedding() {
-        queue(2000, 300);
-        queue(160, 0);
-        queue(20, 100);
-
-        queue(2000, 0);
-
-        assertThat(pace.sheds()).isFalse();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aThreadThatWaitsForACoreShedsOnlyIfTheCellHasNoHealthySeats(boolean mayShed) {
+        pace.setMayShed(mayShed);
+        for (int step = 0; step < 100; step++) {
+            nowNs += 20 * Timing.MS;
+            pace.onWait(250 * Timing.MS);
+            pace.adapt(1, OwnLink.CALM, nowNs);
+        }
+        assertThat(pace.sheds()).isEqualTo(mayShed);
     }
 
     @ParameterizedTest
@@ -107,23 +84,22 @@ class PaceTest {
             for (int join = 0; join < joinsPerStep; join++) {
                 edge.onJoin(nowNs);
             }
-            automatic.adapt(cpu, 0, nowNs);
+            automatic.adapt(cpu, OwnLink.CALM, nowNs);
         }
         assertThat(automatic.cycle()).isEqualTo(raises ? Pace.MOST_FRAMES : 1);
 
         for (int step = 0; step < 600; step++) {
             nowNs += 20 * Timing.MS;
-            automatic.adapt(0.1, 0, nowNs);
+            automatic.adapt(0.1, OwnLink.CALM, nowNs);
         }
         assertThat(automatic.cycle()).isOne();
     }
 
-    private void queue(int forMs, int queueMs) {
+    private void link(int forMs, OwnLink link) {
         for (int ms = 0; ms < forMs; ms += 20) {
             nowNs += 20 * Timing.MS;
-            pace.adapt(0.1, queueMs * Timing.MS, nowNs);
+            pace.adapt(0.1, link, nowNs);
             headroom.step(0, 0, 1, nowNs);
-            pace.onQueueOfAll(concernsAll ? queueMs * Timing.MS : 0);
         }
     }
 
@@ -131,7 +107,7 @@ class PaceTest {
         for (int i = 0; i < count; i++) {
             nowNs += apartMs * Timing.MS;
             pace.onWait(waitMs * Timing.MS);
-            pace.adapt(0.7, 0, nowNs);
+            pace.adapt(0.7, OwnLink.CALM, nowNs);
         }
     }
 }
