@@ -1,5 +1,6 @@
 package com.stagecast.relay.sim;
 
+import java.util.random.RandomGenerator;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.function.ToLongFunction;
 
@@ -27,10 +28,15 @@ public final class Bottleneck {
                 world, depthMs, datagram -> (long) ((datagram.length + 28.0) * Timing.SECOND / perSecond));
     }
 
+    /** Whether a queue of this depth drops a datagram that would wait so long. */
+    public static boolean drops(long queuedNs, long depthNs, RandomGenerator random) {
+        return queuedNs > depthNs / 2 + random.nextLong(depthNs / 2);
+    }
+
     /** How long the datagram waits. */
     public long admit(byte[] datagram) {
         long queuedNs = Math.max(0, freeNs - world.nowNs());
-        if (queuedNs > depthNs / 2 + world.random().nextLong(depthNs / 2)) {
+        if (drops(queuedNs, depthNs, world.random())) {
             return DROPPED;
         }
         freeNs = world.nowNs() + queuedNs + costNs.applyAsLong(datagram);

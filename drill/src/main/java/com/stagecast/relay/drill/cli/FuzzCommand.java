@@ -44,6 +44,9 @@ public final class FuzzCommand implements Callable<Integer> {
     @Option(names = "--stolen-time", description = RandomCommand.STOLEN)
     private boolean stolen;
 
+    @Option(names = "--shared-link", description = RandomCommand.SHARED)
+    private boolean shared;
+
     @Option(
             names = "--sources",
             description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
@@ -79,8 +82,8 @@ public final class FuzzCommand implements Callable<Integer> {
         if (handoffs && (harsh || !files.isEmpty())) {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
-        if (stolen && (failover || sources || recordings || !files.isEmpty())) {
-            throw new IllegalArgumentException("--stolen-time goes only with the default schedules and --harsh");
+        if ((stolen || shared) && (failover || sources || recordings || !files.isEmpty())) {
+            throw new IllegalArgumentException("--stolen-time and --shared-link go only with the default schedules and --harsh");
         }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
@@ -105,13 +108,15 @@ public final class FuzzCommand implements Callable<Integer> {
     private Series random() {
         String kind = (failover ? " --failover" : harsh ? " --harsh" : "")
                 + (handoffs ? " --handoffs" : "")
-                + (stolen ? " --stolen-time" : "");
+                + (stolen ? " --stolen-time" : "")
+ + (shared ? " --shared-link" : "");
         return new Series(
                 "random" + kind,
                 seed -> {
                     String toml = failover
                             ? RandomLosses.toToml(seed, handoffs)
                             : RandomScenario.usual(seed, harsh).toToml(handoffs);
+                    toml = shared ? RandomScenario.usual(seed, harsh).withSharedLink(toml) : toml;
                     return Scenario.parse(stolen ? RandomScenario.withStolenTime(toml) : toml);
                 },
                 "random --seed SEED" + kind + " >s.toml && stagecast drill s.toml --sim");

@@ -15,6 +15,8 @@ public final class RandomCommand implements Runnable {
 
     static final String STOLEN = "Has the voice servers' machines replay stolen time throughout.";
 
+    static final String SHARED = "Puts some listeners behind one link, which dips.";
+
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private long seed;
 
@@ -29,6 +31,9 @@ public final class RandomCommand implements Runnable {
 
     @Option(names = "--stolen-time", description = STOLEN)
     private boolean stolen;
+
+    @Option(names = "--shared-link", description = SHARED)
+    private boolean shared;
 
     @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
     private int faults;
@@ -50,6 +55,7 @@ public final class RandomCommand implements Runnable {
         if (failover) {
             if (harsh
                     || stolen
+ || shared
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
                     || settleS != RandomScenario.USUAL_SETTLE_S) {
@@ -62,7 +68,8 @@ public final class RandomCommand implements Runnable {
             throw new IllegalArgumentException("--faults and --listeners must be positive, and --settle from 1 to 600");
         }
         int count = faults == 0 ? RandomScenario.usual(seed, harsh).faults() : faults;
-        String toml = new RandomScenario(seed, harsh, count, listeners, settleS).toToml(handoffs);
+        RandomScenario random = new RandomScenario(seed, harsh, count, listeners, settleS);
+        String toml = shared ? random.withSharedLink(random.toToml(handoffs)) : random.toToml(handoffs);
         System.out.print(stolen ? RandomScenario.withStolenTime(toml) : toml);
     }
 }

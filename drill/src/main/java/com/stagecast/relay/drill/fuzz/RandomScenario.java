@@ -61,6 +61,33 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         return toml.replace("[scale]\n", "[scale]\nshards = 2\n") + "\n[[stolen_time]]\n";
     }
 
+    /** Any schedule of this class, with eight times the audience, of which some share a link that dips twice. */
+    public String withSharedLink(String toml) {
+        Dice dice = new Dice(seed * 31 + 1);
+        double firstS = dice.between(RandomFaults.FILLED_S, RandomFaults.FILLED_S + 8);
+        double forS = dice.anySize(0.2, 5);
+        return toml.replace("near = 0.4,", "near = 0.1, stadium = 0.3,")
+                        .replace("listeners = %d\ncurve".formatted(listeners), "listeners = %d\ncurve".formatted(8 * listeners))
+                        .replaceFirst("seats_per_server = \\d+", "seats_per_server = " + Math.max(100, 16 * listeners))
+                + """
+
+                [link.stadium]
+                rtt_ms = [10, 60]
+                [link.stadium.shared]
+                kbit_s = %d
+                queue_ms = %d
+                dips = [{ at_s = %s, for_s = %s, kbit_s = %d }, { at_s = %s, for_s = %s, kbit_s = %d }]
+                """.formatted(
+                                dice.whole(80, 160),
+                                Math.round(dice.anySize(100, 1000)),
+                                text(firstS),
+                                text(forS),
+                                dice.whole(5, 50),
+                                text(firstS + forS + dice.between(4, 12)),
+                                text(dice.anySize(0.2, 5)),
+                                dice.whole(5, 50));
+    }
+
     private String header(Dice dice, int cells, int servers, double runS) {
         return """
                 name = "%s-%d"

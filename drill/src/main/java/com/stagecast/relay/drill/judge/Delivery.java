@@ -88,6 +88,7 @@ final class Delivery {
                 tally.cells.values().stream().mapToLong(cell -> cell.missed).sum();
         ratio(Key.DELIVERED, played, played + missed);
         ratio(Key.DELIVERED_UNDER_OVERLOAD, tally.get(Sum.OVERLOAD_PLAYED), tally.get(Sum.OVERLOAD_OWED));
+        ratio(Key.DELIVERED_IN_DIPS, tally.get(Sum.DIP_PLAYED), tally.get(Sum.DIP_OWED));
         long lossyOwed = tally.get(Sum.LOSSY_PLAYED) + tally.get(Sum.LOSSY_MISSED);
         ratio(Key.DELIVERED_OF_LINK_ALLOWS, tally.get(Sum.LOSSY_PLAYED), lossyOwed - tally.get(Sum.LOSSY_LOST_BY_LINK));
     }

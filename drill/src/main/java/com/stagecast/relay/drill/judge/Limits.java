@@ -28,6 +28,8 @@ final class Limits {
             Key.GAP_MS,
             Key.SETTLED_GAP_MS,
             Key.DELIVERED_UNDER_OVERLOAD,
+            Key.DELIVERED_IN_DIPS,
+            Key.SHARED_LINK_OVERRUN_S,
             Key.LATENCY_P99_MS,
             Key.DELIVERED,
             Key.DELIVERED_WORST_LISTENER);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.play;
 
+import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.programme.Venue;
 import com.stagecast.relay.drill.record.Incident;
@@ -36,6 +37,8 @@ final class Crowd {
                 deal(venue.firstListener() + i, venue, Place::followCurve);
             }
         }
+        stage.sharedLinks.forEach((name, link) -> stage.at(stage.scenario.runNs() - 1, () -> link.longestOverrunNs()
+                .ifPresent(ns -> stage.tally.measure(Key.SHARED_LINK_OVERRUN_S, ns / 1e9, 0, "the link " + name))));
         int nextNumber = stage.programme.listeners();
         for (int i = 0; i < stage.scenario.events().size(); i++) {
             int index = i;

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.play;
 
+import com.stagecast.relay.drill.scenario.Link;
+import com.stagecast.relay.drill.rig.SharedLink;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Venue;
@@ -23,6 +25,7 @@ final class Place {
     final RandomGenerator random;
     final Client client;
     final LinkModel link;
+    final @Nullable SharedLink shared;
     final @Nullable Audit audit;
 
     private Venue venue;
@@ -41,9 +44,11 @@ final class Place {
         this.audit = audit;
         random = crew.stage.scenario.seeds().stream("listener", number);
         client = crew.stage.scenario.habits().clients().draw(crew.stage.scenario.seeds().stream("client", number));
-        LinkModel drawn = Crew.draw(crew.stage.scenario.listenerLink(random), random);
+        Link kind = crew.stage.scenario.listenerLink(random);
+        LinkModel drawn = Crew.draw(kind, random);
         // The rig cannot lose TCP's packets, nor tell which of RTP's a link has lost.
         link = client == Client.SDK ? drawn : LinkModel.clean(drawn.rttNs());
+        shared = client == Client.SDK ? crew.stage.sharedLinks.get(kind.name()) : null;
         crew.places.add(this);
         token(participant(1), venue.rooms().getFirst()); // now, before anything is timed
         planFreeze(crew.stage.scenario.habits().stopReading());

@@ -1,5 +1,9 @@
 package com.stagecast.relay.drill.play;
 
+import java.util.Map;
+import java.util.HashMap;
+import com.stagecast.relay.drill.scenario.Sharing;
+import com.stagecast.relay.drill.rig.SharedLink;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.programme.RoomPlan;
@@ -34,6 +38,9 @@ final class Stage {
     /** Whether each stamp travels in an {@link Envelope}. */
     final boolean wrapsStamps;
 
+    /** By the name of the link. */
+    final Map<String, SharedLink> sharedLinks = new HashMap<>();
+
     private final long leadNs;
 
     /** The scenario's second 0 is {@code leadNs} on the rig's clock. */
@@ -46,6 +53,12 @@ final class Stage {
         wrapsStamps = scenario.habits().clients().has(Client.WHEP);
         geography = new Geography(scenario.scale(), rig.nodes());
         programme = new Programme(scenario);
+        for (Scenario.LinkShare each : scenario.listenerLinks()) {
+            Sharing sharing = each.link().shared();
+            if (sharing != null) {
+                sharedLinks.put(each.link().name(), new SharedLink(sharing, leadNs, scenario.runNs()));
+            }
+        }
         cells = new CopyOnWriteArrayList<>(rig.nodes().stream()
                 .map(Node::cell)
                 .filter(cell -> !cell.isEmpty())

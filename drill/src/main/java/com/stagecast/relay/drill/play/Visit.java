@@ -64,9 +64,12 @@ final class Visit implements ListenerEvents {
         tally = place.crew.tally;
         startNs = stage.nowNs();
         answeredNs = startNs;
-        troubled = place.link.loss() > 0;
+        troubled = place.link.loss() > 0 || place.shared != null;
         ear = new Ear(stage.programme, tally, place.crew.host, room, place.number, !troubled, event, startNs);
         ear.link().setRoundTripNs(place.link.rttNs());
+        if (place.shared != null) {
+            ear.shares(place.shared.sharing());
+        }
         if (stage.scenario.habits().clients().hasBrowsers()) {
             ear.uses(place.client);
         }
@@ -303,6 +306,9 @@ final class Visit implements ListenerEvents {
 
         Phone() {
             device = place.crew.open(place.link, place.random, this);
+            if (place.shared != null) {
+                device.share(place.shared);
+            }
             if (place.client == Client.WHEP) {
                 device.stampArrivals();
             }

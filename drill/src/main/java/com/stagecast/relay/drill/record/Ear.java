@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.record;
 
+import com.stagecast.relay.drill.scenario.Sharing;
 import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
@@ -40,6 +41,7 @@ public final class Ear {
     private Who who;
     private CellTally cell;
     private @Nullable ClientTally kind;
+    private @Nullable Dips dips;
     private boolean isStockPlayer;
     private boolean wasRefused;
     private long seatedNs = Long.MAX_VALUE;
@@ -94,6 +96,11 @@ public final class Ear {
         isStockPlayer = client == Client.WHEP;
     }
 
+    /** It is behind a queue that others share. */
+    public void shares(Sharing sharing) {
+        dips = new Dips(sharing.dips(), script, tally);
+    }
+
     public OwnLink link() {
         return link;
     }
@@ -108,6 +115,7 @@ public final class Ear {
 
     /** Whether its own link or device is holding it back, or has only just stopped. */
     public boolean isStalled(long nowNs) {
+        excuseDips(nowNs);
         return link.wasStalled(nowNs - Timing.SECOND, nowNs);
     }
 
@@ -178,6 +186,7 @@ public final class Ear {
         noteHostsStalls(nowNs);
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
+        endSilenceInDips(nowNs);
         if (hasHeard() && (frame.grant() != lastGrant || (talksOn() && !(isOwed && lastWasOwed)))) {
             closeHandoffGap(slot, period, nowNs);
         }
@@ -208,6 +217,7 @@ public final class Ear {
     /** Ends the stay. Whatever it was still waiting for counts up to now. */
     public void close(long nowNs) {
         noteHostsStalls(nowNs);
+        endSilenceInDips(nowNs);
         noteCellHeld(nowNs);
         if (!hasHeard()) {
             endFirstWait(nowNs, false);
@@ -219,6 +229,9 @@ public final class Ear {
             long owedNs = programme.overloads().speechNs(script, firstCaptureNs, dueNs);
             tally.add(Sum.OVERLOAD_OWED, Math.max(playedUnderOverload, owedNs / Script.SLOT_NS));
             tally.add(Sum.OVERLOAD_PLAYED, playedUnderOverload);
+            if (dips != null) {
+                dips.close(firstCaptureNs, dueNs);
+            }
         }
         if (!cleanLink) {
             tally.add(Sum.LOSSY_PLAYED, played);
@@ -233,6 +246,19 @@ public final class Ear {
     /** They are taken off a silence, but unlike its own stalls they change nothing that is asked of it afterwards. */
     private void noteHostsStalls(long nowNs) {
         host.addTo(link, hasHeard() ? lastPlayedNs : startNs, nowNs);
+    }
+
+    private void excuseDips(long nowNs) {
+        if (dips != null) {
+            dips.excuse(link, nowNs);
+        }
+    }
+
+    private void endSilenceInDips(long nowNs) {
+        excuseDips(nowNs);
+        if (dips != null && hasHeard()) {
+            dips.onSilence(lastPlayedNs, nowNs, who);
+        }
     }
 
     private void noteCellHeld(long nowNs) {
@@ -377,6 +403,9 @@ public final class Ear {
 
     private void countPlayed(long captureNs, int period, long nowNs) {
         playedUnderOverload += programme.overloads().covers(captureNs) ? 1 : 0;
+        if (dips != null) {
+            dips.onPlayed(captureNs);
+        }
         if (link.wasStalled(captureNs, nowNs)) {
             return;
         }

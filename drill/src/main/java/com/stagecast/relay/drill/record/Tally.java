@@ -77,6 +77,9 @@ public final class Tally {
         /** Frames that were owed to the seated under overload, and those of them that were played. */
         OVERLOAD_OWED,
         OVERLOAD_PLAYED,
+        /** The same in the dips of a shared link. */
+        DIP_OWED,
+        DIP_PLAYED,
         NEVER_HEARD,
         /** Places in audiences that were played, which shows a host whose record is missing. */
         PLACES,

@@ -60,6 +60,9 @@ public interface Device {
     /** Adds loss and a one-way delay to its link, for a fault. Zeroes undo it. */
     void impair(double loss, long delayNs);
 
+    /** Puts it behind a queue that others share, until it is closed. */
+    void share(SharedLink link);
+
     /** Adds, in both directions, the one-way delay from its link's far end to each server. */
     void setDistances(ToLongFunction<Address> oneWayNs);
 

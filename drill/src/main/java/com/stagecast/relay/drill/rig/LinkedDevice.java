@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.rig;
 
+import com.stagecast.relay.sim.Bottleneck;
 import com.stagecast.relay.drill.fault.DelayLine;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.swarm.Delaying;
@@ -39,6 +40,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     private final DelayLine.Outlet toMachine = this::release;
     private final List<Runnable> frozenTasks = new ArrayList<>();
     private @Nullable Machine machine;
+    private @Nullable SharedLink shared;
     private long frozenUntilNs = NEVER_FROZEN;
     private long stallFromNs = Long.MAX_VALUE;
     private long stallUntilNs = Long.MIN_VALUE;
@@ -104,6 +106,12 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     }
 
     @Override
+    public void share(SharedLink link) {
+        shared = link;
+        link.countDevices(1);
+    }
+
+    @Override
     public void setDistances(ToLongFunction<Address> oneWayNs) {
         distanceNs = oneWayNs;
     }
@@ -113,6 +121,9 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         if (!closed) {
             closed = true;
             machine = null;
+            if (shared != null) {
+                shared.countDevices(-1);
+            }
             // A goodbye that was just sent is on its way, whatever the device does next.
             outbound.release(Long.MAX_VALUE - 1, toWire);
             port.close(new Ghost(watcher, clock));
@@ -124,17 +135,18 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         long nowNs = clock.nowNs();
         int type = typeOf(datagram);
         delayNs = Long.MAX_VALUE;
-        if (down.losses.loses(nowNs) || down.happens(extraLoss)) {
+        // The link's delay runs while the datagram waits for this thread, so a thread that is behind handles it once.
+        long cameNs = nowNs - port.unreadNs();
+        long queuedNs = shared == null ? 0 : shared.admit(datagram.remaining(), cameNs, luck);
+        if (queuedNs == Bottleneck.DROPPED || down.losses.loses(nowNs) || down.happens(extraLoss)) {
             watcher.onLost(true, type, nowNs);
             return;
         }
         if (type == Datagram.AUDIO) {
             watcher.onAudio(false, nowNs);
         }
-        // The link's delay runs while the datagram waits for this thread, so a thread that is behind handles it once.
-        long cameNs = nowNs - port.unreadNs();
         for (int copies = down.duplicates() ? 2 : 1; copies > 0; copies--) {
-            long dueNs = down.dueNs(afterStallNs(cameNs)) + extraDelayNs + distanceNs.applyAsLong(from);
+            long dueNs = down.dueNs(afterStallNs(cameNs + queuedNs)) + extraDelayNs + distanceNs.applyAsLong(from);
             if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty()) {
                 delayNs = 0;
                 arrivedNs = cameNs;

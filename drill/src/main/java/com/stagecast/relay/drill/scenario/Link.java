@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.server.config.Table;
 import java.util.random.RandomGenerator;
 
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param bursts what the link counts them in, which a run may choose otherwise
  * @param reorder the share of datagrams that later ones pass
  * @param stallEveryS time between stalls, in which datagrams are held for {@code stallMs}; zero for none
+ * @param shared the queue that its listeners share, if there is one
  */
 public record Link(
         String name,
@@ -25,9 +27,10 @@ public record Link(
         double reorder,
         double duplicate,
         Draw stallEveryS,
-        Draw stallMs) {
+        Draw stallMs,
+        @Nullable Sharing shared) {
     public static final Link PERFECT = new Link(
-            "perfect", Draw.ZERO, Draw.ZERO, 0, Draw.of(1), Bursts.PACKETS, Bursts.PACKETS, 0, 0, Draw.ZERO, Draw.ZERO);
+            "perfect", Draw.ZERO, Draw.ZERO, 0, Draw.of(1), Bursts.PACKETS, Bursts.PACKETS, 0, 0, Draw.ZERO, Draw.ZERO, null);
 
     /** Draws the mean length of one client's bursts. */
     public double burstPackets(RandomGenerator random) {
@@ -35,7 +38,7 @@ public record Link(
     }
 
     Link with(Bursts others) {
-        return new Link(name, rttMs, jitterMs, loss, burst, written, others, reorder, duplicate, stallEveryS, stallMs);
+        return new Link(name, rttMs, jitterMs, loss, burst, written, others, reorder, duplicate, stallEveryS, stallMs, shared);
     }
 
     static Link read(String name, Table in) {
@@ -59,6 +62,7 @@ public record Link(
                 in.share("reorder"),
                 in.share("duplicate"),
                 Draw.read(in, "stall_every_s", Draw.ZERO, 0.01, Table.MAX),
-                Draw.read(in, "stall_ms"));
+                Draw.read(in, "stall_ms"),
+ in.has("shared") ? in.table("shared", Sharing::read) : null);
     }
 }
