@@ -87,10 +87,11 @@ final class LinkBudget {
         int heldUpMs = link.heldUpMs(ms, nowNs - server.env().waitedNs() - ping.askedNs());
         // One listener's pings may wait behind an upload of its own, so that counts only if it happens to many.
         ms = pace.lacksBandwidth() ? Math.max(ms, heldUpMs) : ms;
-        boolean areMostLosing = links().areMostLosing();
+        // The reports that fall after a stall may pass through the figure that stands for loss.
+        boolean sharesLoss = ms == Request.MOST_STRAIN_FROM_LOSS_MS && !link.showsQueue() && links().areMostLosing();
         setCounted(false);
         boolean isNews = link.onReport(ms, ping.askedNs(), pace.framesPerDatagram(), nowNs);
-        if (areMostLosing && ms == Request.MOST_STRAIN_FROM_LOSS_MS) {
+        if (sharesLoss) {
             link.onFull(nowNs);
         }
         isSampled = Links.isSampled(link.lot(), server.counts()[Standing.SEATED.ordinal()]);
