@@ -1,8 +1,8 @@
 package com.stagecast.relay.sim;
 
-import java.util.random.RandomGenerator;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 
 /** One queue for both directions. It delays what it cannot carry, and drops more and more as it fills. */
 public final class Bottleneck {

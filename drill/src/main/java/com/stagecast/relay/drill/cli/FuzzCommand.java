@@ -83,7 +83,8 @@ public final class FuzzCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
         if ((stolen || shared) && (failover || sources || recordings || !files.isEmpty())) {
-            throw new IllegalArgumentException("--stolen-time and --shared-link go only with the default schedules and --harsh");
+            throw new IllegalArgumentException(
+                    "--stolen-time and --shared-link go only with the default schedules and --harsh");
         }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
@@ -109,7 +110,7 @@ public final class FuzzCommand implements Callable<Integer> {
         String kind = (failover ? " --failover" : harsh ? " --harsh" : "")
                 + (handoffs ? " --handoffs" : "")
                 + (stolen ? " --stolen-time" : "")
- + (shared ? " --shared-link" : "");
+                + (shared ? " --shared-link" : "");
         return new Series(
                 "random" + kind,
                 seed -> {

@@ -55,7 +55,7 @@ public final class RandomCommand implements Runnable {
         if (failover) {
             if (harsh
                     || stolen
- || shared
+                    || shared
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
                     || settleS != RandomScenario.USUAL_SETTLE_S) {

@@ -67,7 +67,9 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         double firstS = dice.between(RandomFaults.FILLED_S, RandomFaults.FILLED_S + 8);
         double forS = dice.anySize(0.2, 5);
         return toml.replace("near = 0.4,", "near = 0.1, stadium = 0.3,")
-                        .replace("listeners = %d\ncurve".formatted(listeners), "listeners = %d\ncurve".formatted(8 * listeners))
+                        .replace(
+                                "listeners = %d\ncurve".formatted(listeners),
+                                "listeners = %d\ncurve".formatted(8 * listeners))
                         .replaceFirst("seats_per_server = \\d+", "seats_per_server = " + Math.max(100, 16 * listeners))
                 + """
 

@@ -1,10 +1,10 @@
 package com.stagecast.relay.drill.play;
 
-import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.programme.Venue;
 import com.stagecast.relay.drill.record.Incident;
 import com.stagecast.relay.drill.scenario.Event;
+import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +37,11 @@ final class Crowd {
                 deal(venue.firstListener() + i, venue, Place::followCurve);
             }
         }
-        stage.sharedLinks.forEach((name, link) -> stage.at(stage.scenario.runNs() - 1, () -> link.longestOverrunNs()
-                .ifPresent(ns -> stage.tally.measure(Key.SHARED_LINK_OVERRUN_S, ns / 1e9, 0, "the link " + name))));
+        stage.sharedLinks.forEach((name, link) -> stage.at(
+                stage.scenario.runNs() - 1,
+                () -> link.longestOverrunNs()
+                        .ifPresent(ns ->
+                                stage.tally.measure(Key.SHARED_LINK_OVERRUN_S, ns / 1e9, 0, "the link " + name))));
         int nextNumber = stage.programme.listeners();
         for (int i = 0; i < stage.scenario.events().size(); i++) {
             int index = i;

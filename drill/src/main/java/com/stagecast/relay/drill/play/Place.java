@@ -1,14 +1,14 @@
 package com.stagecast.relay.drill.play;
 
-import com.stagecast.relay.drill.scenario.Link;
-import com.stagecast.relay.drill.rig.SharedLink;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Venue;
 import com.stagecast.relay.drill.rig.LinkModel;
+import com.stagecast.relay.drill.rig.SharedLink;
 import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Curve;
 import com.stagecast.relay.drill.scenario.Episode;
+import com.stagecast.relay.drill.scenario.Link;
 import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;

@@ -1,9 +1,5 @@
 package com.stagecast.relay.drill.play;
 
-import java.util.Map;
-import java.util.HashMap;
-import com.stagecast.relay.drill.scenario.Sharing;
-import com.stagecast.relay.drill.rig.SharedLink;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.programme.RoomPlan;
@@ -11,9 +7,13 @@ import com.stagecast.relay.drill.record.Envelope;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.Share;
+import com.stagecast.relay.drill.rig.SharedLink;
 import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.drill.scenario.Sharing;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What all parts of one host's play share. Every time that it takes or gives is on the scenario's clock. */

@@ -1,12 +1,12 @@
 package com.stagecast.relay.drill.record;
 
-import com.stagecast.relay.drill.scenario.Sharing;
 import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
 import com.stagecast.relay.drill.record.Tally.Sum;
 import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.drill.scenario.Sharing;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.rig;
 
-import com.stagecast.relay.sim.Bottleneck;
 import com.stagecast.relay.drill.fault.DelayLine;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.swarm.Delaying;
@@ -10,6 +9,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.sim.Bottleneck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -39,9 +39,12 @@ public final class SharedLink {
 
     /** The longest time, from the first dip on, for which it was offered a quarter more than just before. Empty if there is no such before. */
     public synchronized OptionalLong longestOverrunNs() {
-        long dipNs = sharing.dips().stream().mapToLong(Sharing.Dip::fromNs).min().orElse(0);
+        long dipNs =
+                sharing.dips().stream().mapToLong(Sharing.Dip::fromNs).min().orElse(0);
         int first = (int) Math.min(offered.length, dipNs / STRETCH_NS);
-        double usual = Arrays.stream(offered, Math.max(0, first - USUAL_STRETCHES), first).average().orElse(0);
+        double usual = Arrays.stream(offered, Math.max(0, first - USUAL_STRETCHES), first)
+                .average()
+                .orElse(0);
         int longest = 0;
         for (int i = first, run = 0; i < offered.length; i++) {
             run = offered[i] > OVERRUN * usual ? run + 1 : 0;
@@ -65,7 +68,9 @@ public final class SharedLink {
         if (Bottleneck.drops(queuedNs, sharing.queueNs(), random)) {
             return Bottleneck.DROPPED;
         }
-        freeNs = nowNs + queuedNs + (long) (bytesEach * Timing.SECOND / sharing.bytesPerSecondAt(nowNs + queuedNs - zeroNs));
+        freeNs = nowNs
+                + queuedNs
+                + (long) (bytesEach * Timing.SECOND / sharing.bytesPerSecondAt(nowNs + queuedNs - zeroNs));
         return queuedNs;
     }
 }

@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.scenario;
 
-import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.server.config.Table;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The network between a client and every server, in both directions.
@@ -30,7 +30,18 @@ public record Link(
         Draw stallMs,
         @Nullable Sharing shared) {
     public static final Link PERFECT = new Link(
-            "perfect", Draw.ZERO, Draw.ZERO, 0, Draw.of(1), Bursts.PACKETS, Bursts.PACKETS, 0, 0, Draw.ZERO, Draw.ZERO, null);
+            "perfect",
+            Draw.ZERO,
+            Draw.ZERO,
+            0,
+            Draw.of(1),
+            Bursts.PACKETS,
+            Bursts.PACKETS,
+            0,
+            0,
+            Draw.ZERO,
+            Draw.ZERO,
+            null);
 
     /** Draws the mean length of one client's bursts. */
     public double burstPackets(RandomGenerator random) {
@@ -38,7 +49,8 @@ public record Link(
     }
 
     Link with(Bursts others) {
-        return new Link(name, rttMs, jitterMs, loss, burst, written, others, reorder, duplicate, stallEveryS, stallMs, shared);
+        return new Link(
+                name, rttMs, jitterMs, loss, burst, written, others, reorder, duplicate, stallEveryS, stallMs, shared);
     }
 
     static Link read(String name, Table in) {
@@ -63,6 +75,6 @@ public record Link(
                 in.share("duplicate"),
                 Draw.read(in, "stall_every_s", Draw.ZERO, 0.01, Table.MAX),
                 Draw.read(in, "stall_ms"),
- in.has("shared") ? in.table("shared", Sharing::read) : null);
+                in.has("shared") ? in.table("shared", Sharing::read) : null);
     }
 }

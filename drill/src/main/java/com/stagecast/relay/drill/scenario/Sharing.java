@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.scenario;
 
-import java.util.Comparator;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.server.config.Table;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -38,7 +38,12 @@ public record Sharing(double bytesPerSecond, long queueNs, List<Dip> dips) {
 
     static Sharing read(Table in) {
         in.require("kbit_s", "queue_ms");
-        return new Sharing(rate(in), in.whole("queue_ms", 1, 1, 60_000) * Timing.MS, in.tables("dips", Dip::read).stream().sorted(Comparator.comparingLong(Dip::fromNs)).toList());
+        return new Sharing(
+                rate(in),
+                in.whole("queue_ms", 1, 1, 60_000) * Timing.MS,
+                in.tables("dips", Dip::read).stream()
+                        .sorted(Comparator.comparingLong(Dip::fromNs))
+                        .toList());
     }
 
     private static double rate(Table in) {

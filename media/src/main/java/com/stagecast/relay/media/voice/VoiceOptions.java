@@ -1,7 +1,7 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.media.voice.load.PacketBudget;
 import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.load.PacketBudget;
 
 /**
  * How a voice server sends.
@@ -29,6 +29,8 @@ public record VoiceOptions(int framesPerDatagram, int shards, int packetsPerSeco
     }
 
     PacketBudget packets() {
-        return packetsPerSecond > 0 ? PacketBudget.of(packetsPerSecond) : framesPerDatagram == 0 ? PacketBudget.USUAL : PacketBudget.NONE;
+        return packetsPerSecond > 0
+                ? PacketBudget.of(packetsPerSecond)
+                : framesPerDatagram == 0 ? PacketBudget.USUAL : PacketBudget.NONE;
     }
 }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice;
 
-import com.stagecast.relay.media.voice.load.PacketBudget;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.catalog.Node;
@@ -19,8 +18,9 @@ import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.load.Grayness;
 import com.stagecast.relay.media.voice.load.Lateness;
 import com.stagecast.relay.media.voice.load.Outlook;
-import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.OwnLink;
+import com.stagecast.relay.media.voice.load.Pace;
+import com.stagecast.relay.media.voice.load.PacketBudget;
 import com.stagecast.relay.media.voice.load.Strain;
 import com.stagecast.relay.media.voice.load.ThreadPace;
 import com.stagecast.relay.media.voice.local.LocalListeners;
@@ -257,14 +257,17 @@ public final class VoiceServer implements Machine {
     /** Lets every thread set its pace, and returns how the worst of them fares. */
     private Strain adapt(int seated, long nowNs) {
         Shard.Report inShards = shards.total();
-        link = connections.links().plus(inShards.links()).ownLink(link.isFull(), seats.table.reporters() + seats.table.strained(), seated);
+        link = connections
+                .links()
+                .plus(inShards.links())
+                .ownLink(link.isFull(), seats.table.reporters() + seats.table.strained(), seated);
         isQueueShared = (link.warns() && !roster.standbys().haveTime()) || (isQueueShared && link.isThinned());
         Outlook outlook = new Outlook(
                 absences.readDelayNs(),
                 link,
                 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)),
                 !expectsRelief() || isQueueShared,
- packets.leastFrames(seated + Math.min(seated, roster.peers().inheritance())));
+                packets.leastFrames(seated + Math.min(seated, roster.peers().inheritance())));
         shards.sendOutlook(outlook, admission.vacancy());
         QueueState queues = admission.gate().state().plus(inShards.queue());
         roster.peers().setQueue(queues);

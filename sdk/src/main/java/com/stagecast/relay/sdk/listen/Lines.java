@@ -273,7 +273,9 @@ final class Lines {
             String name = newest == null ? "" : newest.server();
             boolean covered = !line.heard.isSound(nowNs) && promisedByAnotherNs(line, nowNs) != 0;
             // News of a queue is not repeated into it. News of loss alone has to get through that loss.
-            Line.Urgency urgency = covered || (isOnlyNews && reportedMs != Request.MOST_STRAIN_FROM_LOSS_MS) ? Line.Urgency.LOW : Line.Urgency.USUAL;
+            Line.Urgency urgency = covered || (isOnlyNews && reportedMs != Request.MOST_STRAIN_FROM_LOSS_MS)
+                    ? Line.Urgency.LOW
+                    : Line.Urgency.USUAL;
             line.ping(
                     new Request.Ping(
                             nowNs,

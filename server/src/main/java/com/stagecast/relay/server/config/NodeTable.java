@@ -1,9 +1,9 @@
 package com.stagecast.relay.server.config;
 
-import com.stagecast.relay.media.voice.load.PacketBudget;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.media.voice.load.PacketBudget;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -65,7 +65,11 @@ final class NodeTable {
         onlyFor(in, roles, List.of("cell"), Role.VOICE, Role.BRIDGE, Role.DIRECTORY, Role.RECORDER);
         onlyFor(in, roles, List.of("lane"), Role.BRIDGE, Role.BROKER);
         onlyFor(in, roles, List.of("spare"), Role.BROKER);
-        onlyFor(in, roles, List.of("seats", "frames_per_datagram", "packets_per_second", "send_threads", "xdp_interface"), Role.VOICE);
+        onlyFor(
+                in,
+                roles,
+                List.of("seats", "frames_per_datagram", "packets_per_second", "send_threads", "xdp_interface"),
+                Role.VOICE);
         onlyFor(in, roles, List.of("public_url", "rtp_from", "demo_backend"), Role.VOICE);
         Address address = address(in, names, "address", 0x10000 - NodeConfig.PORTS);
         InetAddress ip = address.toSocketAddress().getAddress();
@@ -93,7 +97,9 @@ final class NodeTable {
                 wholeOrAuto(in, "packets_per_second", 100_000_000));
         long leastPackets = PacketBudget.leastFor(node.seats());
         if (tuning.packetsPerSecond() != VoiceTuning.AUTO && tuning.packetsPerSecond() < leastPackets) {
-            throw in.bad("packets_per_second", "is too low for %d seats, which need %d. Lower the seats".formatted(node.seats(), leastPackets));
+            throw in.bad(
+                    "packets_per_second",
+                    "is too low for %d seats, which need %d. Lower the seats".formatted(node.seats(), leastPackets));
         }
         InetAddress bind = in.has("bind") ? ip(in, "bind", in.text("bind")) : NodeConfig.usualBind(node);
         if (!node.otherAddresses().isEmpty() && !bind.equals(NodeConfig.usualBind(node))) {

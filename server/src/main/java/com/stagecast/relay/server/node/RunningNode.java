@@ -399,7 +399,12 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private VoiceServer voiceServer(NodeContext context) {
-        return new VoiceServer(context, new VoiceOptions(config.tuning().framesPerDatagram(), voiceThreads(), config.tuning().packetsPerSecond()));
+        return new VoiceServer(
+                context,
+                new VoiceOptions(
+                        config.tuning().framesPerDatagram(),
+                        voiceThreads(),
+                        config.tuning().packetsPerSecond()));
     }
 
     private int voiceThreads() {

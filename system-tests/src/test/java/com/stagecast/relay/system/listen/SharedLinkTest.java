@@ -25,7 +25,9 @@ class SharedLinkTest {
     @ValueSource(strings = {"stadium", "slow-majority"})
     @Slow
     void aScenarioMeetsItsLimits(String name) throws IOException {
-        assertThat(SeedRun.run(Scenario.read(Path.of("../scenarios", name + ".toml"))).violations()).isEmpty();
+        assertThat(SeedRun.run(Scenario.read(Path.of("../scenarios", name + ".toml")))
+                        .violations())
+                .isEmpty();
     }
 
     /** The servers' own link. With this seed they used to try sending more all at once, and cause a gap. */
@@ -41,7 +43,9 @@ class SharedLinkTest {
     @Slow
     void aRandomScheduleWithASharedLinkMeetsItsLimits(int seed) {
         RandomScenario random = RandomScenario.usual(seed, false);
-        assertThat(SeedRun.run(Scenario.parse(random.withSharedLink(random.toToml()))).violations()).isEmpty();
+        assertThat(SeedRun.run(Scenario.parse(random.withSharedLink(random.toToml())))
+                        .violations())
+                .isEmpty();
     }
 
     /** Nobody hears anything meanwhile, so all ask their standbys and their spares. */
@@ -97,7 +101,8 @@ class SharedLinkTest {
         show.seat(100, 20);
         show.run(1000);
         Bottleneck limiter = Bottleneck.ofDatagrams(show.world, perSecond, 200);
-        show.loses = (_, to, datagram) -> show.byAddress.containsKey(to) && limiter.admit(datagram) == Bottleneck.DROPPED;
+        show.loses =
+                (_, to, datagram) -> show.byAddress.containsKey(to) && limiter.admit(datagram) == Bottleneck.DROPPED;
 
         show.run(5000);
 

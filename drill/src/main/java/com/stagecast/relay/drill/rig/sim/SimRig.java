@@ -39,7 +39,8 @@ public final class SimRig extends ClusterRig implements Shard {
     /** Uses every core for a large show, unless it has a throttle or a shared link, which is one queue for many. */
     public static SimRig of(Scenario scenario) {
         boolean throttles = scenario.events().stream().anyMatch(event -> event.action() instanceof Event.Throttle)
- || scenario.listenerLinks().stream().anyMatch(each -> each.link().shared() != null);
+                || scenario.listenerLinks().stream()
+                        .anyMatch(each -> each.link().shared() != null);
         return scenario.scale().rooms() < ROOMS_FOR_ISLANDS || throttles
                 ? new SimRig(scenario.scale(), scenario.seed())
                 : onIslands(scenario.scale(), scenario.seed());

@@ -1,9 +1,8 @@
 package com.stagecast.relay.media.voice.delivery;
 
-import org.jspecify.annotations.Nullable;
-import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Tempo;
+import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
@@ -12,6 +11,7 @@ import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** A room's audio for native listeners. Its {@link Schedule} times their waves. This writes their datagrams, and answers their requests. */
 public final class Broadcast implements DatagramWave.Author {
@@ -73,7 +73,11 @@ public final class Broadcast implements DatagramWave.Author {
 
     /** See {@link Waves#place}. Only standbys treat far listeners apart. */
     public boolean place(Recipient member, int repeats, @Nullable Thinning thinning, String behind, long nowNs) {
-        return waves.place(member, DatagramWave.form(behind.isEmpty() ? repeats & ~Request.FAR : repeats, thinning), behind, nowNs);
+        return waves.place(
+                member,
+                DatagramWave.form(behind.isEmpty() ? repeats & ~Request.FAR : repeats, thinning),
+                behind,
+                nowNs);
     }
 
     public void remove(Recipient member) {
@@ -218,7 +222,12 @@ public final class Broadcast implements DatagramWave.Author {
         int datagrams = 0;
         do {
             // What came before the first kept frame, this server cannot send, and the listener is not to wait for.
-            writeHead(wave, promiseNs, next, chained && next != backlog.start() && (wave == null || wave.thinning == null), nowNs);
+            writeHead(
+                    wave,
+                    promiseNs,
+                    next,
+                    chained && next != backlog.start() && (wave == null || wave.thinning == null),
+                    nowNs);
             next = fanOut.send(fanOut.only(member), 1, roomKey, backlog, next, to, 0);
             datagrams++;
         } while (next < to);

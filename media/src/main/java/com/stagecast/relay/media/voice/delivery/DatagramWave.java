@@ -1,9 +1,9 @@
 package com.stagecast.relay.media.voice.delivery;
 
-import com.stagecast.relay.protocol.wire.FrameHead;
-import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.media.voice.load.Tempo;
+import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.FrameHead;
 import org.jspecify.annotations.Nullable;
 
 /** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, and above those their thinning. */

@@ -152,7 +152,8 @@ public final class Downlink {
      */
     public int heldUpMs(int reportedMs, long transitNs) {
         usualTransitNs = reportedMs < NEWS_MS ? transitNs : Math.min(usualTransitNs, transitNs);
-        return Math.clamp((transitNs - usualTransitNs) / Timing.MS, 0, MOST_HELD_UP * Math.min(reportedMs, Short.MAX_VALUE));
+        return Math.clamp(
+                (transitNs - usualTransitNs) / Timing.MS, 0, MOST_HELD_UP * Math.min(reportedMs, Short.MAX_VALUE));
     }
 
     /**
@@ -221,13 +222,15 @@ public final class Downlink {
             return;
         } else if (standingMs <= LOSS_MS && isCalm) {
             boolean isOver = carries >= WHOLE && calmRounds >= (standingMs < LOSS_MS ? CALM_ROUNDS : LOSSY_ROUNDS);
-            float probe = FIRST_PROBE * (float) Math.pow(isOwnLinkFull ? GENTLE_PROBE_GROWTH : PROBE_GROWTH, calmRounds);
+            float probe =
+                    FIRST_PROBE * (float) Math.pow(isOwnLinkFull ? GENTLE_PROBE_GROWTH : PROBE_GROWTH, calmRounds);
             carries = isOver && !areMostLosing ? 0 : Math.min(WHOLE, carries + probe);
             calmRounds = (byte) Math.min(calmRounds + 1, 2 * LOSSY_ROUNDS);
             stuckRounds = 0;
         } else if (drainedMs >= NEWS_MS || standingMs <= 2 * NEWS_MS) {
             stuckRounds = 0;
-        } else if (lastMs >= (areMostLosing ? EXPIRING_MS : Timing.MAX_AGE_NS / Timing.MS) || ++stuckRounds < (isCrowdSlow ? 3 : 1) * STUCK_ROUNDS) {
+        } else if (lastMs >= (areMostLosing ? EXPIRING_MS : Timing.MAX_AGE_NS / Timing.MS)
+                || ++stuckRounds < (isCrowdSlow ? 3 : 1) * STUCK_ROUNDS) {
             cut(carries * BACK_OFF, nowNs);
         } else {
             baseMs = lastMs;

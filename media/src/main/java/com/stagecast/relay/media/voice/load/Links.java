@@ -100,7 +100,7 @@ public final class Links {
         if (all < QUORUM) {
             return new OwnLink(false, false, 0, false, false, false, 0, all);
         }
-        boolean isFull = all - strained <= all / ONE_IN || (wasFull && 2 * strained > all);
+        boolean isFull = (all - strained <= all / ONE_IN && !isMost(newcomers, all)) || (wasFull && 2 * strained > all);
         long ofLongestCycle = Math.round((double) leftOut * Steps.LONGEST_CYCLE / Thinning.CYCLE / all);
         return new OwnLink(
                 isMost(Math.max(warning, 3 * queued), sampled),

@@ -14,7 +14,14 @@ package com.stagecast.relay.media.voice.load;
  * @param listeners how many have reported, and are still heard
  */
 public record OwnLink(
-        boolean warns, boolean isSuspect, long queueNs, boolean isRushed, boolean isFull, boolean isFullForAll, int step, int listeners) {
+        boolean warns,
+        boolean isSuspect,
+        long queueNs,
+        boolean isRushed,
+        boolean isFull,
+        boolean isFullForAll,
+        int step,
+        int listeners) {
     public static final OwnLink CALM = new OwnLink(false, false, 0, false, false, false, 0, 0);
 
     /** Whether most of the listeners are slow, and do not get every frame. */

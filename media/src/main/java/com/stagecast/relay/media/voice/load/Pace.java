@@ -289,7 +289,9 @@ public final class Pace {
         if (wanted > step) {
             raisedNs = nowNs;
             setStep(wanted);
-        } else if ((isLate(waitNs) && !sheds()) || ((isCongested() || link.isRushed()) && !sheds()) || !wouldFitOneLower()) {
+        } else if ((isLate(waitNs) && !sheds())
+                || ((isCongested() || link.isRushed()) && !sheds())
+                || !wouldFitOneLower()) {
             calmSinceNs = nowNs;
         } else if (nowNs - calmSinceNs >= calmNeededNs()) {
             setStep(step - 1);

@@ -1,7 +1,7 @@
 package com.stagecast.relay.media.voice.load;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.FrameHead;
+import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**

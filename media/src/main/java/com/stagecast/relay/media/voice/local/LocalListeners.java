@@ -1,12 +1,12 @@
 package com.stagecast.relay.media.voice.local;
 
-import com.stagecast.relay.media.voice.load.OwnLink;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.voice.admission.Admission;
 import com.stagecast.relay.media.voice.credential.Credentials;
 import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.delivery.Schedule;
+import com.stagecast.relay.media.voice.load.OwnLink;
 import com.stagecast.relay.media.voice.room.Audience;
 import com.stagecast.relay.media.voice.room.Audiences;
 import com.stagecast.relay.media.voice.seat.Rules;

@@ -128,8 +128,7 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             return;
         }
         server.seats().table.onPing(this);
-        boolean isCanary =
-                participant.equals(CanaryState.PARTICIPANT);
+        boolean isCanary = participant.equals(CanaryState.PARTICIPANT);
         Experience report = ping.experience();
         if (report != null && (byte) report.serial() != reportSerial && !isCanary) {
             reportSerial = (byte) report.serial();

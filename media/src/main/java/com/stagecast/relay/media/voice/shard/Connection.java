@@ -283,8 +283,12 @@ public final class Connection {
         boolean onPanel = playback().budget.wantsNews(nowNs);
         if (!playback().budget.tryAnswer(isOnlyNews, nowNs)) {
             return;
-        } else if (isOnlyNews && ping.experience() == null && !ping.other().isEmpty() && ping.avoid().isEmpty()) {
-            send(new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, Reply.Advice.NONE)); // It has nothing for the hub.
+        } else if (isOnlyNews
+                && ping.experience() == null
+                && !ping.other().isEmpty()
+                && ping.avoid().isEmpty()) {
+            send(new Reply.Pong(
+                    ping.askedNs(), nowNs / 1000, onPanel, Reply.Advice.NONE)); // It has nothing for the hub.
             return;
         } else if (standing() == Standing.STANDING_BY && !playback().plays() && ping.experience() == null) {
             send(new Reply.Pong(ping.askedNs(), nowNs / 1000, false, Reply.Advice.NONE));

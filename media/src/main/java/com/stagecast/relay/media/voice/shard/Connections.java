@@ -1,9 +1,9 @@
 package com.stagecast.relay.media.voice.shard;
 
-import com.stagecast.relay.media.voice.load.Links;
 import com.stagecast.relay.core.admit.AdmissionQueue;
 import com.stagecast.relay.core.mesh.Guests;
 import com.stagecast.relay.media.voice.admission.Gate;
+import com.stagecast.relay.media.voice.load.Links;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.seat.Rota;
 import com.stagecast.relay.protocol.env.Address;

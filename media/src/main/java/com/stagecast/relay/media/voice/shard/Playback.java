@@ -1,10 +1,10 @@
 package com.stagecast.relay.media.voice.shard;
 
-import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Recipient;
 import com.stagecast.relay.media.voice.delivery.RoomAudio;
+import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Session;
@@ -164,7 +164,8 @@ final class Playback extends Recipient {
     void onResend(Request.Resend resend, long nowNs) {
         if (server.pace().isBusy()) {
             server.env().counters().dropped("resend_while_busy").increment();
-        } else if (budget.thinning() != null || (budget.isFilling(nowNs) && resend.upTo().equals(Mark.LAST))) {
+        } else if (budget.thinning() != null
+                || (budget.isFilling(nowNs) && resend.upTo().equals(Mark.LAST))) {
             server.env().counters().dropped("resend_to_slow_link").increment();
         } else {
             server.env().counters().get("resends_total").increment();
@@ -221,7 +222,9 @@ final class Playback extends Recipient {
             audio.wake(nowNs);
         }
         if (thinning != null && !isThinned) {
-            catchUp(Mark.NONE, Mark.LAST, nowNs); // A beacon, since its next datagram comes later than the last has promised.
+            catchUp(
+                    Mark.NONE, Mark.LAST,
+                    nowNs); // A beacon, since its next datagram comes later than the last has promised.
         }
         isThinned = thinning != null;
     }

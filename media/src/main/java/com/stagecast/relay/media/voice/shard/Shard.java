@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice.shard;
 
-import com.stagecast.relay.media.voice.load.Links;
 import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.roll.Absences;
@@ -8,6 +7,7 @@ import com.stagecast.relay.media.voice.admission.Gate;
 import com.stagecast.relay.media.voice.admission.Vacancy;
 import com.stagecast.relay.media.voice.delivery.Mirror;
 import com.stagecast.relay.media.voice.delivery.Sender;
+import com.stagecast.relay.media.voice.load.Links;
 import com.stagecast.relay.media.voice.load.Outlook;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Strain;
@@ -127,7 +127,13 @@ public final class Shard implements Machine {
         int seated = connections.seated();
         int joining = connections.joining();
         Strain strain = sender.step(env.load(), seated - connections.held(), joining, outlook, nowNs);
-        report = new Report(strain, seated, joining, connections.unanswered(), gate.state(), connections.links().plus(Report.EMPTY.links()));
+        report = new Report(
+                strain,
+                seated,
+                joining,
+                connections.unanswered(),
+                gate.state(),
+                connections.links().plus(Report.EMPTY.links()));
         gate.step(nowNs);
         connections.step(nowNs);
     }

@@ -41,7 +41,7 @@ public final class Shards implements Absences.Watcher {
                     total.joining() + each.joining(),
                     total.unanswered() + each.unanswered(),
                     total.queue().plus(each.queue()),
- total.links().plus(each.links()));
+                    total.links().plus(each.links()));
         }
         return total;
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice.load;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.env.Counters;
@@ -8,6 +7,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PaceTest {
     private final Pace pace = new Pace(new Counters(), 1);
