@@ -42,6 +42,15 @@ Seconds until the last listener hears, with seed 1. Each column includes those b
 | `nearly-full` | 2.4 | 2.42 | 1.60 | – |
 | `rest-while-idle` | 2.4 | 2.46 | – | 1.53 |
 
+Two seeds that nothing was tuned to gave these times.
+
+| Seed | `second-show` | `impatient` | `hiccup-then-rejoin` | `slow-disk` | `nearly-full` | `rest-while-idle` |
+|---|---|---|---|---|---|---|
+| 7 | 1.42 | 1.72 | **2.20** | 1.74 | 1.47 | 1.48 |
+| 23 | 1.42 | 1.69 | 1.76 | 1.76 | 1.65 | 1.46 |
+
+In the miss, servers dropped 36,720 datagrams for lack of time. By the code, a thread that sheds for the network and is then saturated for a moment takes itself to be short of CPU for a second.
+
 ## Who loses when the silent come back
 
 A crowd that has left cannot be told from one whose carrier is down. So a server cannot seat the next crowd in 2 s, never exceed its seats, and never put anybody out. [Earlier](../bugs/joins/rush-takes-overdue-seats.md) the first was given up.
@@ -64,6 +73,7 @@ Single silent listeners are not looked for. They are mostly in tunnels, and woul
 
 ## What is left
 
+- A crowd that is seated and then hears late, as on a starved rig, [still shuts the door](warm-before-the-crowd.md#what-it-gains) for seconds.
 - An app with only a token cannot be known before its hello is opened. If it restarts alone in a sold-out cell, it waits like a newcomer. So does a released app with only a receipt.
 - Browsers' seats are not checked, since they do not ping. Browsers can borrow.
 - The seats of a capped room are lent only if the server is full too.

@@ -20,12 +20,15 @@ public final class Bench {
     }
 
     /** The same, but it measures how soon a new server serves a crowd. */
-    public static int runStarts(Trial trial, int crowd) throws IOException {
-        return run(trial, crowd);
+    public static int runStarts(Trial trial, int crowd, String settled) throws IOException {
+        return run(trial, crowd, "-D" + StartBench.SETTLES + "=" + settled);
     }
 
-    private static int run(Trial trial, int startCrowd) throws IOException {
-        Jvm jvm = LOAD.running(Bench.class).under(trial.loadCpus().pin()).owned();
+    private static int run(Trial trial, int startCrowd, String... options) throws IOException {
+        Jvm jvm = LOAD.with(options)
+                .running(Bench.class)
+                .under(trial.loadCpus().pin())
+                .owned();
         if (trial.veth()) {
             jvm = jvm.under(Network.enterFresh());
         }

@@ -6,6 +6,7 @@ import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.server.warm.Rehearsal;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,10 @@ import java.util.stream.IntStream;
 
 /** Replaces a running cell's voice server, and times its first listener and then a crowd that comes all at once. */
 final class StartBench {
+    /** A system property: cold or warm, if the crowd is to wait until the server has settled so. */
+    static final String SETTLES = "stagecast.settles";
+
+    private static final long SETTLE_NS = 10 * Timing.SECOND;
     private static final int RUNS = 3;
     private static final int THREADS = 2;
     private static final long PATIENCE_NS = 60 * Timing.SECOND;
@@ -22,6 +27,7 @@ final class StartBench {
 
     private final Testbed testbed;
     private final List<String> tokens;
+    private final String settled = System.getProperty(SETTLES, "");
     private int scouts;
 
     StartBench(Testbed testbed, int crowd) {
@@ -40,7 +46,7 @@ final class StartBench {
             for (int run = 0; run < RUNS; run++) {
                 testbed.killServer();
                 long startNs = System.nanoTime();
-                testbed.startServer();
+                testbed.restartServer(settled.equals("warm"));
                 report.append(gather(startNs));
             }
             return report.toString();
@@ -59,15 +65,32 @@ final class StartBench {
             }
             long firstNs = System.nanoTime() - startNs;
             long firstCpuNs = testbed.cpuNs(Testbed.SERVER);
+            if (!settled.isEmpty()) {
+                awaitWarmth(startNs);
+            }
+            long crowdNs = System.nanoTime();
+            long crowdCpuNs = testbed.cpuNs(Testbed.SERVER);
             int hearing = crowd.stampede(tokens.size());
             return String.format(
                     Locale.ROOT,
-                    "first_audio_ms=%d cpu_ms=%d hearing=%d all_hear_ms=%d all_cpu_ms=%d%n",
+                    "first_audio_ms=%d cpu_ms=%d hearing=%d all_hear_ms=%d all_cpu_ms=%d crowd_ms=%d crowd_cpu_ms=%d%n",
                     firstNs / Timing.MS,
                     firstCpuNs / Timing.MS,
                     hearing,
                     (System.nanoTime() - startNs) / Timing.MS,
-                    testbed.cpuNs(Testbed.SERVER) / Timing.MS);
+                    testbed.cpuNs(Testbed.SERVER) / Timing.MS,
+                    (System.nanoTime() - crowdNs) / Timing.MS,
+                    (testbed.cpuNs(Testbed.SERVER) - crowdCpuNs) / Timing.MS);
+        }
+    }
+
+    private void awaitWarmth(long startNs) throws IOException {
+        Testbed.sleepUntil(startNs + SETTLE_NS);
+        while (testbed.scrape(Testbed.SERVER).sum(Rehearsal.COLD_GAUGE) > 0) {
+            if (System.nanoTime() - startNs > 5 * PATIENCE_NS) {
+                throw new IOException("the voice server did not warm up");
+            }
+            Testbed.sleepUntil(System.nanoTime() + Timing.SECOND);
         }
     }
 

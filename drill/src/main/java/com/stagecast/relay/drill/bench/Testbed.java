@@ -23,6 +23,7 @@ import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
 import com.stagecast.relay.server.local.ScratchFolder;
+import com.stagecast.relay.server.warm.Rehearsal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -106,8 +107,16 @@ final class Testbed implements AutoCloseable {
         server = startServer(0);
     }
 
+    void restartServer(boolean warmsUp) throws IOException {
+        server = startServer(0, voiceJvm().under(List.of("env", Rehearsal.VARIABLE + (warmsUp ? "=on" : "=off"))));
+    }
+
     private Process startServer(int index) throws IOException {
-        Jvm measured = voiceJvm().with(trial.serverOptions().toArray(String[]::new));
+        return startServer(index, voiceJvm());
+    }
+
+    private Process startServer(int index, Jvm jvm) throws IOException {
+        Jvm measured = jvm.with(trial.serverOptions().toArray(String[]::new));
         return nodes.start(
                 serverName(index),
                 measured.under(network.enterServer(index))

@@ -5,6 +5,7 @@ import com.stagecast.relay.drill.access.AccessNetwork;
 import com.stagecast.relay.drill.fault.Audience;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
+import com.stagecast.relay.drill.fault.Status;
 import com.stagecast.relay.drill.hosts.HostList.Duty;
 import com.stagecast.relay.drill.hosts.HostList.Host;
 import com.stagecast.relay.drill.isolation.Cpus;
@@ -22,8 +23,10 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.warm.Rehearsal;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -60,6 +63,11 @@ final class HostRig extends RealRig implements Share {
     /** The nodes that are not ready: this host's, and for the director everybody's. */
     List<String> unready() {
         return directs() ? awaited() : fleet.starting();
+    }
+
+    /** Whether a node of this host has yet to warm up, as an operator would wait for before a show. */
+    boolean hasColdNodes() {
+        return Arrays.stream(Role.values()).anyMatch(role -> fleet.total(Status.key(role, Rehearsal.COLD_GAUGE)) > 0);
     }
 
     /** For a start that was fixed beforehand. */

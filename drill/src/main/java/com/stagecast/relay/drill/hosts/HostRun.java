@@ -152,6 +152,7 @@ public final class HostRun implements Premises {
                 throw new IOException(crashes.getFirst());
             }
             List<String> awaited = rig.unready();
+            awaited = awaited.isEmpty() && rig.hasColdNodes() ? List.of("the end of this host's warm-up") : awaited;
             awaited = awaited.isEmpty() && !clock.isHeard() ? List.of("the reference clock") : awaited;
             if (awaited.isEmpty()) {
                 progress.accept(Cues.READY);

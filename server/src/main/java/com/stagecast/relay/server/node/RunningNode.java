@@ -45,6 +45,8 @@ import com.stagecast.relay.server.join.Enroller;
 import com.stagecast.relay.server.join.Membership;
 import com.stagecast.relay.server.join.PublicFiles;
 import com.stagecast.relay.server.keys.KeySource;
+import com.stagecast.relay.server.warm.Idleness;
+import com.stagecast.relay.server.warm.Rehearsal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +75,7 @@ public final class RunningNode implements AutoCloseable {
     private static final String NOT_YET_OFFERED = "the registry has yet to hear that it is ready";
     private static final long LOOK_EVERY_MS = 100;
 
-    private final Deque<AutoCloseable> loops = new ArrayDeque<>();
+    private final Deque<MachineLoop> loops = new ArrayDeque<>();
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -214,7 +216,7 @@ public final class RunningNode implements AutoCloseable {
         close(parts);
     }
 
-    private void close(Deque<AutoCloseable> newestFirst) {
+    private void close(Deque<? extends AutoCloseable> newestFirst) {
         while (!newestFirst.isEmpty()) {
             try {
                 newestFirst.pop().close();
@@ -307,6 +309,7 @@ public final class RunningNode implements AutoCloseable {
                         () -> caughtUp.value() == 0 || settled.value() > 0);
             }
         }
+        rehearse();
         LastListing listing = keep(new LastListing(dir, config.name()));
         listing.follow(clusterFile);
         keep(new FileWatch(dir, file -> {
@@ -390,10 +393,29 @@ public final class RunningNode implements AutoCloseable {
         health.readyWhen(label(role) + " is warming up", () -> !warmUp.isAlive());
     }
 
+    private void rehearse() {
+        Node self = config.node();
+        Role role = Stream.of(Role.VOICE, Role.DIRECTORY, Role.BROKER)
+                .filter(self::has)
+                .findFirst()
+                .orElse(null);
+        String setting = System.getenv(Rehearsal.VARIABLE);
+        if (role != null && Rehearsal.isWanted(setting, config.advertisedIp())) {
+            Idleness idleness =
+                    new Idleness(loops.stream().map(MachineLoop::counters).toList(), setting == null);
+            boolean hasShards = role == Role.VOICE ? voiceThreads() > 1 : brokerThreads() > 1;
+            keep(new Rehearsal(Rehearsal.JOINS, hasShards, idleness, health.counters(label(role))));
+        }
+    }
+
     /** One that shares its node with other roles leaves the other cores to them. */
-    private Broker broker(NodeContext context, Mixers.Host mixers) {
+    private int brokerThreads() {
         int cores = config.node().roles().size() == 1 ? Runtime.getRuntime().availableProcessors() : 1;
-        Broker broker = new Broker(context, Math.min(cores, Broker.MOST_THREADS));
+        return Math.min(cores, Broker.MOST_THREADS);
+    }
+
+    private Broker broker(NodeContext context, Mixers.Host mixers) {
+        Broker broker = new Broker(context, brokerThreads());
         Mixers.follow(context, broker.mesh(), mixers);
         return broker;
     }

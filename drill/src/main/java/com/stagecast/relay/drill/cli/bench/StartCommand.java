@@ -15,6 +15,12 @@ final class StartCommand implements Callable<Integer> {
     @Option(names = "--listeners", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int listeners = MAX_LISTENERS;
 
+    @Option(
+            names = "--settled",
+            paramLabel = "cold|warm",
+            description = "Bring the crowd after 10 s, or once the server has warmed up (default: at once).")
+    private String settled = "";
+
     @Mixin
     private final ServerCpusOption cpus = new ServerCpusOption();
 
@@ -23,6 +29,9 @@ final class StartCommand implements Callable<Integer> {
         if (listeners < 1 || listeners > MAX_LISTENERS) {
             throw new IllegalArgumentException("--listeners must be 1 to " + MAX_LISTENERS);
         }
-        return Bench.runStarts(Trial.ofJoins(Trial.Joins.NONE, 0, cpus.server(), cpus.load()), listeners);
+        if (!settled.matches("cold|warm|")) {
+            throw new IllegalArgumentException("--settled must be cold or warm");
+        }
+        return Bench.runStarts(Trial.ofJoins(Trial.Joins.NONE, 0, cpus.server(), cpus.load()), listeners, settled);
     }
 }

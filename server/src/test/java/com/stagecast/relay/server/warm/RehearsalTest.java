@@ -1,0 +1,61 @@
+package com.stagecast.relay.server.warm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.stagecast.relay.protocol.env.Counter;
+import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.testing.RealTime;
+import java.net.InetAddress;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+    private static final int JOINS = 400;
+
+    @Test
+    @RealTime
+    void givesWayToRealWorkAndGoesOnAfterIt() throws InterruptedException {
+        Counters counters = new Counters();
+        Counter joined = counters.get("warm_up_joins_total");
+        Counter cold = counters.get(Rehearsal.COLD_GAUGE);
+        AtomicBoolean workIsOver = new AtomicBoolean();
+
+        try (var _ = new Rehearsal(JOINS, true, () -> joined.value() == 0 || workIsOver.get(), counters)) {
+            await(() -> joined.value() > 0 && !hasThreads());
+            assertThat(cold.value()).isEqualTo(1);
+            assertThat(joined.value()).isLessThan(JOINS);
+
+            workIsOver.set(true);
+            await(() -> cold.value() == 0);
+            assertThat(joined.value()).isGreaterThanOrEqualTo(JOINS);
+            assertThat(hasThreads()).isFalse();
+        }
+    }
+
+    @Test
+    void isForNodesThatACrowdCanReachUnlessTheOperatorSaysOtherwise() {
+        InetAddress outside = InetAddress.ofLiteral("192.0.2.1");
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+
+        assertThat(Rehearsal.isWanted(null, outside)).isTrue();
+        assertThat(Rehearsal.isWanted(null, loopback)).isFalse();
+        assertThat(Rehearsal.isWanted("off", outside)).isFalse();
+        assertThat(Rehearsal.isWanted("on", loopback)).isTrue();
+        assertThatThrownBy(() -> Rehearsal.isWanted("yes", outside)).hasMessageContaining("must be on or off");
+    }
+
+    /** Those of the private cluster. */
+    private static boolean hasThreads() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().startsWith("warm-up-"));
+    }
+
+    /** The test's own limit ends the wait. */
+    private static void await(BooleanSupplier done) throws InterruptedException {
+        while (!done.getAsBoolean()) {
+            Thread.sleep(50);
+        }
+    }
+}
