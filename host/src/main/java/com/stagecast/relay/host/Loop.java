@@ -390,7 +390,7 @@ public abstract class Loop implements AutoCloseable {
     private @Nullable Loop keepOneWakeUp() {
         Loop only = toWake.size() == 1 ? toWake.element() : null;
         boolean keeps = only != null
-                && only.siblings == siblings
+                && only.siblings[0].equals(siblings[0])
                 && only.sleeping.get()
                 && only.load() < LIGHT_LOAD
                 && lock.dueNs() > nowNs();

@@ -96,7 +96,7 @@ class HelpingTest {
                     int number = round;
                     machines.get(i).post(() -> {
                         int seen = next[machine];
-                        Thread.yield();
+                        LockSupport.parkNanos(1000);
                         next[machine] = seen + 1;
                         wrong.addAndGet(seen == number ? 0 : 1);
                         loop.post(() -> {

@@ -72,8 +72,11 @@ public final class Waiter implements AutoCloseable {
     @Override
     public void close() {
         closing.writeLock().lock();
-        closed = true;
-        closing.writeLock().unlock();
+        try {
+            closed = true;
+        } finally {
+            closing.writeLock().unlock();
+        }
         Syscall.CLOSE.call(eventFd, 0, 0);
     }
 }

@@ -30,10 +30,12 @@ public final class Thief implements AutoCloseable {
     private final Process victim;
     private final Plan plan;
     private final Consumer<String> onTrouble;
-    private final ReadWriteLock stopping = new ReentrantReadWriteLock();
+    private final ReadWriteLock stopping = new ReentrantReadWriteLock(true);
     private volatile boolean closed;
 
     /**
+     * What is stolen from one server.
+     *
      * @param firstCore that of the hub. The shards take the numbers that follow
      * @param startNs when the replay began, by {@link System#nanoTime}
      */
@@ -50,9 +52,12 @@ public final class Thief implements AutoCloseable {
     /** Returns once every thread runs again, since none can be stopped twice over. */
     @Override
     public void close() {
-        closed = true;
         stopping.writeLock().lock();
-        stopping.writeLock().unlock();
+        try {
+            closed = true;
+        } finally {
+            stopping.writeLock().unlock();
+        }
     }
 
     private boolean goesOn() {
