@@ -30,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shard implements Machine {
     /** Requests that follow another this closely are read together. Waking this thread and the hub costs more than a ping. */
-    private static final long GATHER_NS = 2 * Timing.MS;
+    private static final long LEAST_GATHER_NS = 2 * Timing.MS;
+
+    /** A full shard, whose pings would wake it every time, waits up to half a frame. Frames and mail wake it sooner. */
+    private static final long MOST_GATHER_NS = 10 * Timing.MS;
+
+    private static final long GATHER_NS_A_LISTENER = 8_000;
 
     /** For frames, absences and outlooks, which must not wait behind replies. */
     private final Mailbox audio;
@@ -96,7 +101,8 @@ public final class Shard implements Machine {
 
     @Override
     public void onDatagram(Address from, Reader datagram) {
-        env.gatherUntil(env.nowNs() + GATHER_NS);
+        long gatherNs = Math.clamp(connections.seated() * GATHER_NS_A_LISTENER, LEAST_GATHER_NS, MOST_GATHER_NS);
+        env.gatherUntil(env.nowNs() + gatherNs);
         sender.pace.share.onReceived();
         receive(from, datagram);
     }
