@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.voice.seat;
 
+import java.util.function.ToIntFunction;
+import java.util.Iterator;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -10,8 +12,17 @@ public final class Rota<T> {
     private static final int STEPS_PER_ROUND = 25;
 
     private final Queue<T> members = new ArrayDeque<>();
+    private final ToIntFunction<T> peek;
     private int leftInRound;
     private int stepsLeft;
+
+    @SuppressWarnings("unused") // keeps the compiler from dropping the loads
+    private int peeked;
+
+    /** @param peek reads a field of each object that a visit will need, and does nothing else */
+    public Rota(ToIntFunction<T> peek) {
+        this.peek = peek;
+    }
 
     public void add(T member) {
         members.add(member);
@@ -42,11 +53,22 @@ public final class Rota<T> {
         }
         int visits = Math.ceilDiv(leftInRound, stepsLeft--);
         leftInRound -= visits;
+        prefetch(visits);
         for (; visits > 0; visits--) {
             T member = members.remove();
             if (visit.test(member)) {
                 members.add(member);
             }
         }
+    }
+
+    /** Sending pushes the members out of the cache between rounds. In a loop this short, the misses overlap. */
+    private void prefetch(int count) {
+        int sum = 0;
+        Iterator<T> next = members.iterator();
+        for (int i = 0; i < count; i++) {
+            sum += peek.applyAsInt(next.next());
+        }
+        peeked = sum;
     }
 }

@@ -13,7 +13,7 @@ public final class SeatTable {
     private static final int OVERDUE_ROUNDS = 7;
 
     /** Every seat, in the order of the round's visits. Closed ones drop out when their turn comes. */
-    final Rota<Seat> round = new Rota<>();
+    final Rota<Seat> round = new Rota<>(seat -> seat.claim == null || seat.claim.standbyName() == null ? 0 : 1);
 
     private final Long2ObjectMap<Index<String, Seat>> byRoom = new Long2ObjectOpenHashMap<>();
     private final int[] counts = new int[Seat.State.CLOSED.ordinal()];

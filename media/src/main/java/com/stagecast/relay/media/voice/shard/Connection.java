@@ -163,6 +163,11 @@ public final class Connection {
         return STANDINGS[standing];
     }
 
+    /** See {@link com.stagecast.relay.media.voice.seat.Rota#Rota}. */
+    int peek() {
+        return playback != null && playback.plays() ? 1 : 0;
+    }
+
     void onHelloAgain(long nowNs) {
         if (greeting != null && (playback == null || playback.spend(nowNs))) {
             if (standing() != Standing.JOINING) {

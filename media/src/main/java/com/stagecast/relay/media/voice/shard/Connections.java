@@ -41,7 +41,7 @@ public final class Connections implements Guests {
     private final Liveness liveness;
     private final Shared shared;
     private final Long2ObjectMap<Connection> bySession = new Long2ObjectOpenHashMap<>();
-    private final Rota<Connection> round = new Rota<>();
+    private final Rota<Connection> round = new Rota<>(Connection::peek);
 
     public Connections(Env env, Pace pace, Gate gate, Hub hub, Mailbox toHub) {
         this.env = env;
