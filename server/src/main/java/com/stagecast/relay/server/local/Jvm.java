@@ -110,7 +110,8 @@ public record Jvm(String kind, List<String> prefix, List<String> options, Class<
     private List<String> compilerOptions() {
         Path file = Path.of(classPath().getFirst()).resolveSibling("compiler.txt");
         return kind.equals(LOADED.kind) && Files.isReadable(file)
-                ? List.of("-XX:CompileCommandFile=" + file)
+                ? Stream.concat(optionsIn("compiler.args").stream(), Stream.of("-XX:CompileCommandFile=" + file))
+                        .toList()
                 : List.of();
     }
 
