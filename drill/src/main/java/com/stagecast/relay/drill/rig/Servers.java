@@ -8,7 +8,7 @@ import java.util.List;
  * @param perMachine how many share each of the cell's first machines. Every further server has one to itself
  * @param framesPerDatagram or 0 to bundle by load
  * @param datagramCostNs in the simulation, the time that a server takes to send or receive a datagram
- * @param shards in the simulation, how many threads of a server serve its listeners, and how many of a broker read its speakers
+ * @param shards how many threads of a server serve its listeners, and in the simulation how many of a broker read its speakers
  */
 public record Servers(List<Integer> perMachine, int framesPerDatagram, long datagramCostNs, int shards) {
     public static final Servers DEFAULT = new Servers(List.of(), 0, 0);

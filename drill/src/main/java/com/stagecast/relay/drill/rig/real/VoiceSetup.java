@@ -15,10 +15,15 @@ import java.util.stream.Stream;
  * How the voice servers of a drill on one machine send, and where they run.
  *
  * @param xdp whether they send through AF_XDP, from a network namespace of their own
+ * @param shards how many threads serve each one's listeners, or 1 to share the cores out
  * @param cpus they are dealt round these, one core each; with none, they run anywhere
  */
-public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
+public record VoiceSetup(int framesPerDatagram, boolean xdp, int shards, Cpus cpus) {
     public static final VoiceSetup DEFAULT = new VoiceSetup(VoiceTuning.AUTO, false, new Cpus(List.of()));
+
+    public VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
+        this(framesPerDatagram, xdp, 1, cpus);
+    }
 
     /** What the drill's own process must be started under. */
     public List<String> prefix() throws IOException {
@@ -32,9 +37,10 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
                 .toList();
     }
 
-    /** Takes the scenario's frames a datagram, unless the operator has chosen. */
+    /** Takes the scenario's shards, and its frames a datagram unless the operator has chosen. */
     VoiceSetup or(Servers written) {
-        return framesPerDatagram == VoiceTuning.AUTO ? new VoiceSetup(written.framesPerDatagram(), xdp, cpus) : this;
+        int frames = framesPerDatagram == VoiceTuning.AUTO ? written.framesPerDatagram() : framesPerDatagram;
+        return new VoiceSetup(frames, xdp, written.shards(), cpus);
     }
 
     /** Each server takes a queue, and the kernel frees a dead one's only after a while. */
@@ -56,8 +62,9 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, Cpus cpus) {
 
     /** A server with one core or one queue has one sending thread. */
     VoiceTuning tuning(int sendThreads) {
+        int threads = shards > 1 ? shards : sendThreads;
         return new VoiceTuning(
-                framesPerDatagram, isPinned() || xdp ? 1 : sendThreads, xdp ? Network.SERVER_INTERFACE : "");
+                framesPerDatagram, isPinned() || xdp ? 1 : threads, xdp ? Network.SERVER_INTERFACE : "");
     }
 
     Jvm pin(Jvm jvm, int rank) {
