@@ -30,7 +30,7 @@ public final class SendDrops {
         return Long.parseLong(udp.getLast().get(udp.getFirst().indexOf("SndbufErrors")))
                 + ipv6.stream()
                         .filter(line -> line.startsWith("Udp6SndbufErrors"))
-                        .mapToLong(line -> Long.parseLong(line.split("\\s+")[1]))
+                        .mapToLong(line -> Long.parseLong(line.split("\\s+", -1)[1]))
                         .sum();
     }
 }

@@ -25,6 +25,10 @@ public final class Reservation {
     /** Its server's {@link Weight}. */
     int weight = Weight.FULL;
 
+    /** The spares for its listeners, which every ping draws from. Null after any server has changed. */
+    @Nullable
+    Lots spares;
+
     private final int session;
 
     Reservation(Link link, Node server, long nowNs) {

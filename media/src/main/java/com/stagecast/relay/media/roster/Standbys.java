@@ -68,6 +68,7 @@ public final class Standbys {
     private List<Reservation> sound = List.of();
     private List<Reservation> candidates = List.of(); // those of them on other machines, if there are any
     private Predicate<String> isSuspect = _ -> false;
+    private double leastShare; // that any of them would have had with one more listener, at the last step
     private long evenOutAtNs;
     private double candidatesSize;
     private boolean suspectsAll;
@@ -156,29 +157,30 @@ public final class Standbys {
      */
     public @Nullable Node spare(Claim claim, String avoid) {
         Reservation standby = claim.standby;
-        return standby == null ? null : spare(claim.seat().room(), standby.server.name(), avoid);
+        if (standby == null || standby.lost || !avoid.isEmpty()) {
+            return standby == null ? null : spare(claim.seat().room(), standby.server.name(), avoid);
+        }
+        if (standby.spares == null) {
+            standby.spares = sparesBeside(standby.server.name(), "");
+        }
+        return draw(claim.seat().room(), standby.spares);
     }
 
     /** The same, for a listener that has this other server besides. */
     public @Nullable Node spare(long room, String other, String avoid) {
+        return draw(room, sparesBeside(other, avoid));
+    }
+
+    private Lots sparesBeside(String other, String avoid) {
         Node known = mesh.catalog().node(other);
-        List<Reservation> wanted = ofRoom(
-                room,
-                bestRanked(each -> each.server.name().equals(other)
-                        ? UNFIT
-                        : rank(
-                                each,
-                                avoid,
-                                known == null || !each.server.machine().equals(known.machine()),
-                                true)));
-        double lot = lots.nextDouble() * sizeOf(wanted);
-        for (Reservation each : wanted) {
-            lot -= each.size();
-            if (lot < 0) {
-                return each.server;
-            }
-        }
-        return null;
+        return new Lots(bestRanked(each -> each.server.name().equals(other)
+                ? UNFIT
+                : rank(each, avoid, known == null || !each.server.machine().equals(known.machine()), true)));
+    }
+
+    private @Nullable Node draw(long room, Lots spares) {
+        List<Reservation> wanted = ofRoom(room, spares.servers);
+        return (wanted.size() < spares.servers.size() ? new Lots(wanted) : spares).draw(lots);
     }
 
     /** Lets a listener at this address dial another server with no probe. */
@@ -266,6 +268,10 @@ public final class Standbys {
         if (changed) {
             listCandidates();
         }
+        leastShare = Double.MAX_VALUE;
+        for (int i = 0; i < sound.size(); i++) {
+            leastShare = Math.min(leastShare, sound.get(i).shareWith(1));
+        }
         return anyLost;
     }
 
@@ -275,7 +281,10 @@ public final class Standbys {
         sound = prefer(sound, each -> each.live);
         candidates = prefer(sound, each -> !each.server.machine().equals(self.machine()));
         candidatesSize = sizeOf(candidates);
-        byServer.values().forEach(each -> each.preferred = false);
+        for (Reservation each : byServer.values()) {
+            each.preferred = false;
+            each.spares = null;
+        }
         candidates.forEach(each -> each.preferred = true);
     }
 
@@ -303,6 +312,8 @@ public final class Standbys {
     private @Nullable Node evenOut(Claim claim, Reservation held, String avoid, Predicate<Node> canDial, long nowNs) {
         if (peers.isOverweight() && held.preferred && held.weight == Weight.FULL) {
             return null; // It is about to move there.
+        } else if (held.preferred && !peers.isBusy() && held.shareWith(0) <= UNEVEN * leastShare) {
+            return null; // The shares are even, as at nearly every ping.
         }
         Reservation best = nowNs < evenOutAtNs ? null : best(claim.seat().room(), avoid, canDial);
         if (best != null && held.preferred && peers.isBusy() && peers.seatsToSpare(best.server.name()) <= 0) {
@@ -338,7 +349,7 @@ public final class Standbys {
                 + (leastMerit ? 1 : 0);
     }
 
-    /** The sound servers of the highest rank, in a list that is good until the next call. Every ping comes here twice. */
+    /** The sound servers of the highest rank, in a list that is good until the next call. */
     private List<Reservation> bestRanked(ToIntFunction<Reservation> rankOf) {
         ranked.clear();
         int highest = UNFIT + 1;

@@ -63,8 +63,7 @@ public record VoiceSetup(int framesPerDatagram, boolean xdp, int shards, Cpus cp
     /** A server with one core or one queue has one sending thread. */
     VoiceTuning tuning(int sendThreads) {
         int threads = shards > 1 ? shards : sendThreads;
-        return new VoiceTuning(
-                framesPerDatagram, isPinned() || xdp ? 1 : threads, xdp ? Network.SERVER_INTERFACE : "");
+        return new VoiceTuning(framesPerDatagram, isPinned() || xdp ? 1 : threads, xdp ? Network.SERVER_INTERFACE : "");
     }
 
     Jvm pin(Jvm jvm, int rank) {

@@ -1,10 +1,10 @@
 package com.stagecast.relay.media.voice.seat;
 
-import java.util.function.ToIntFunction;
-import java.util.Iterator;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Visits each of its members twice a second, a few at a time. */
