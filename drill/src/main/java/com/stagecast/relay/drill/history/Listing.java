@@ -45,6 +45,7 @@ public final class Listing {
         if (read != null && read.silentCells().contains(told.cell())) {
             return; // The answer is the best that other cells have, such as a seat that the listener has left.
         }
+        tally.add(Tally.Sum.ASSIGNMENTS_CHECKED, 1);
         boolean kept = read != null
                 && read.generation() >= told.generation()
                 && read.cell().equals(told.cell());

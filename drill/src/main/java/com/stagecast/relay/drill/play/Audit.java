@@ -118,7 +118,6 @@ final class Audit {
                 listing.onTurn(stage.nowNs());
                 doubtful.remove(this);
                 if (told.equals(seating) && answer instanceof Admin.Answer.Done<Admin.Assignment> done) {
-                    stage.tally.add(Tally.Sum.ASSIGNMENTS_CHECKED, 1);
                     listing.onRead(told, troubled, done.value(), stage.nowNs());
                     if (listing.isInDoubt()) {
                         doubtful.add(this);

@@ -164,7 +164,7 @@ public final class Ear {
 
     /** Its playout buffer had to conceal this much before the frame that comes next. */
     public void onConcealed(long concealedNs, long nowNs) {
-        long excusedNs = Math.min(concealedNs, host.stalledNs(lastPlayedNs, nowNs));
+        long excusedNs = Math.min(concealedNs, host.measure(lastPlayedNs, nowNs, this::speechAtRiskNs));
         concealment.add(concealedNs - excusedNs, lastPlayedNs, nowNs, who, isUndisturbed());
     }
 
@@ -379,12 +379,18 @@ public final class Ear {
         }
         int skipped = owedSince - (isOwed ? 1 : 0);
         if (skipped > 0) {
-            skipped -= (int) Math.ceilDiv(host.stalledNs(script.captureNs(lastSlot), nowNs), Script.SLOT_NS);
+            long excusedNs = host.measure(script.captureNs(lastSlot), nowNs, this::speechAtRiskNs);
+            skipped -= (int) Math.ceilDiv(excusedNs, Script.SLOT_NS);
         }
         if (skipped > 0 && !link.wasStalled(script.captureNs(lastSlot), nowNs)) {
             ending.missedBySettled += situation == Situation.SETTLED ? skipped : 0;
             countMissed(skipped, ending, script.captureNs(lastSlot), nowNs);
         }
+    }
+
+    /** A stall of the host can cost only speech that was on its way then, and no more than its own length. */
+    private long speechAtRiskNs(long fromNs, long toNs) {
+        return Math.min(toNs - fromNs, script.speechNs(fromNs - Timing.MAX_AGE_NS, toNs));
     }
 
     private void countMissed(int frames, Period ending, long fromNs, long nowNs) {

@@ -35,6 +35,7 @@ class ListingTest {
     void skipsAReadOnlyIfTheListenersOwnCellWasSilent() {
         listing.onRead(TOLD, false, LISTED, SECOND);
         listing.onRead(TOLD, false, new Assignment("west", 4, "voice-9", List.of("east")), 3 * SECOND);
+        assertThat(tally.get(Tally.Sum.ASSIGNMENTS_CHECKED)).isOne();
         assertThat(tally.counts).isEmpty();
         listing.onRead(TOLD, false, new Assignment("west", 4, "voice-9", List.of("north")), 5 * SECOND);
         assertThat(tally.counts).containsOnlyKeys(Key.LOST_ACKS);

@@ -48,6 +48,22 @@ class OwnHostTest {
     }
 
     @Test
+    void aStallInTheSpeakersPauseExcusesNoFrameThatFollowsIt() {
+        Broadcast talk = new Broadcast(1, "talk = 'slow'\n[talk.slow]\nspurt_s = 3\npause_s = 2\nsilence = 'nothing'\n");
+        int pause = talk.firstSlot;
+        while (!talk.script.isSpeech(pause - 1) || talk.script.isSpeech(pause)) {
+            pause++;
+        }
+        int spurt = pause + 100;
+        Ear ear = talk.seat();
+        talk.play(ear, talk.firstSlot, pause);
+        talk.hostStalls.add(new Span(talk.dueNs(pause + 25), talk.dueNs(pause + 50)));
+        talk.play(ear, spurt + 20, talk.endSlot);
+
+        assertThat(talk.judge().value(Key.DELIVERED)).isLessThan(0.96);
+    }
+
+    @Test
     void aMomentInBothABurstAndAStallIsTakenOffOnce() {
         Ear ear = run.seat("cell-1", false);
         run.play(ear, run.firstSlot, last + 1);
