@@ -1,7 +1,6 @@
 package com.stagecast.relay.drill.play;
 
 import com.stagecast.relay.drill.history.Listing;
-import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Admin;
 import com.stagecast.relay.drill.scenario.Seeds;
 import com.stagecast.relay.protocol.wire.Timing;

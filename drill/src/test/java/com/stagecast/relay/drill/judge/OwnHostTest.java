@@ -49,7 +49,8 @@ class OwnHostTest {
 
     @Test
     void aStallInTheSpeakersPauseExcusesNoFrameThatFollowsIt() {
-        Broadcast talk = new Broadcast(1, "talk = 'slow'\n[talk.slow]\nspurt_s = 3\npause_s = 2\nsilence = 'nothing'\n");
+        Broadcast talk =
+                new Broadcast(1, "talk = 'slow'\n[talk.slow]\nspurt_s = 3\npause_s = 2\nsilence = 'nothing'\n");
         int pause = talk.firstSlot;
         while (!talk.script.isSpeech(pause - 1) || talk.script.isSpeech(pause)) {
             pause++;
