@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 /** How a drill on real processes ended. */
 record DrillOutcome(int status, String output, JsonNode report) {
     private static final Pattern CLIENTS_HELD_UP =
-            Pattern.compile("clients fell \\d+ ms behind|for its turn to exchange keys");
+            Pattern.compile("clients fell \\d+ ms behind|for its turn to exchange keys|hosts stood still for");
 
     /** All that a stall can cause. Order, age, fencing, records and crashes are not among it. */
     private static final Pattern TIMED =
