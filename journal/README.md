@@ -167,6 +167,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A rig that gives a verdict](decisions/a-rig-that-gives-a-verdict.md)
 - [An access network for a million simulated listeners](decisions/trunks.md)
 - [A quick test loop](decisions/quick-test-loop.md)
+- [CI on a busy host](decisions/ci-on-a-busy-host.md)
 - [A crowd whose audio is dropped](decisions/a-deaf-crowd.md)
 - [Simulated listeners on a core that is stolen](decisions/listeners-on-a-stolen-core.md)
 - [A large simulation runs on islands](decisions/simulation-on-islands.md)

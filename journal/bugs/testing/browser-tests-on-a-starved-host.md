@@ -23,6 +23,6 @@ A third full run, on 6dd07995, failed seven browser tests and three of the Java 
 **Fix.** CI no longer crowds these suites. The browser suite shares its phase only with the Java tests, and runs four files at once on six cores each, where it ran five on three. The other suites follow in a phase of their own, which adds about seven minutes. No limit of a test changed.
 The cue's test calls by HTTP, and sends a call that gets 503 again under its key, as the API asks. A first version did not, and failed on `barrier_pending`.
 
-**Left.** With that room, the browser suite passed while the host withheld 10 to 30%. One other test failed: `AcknowledgementsTest.aNewLeaderTakesWritesThough…` found no leader in its set-up. By reading, it blocks both members' syncs, so a leader that steps down in a stall has no successor. That is not shown, and not fixed.
+**Left.** With that room, the browser suite passed while the host withheld 10 to 30%. One other test failed: `AcknowledgementsTest.aNewLeaderTakesWritesThough…` found no leader in its set-up. By reading, it blocks both members' syncs, so a leader that steps down in a stall has no successor. It has since been [repeated and fixed](../../decisions/ci-on-a-busy-host.md#set-up).
 
 **Cost.** None in the product.

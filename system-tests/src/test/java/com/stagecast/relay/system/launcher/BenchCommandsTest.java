@@ -53,7 +53,9 @@ class BenchCommandsTest {
             System.out.println(output);
             assertThat(output).doesNotContainPattern("wrong=[1-9]");
             if (status != 0) {
-                assertThat(output).as("the only failures that a stall excuses").containsPattern("silent_holders=[1-9]|the directory has no leader");
+                assertThat(output)
+                        .as("the only failures that a stall excuses")
+                        .containsPattern("silent_holders=[1-9]|the directory has no leader");
             }
             return bench;
         });
