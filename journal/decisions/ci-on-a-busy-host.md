@@ -54,8 +54,8 @@ The Android app's and the Java player's threads have no twin. The twins run the 
 | Test | Cause | Change |
 |---|---|---|
 | `AcknowledgementsTest.aNewLeader…` | Repeated under stolen time, with the same message. It held both disks and then asked for the leader over new TLS connections. It saw none, and with those disks none could be elected | It reads the leader directly. A try in which that leader loses its term is spoilt, pass or not, and a new group is tried |
-| `FailingDiskTest.saysWhose…`, `SlowLinkTest.aNewcomer…`, `FellowsTest` | By reading, they need one leader throughout too | The same helper, `TestGroup.withOneLeader` |
-| `ShortestPathTest` | Not repeated. By reading, it waited 30 s for a node that may wait 32 s before it tries AF_XDP again, and its far side ended after 100 s | It waits for the event, for up to 230 s |
+| `FailingDiskTest.saysWhose…`, `SlowLinkTest.aNewcomer…`, `FellowsTest` | By reading, they need one leader throughout too | The same helper. A bug could depose the leader in the first two, so they fail at the third election that no stall explains |
+| `ShortestPathTest` | Not repeated. By reading, it waited 30 s for a node that may wait 32 s before it tries AF_XDP again, and its far side ended after 100 s | It waits for two such tries, and the far side lives 240 s |
 
 ## The lanes
 

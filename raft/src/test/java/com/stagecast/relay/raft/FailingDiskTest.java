@@ -64,7 +64,7 @@ class FailingDiskTest {
 
     @Test
     void saysWhoseDisksHangUntilTheyMoveAgain() throws Exception {
-        TestGroup.withOneLeader(root, 3, group -> {
+        TestGroup.withSteadyLeader(root, 3, group -> {
             TestMember leader = group.write("first");
             long term = leader.electedTerm();
             List<TestMember> stuck =

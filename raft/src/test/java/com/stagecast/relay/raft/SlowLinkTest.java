@@ -21,7 +21,7 @@ class SlowLinkTest {
 
     @Test
     void aNewcomerTakesItsSnapshotAtFiveMbits() throws Exception {
-        TestGroup.withOneLeader(root, 3, group -> {
+        TestGroup.withSteadyLeader(root, 3, group -> {
             fill(group, 2);
             group.stop("m2");
             group.seeds.set(2, TestGroup.newMember("new"));

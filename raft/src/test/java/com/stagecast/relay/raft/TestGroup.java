@@ -266,13 +266,26 @@ final class TestGroup implements AutoCloseable {
      * has kept it. Whatever a trial throws fails the test.
      */
     static void withOneLeader(Path root, int size, Trial trial) throws Exception {
-        for (int tries = 1; tries <= MOST_TRIES; tries++) {
+        withOneLeader(root, size, MOST_TRIES, trial);
+    }
+
+    /** For a trial whose fault must not itself depose the leader. The third election with no stall fails it. */
+    static void withSteadyLeader(Path root, int size, Trial trial) throws Exception {
+        withOneLeader(root, size, 3, trial);
+    }
+
+    private static void withOneLeader(Path root, int size, int mostWithoutStall, Trial trial) throws Exception {
+        int withoutStall = 0;
+        for (int tries = 1; tries <= MOST_TRIES && withoutStall < mostWithoutStall; tries++) {
+            long startMs = System.currentTimeMillis();
             try (TestGroup group = new TestGroup(root.resolve("try-" + tries), size).startAll()) {
                 if (trial.run(group)) {
                     return;
                 }
             }
-            System.out.println("An election has spoilt try " + tries);
+            long stallMs = com.stagecast.relay.testing.Stalls.longestMs(startMs, System.currentTimeMillis());
+            withoutStall += stallMs == 0 ? 1 : 0;
+            System.out.println("An election has spoilt try " + tries + ", whose longest stall was " + stallMs + " ms");
         }
         throw new AssertionError("no group kept its leader");
     }

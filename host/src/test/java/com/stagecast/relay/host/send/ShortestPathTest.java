@@ -137,8 +137,9 @@ class ShortestPathTest {
 
     private static void assertArrives(MachineLoop loop, Probe replies, int xdpThreads, String counter)
             throws Exception {
-        // A node tries AF_XDP ever less often, at last every 32 s. This waits for as long as the namespaces live.
-        while (loop.counters().get("xdp_threads").value() != xdpThreads) {
+        // A node tries AF_XDP ever less often, at last every 32 s. This waits for two such tries.
+        for (int looks = 0; loop.counters().get("xdp_threads").value() != xdpThreads; looks++) {
+            assertThat(looks).as("looks at its path").isLessThan(7000);
             Thread.sleep(10);
         }
         long before = loop.counters().get(counter).value();
