@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three simulated servers seat 15,000 listeners from empty in 1.5 s, of which 1.25 s is their workers' time. Six small changes to that load, now in `scenarios/joins/`, took up to 7 s while the workers idled.
+Three simulated servers seat 15,000 listeners from empty in 1.5 s, of which 1.25 s is their workers' time. Six small changes to that load, now in `scenarios/joins-*.toml`, took up to 7 s while the workers idled.
 In a push of 1.2 million on real machines, 2,823 joins also had no answer for 10 s.
 
 ## What was built
@@ -66,6 +66,7 @@ Single silent listeners are not looked for. They are mostly in tunnels, and woul
 
 ## What failed
 
+- A returning listener first took any seat that was free. But many fail over as they return, so the seats that they leave only look free, and a cell of 450 kept one newcomer too many.
 - Counting silent seats as free at the server alone could not have worked: the directory refuses a cell that lists as many as it has seats. A lent seat is therefore unlisted.
 - Believing a forecast no further than the queue's age let a tenfold flood queue for 2 s. All of those came back as displaced, ahead of the truly displaced, and `DisplacedListenersTest` failed. Half of a forecast is now believed at once.
 - Sealed refusals in a flood took a third of the workers' time in `JoinFloodTest`. They are now given only while the workers are idle.

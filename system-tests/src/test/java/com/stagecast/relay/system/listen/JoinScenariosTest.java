@@ -17,7 +17,7 @@ class JoinScenariosTest {
     @ValueSource(
             strings = {"hiccup-then-rejoin", "impatient", "nearly-full", "rest-while-idle", "second-show", "slow-disk"})
     void theLastOfACrowdHearsWithinTwoSeconds(String name) throws IOException {
-        Scenario scenario = Scenario.read(Path.of("../scenarios/joins", name + ".toml"));
+        Scenario scenario = Scenario.read(Path.of("../scenarios", "joins-" + name + ".toml"));
 
         assertThat(SeedRun.run(scenario).violations()).isEmpty();
     }

@@ -40,7 +40,7 @@ class SilentCrowdTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1500, 3000})
+    @ValueSource(ints = {1500, 2000, 2500, 3000})
     void thoseWhoseNetworkWasOnlyDownHaveTheirSeatsBack(int downMs) {
         List<Phone> next = arrive("next", SEATS / 2);
         first.forEach(phone -> phone.offline = true);

@@ -44,10 +44,7 @@ public final class Loans {
             return false;
         }
         while (free.getAsInt() <= 0) {
-            Seat lender = silent.removeFirst();
-            lent.add(lender);
-            roster.suspend(Objects.requireNonNull(lender.claim));
-            counters.get("seats_lent_total").increment();
+            lendOne();
         }
         if (!lent.isEmpty()) {
             borrowers.add(newcomer);
@@ -63,13 +60,23 @@ public final class Loans {
 
     public void onHeard(Seat seat) {
         if (lent.contains(seat)) {
-            if (free.getAsInt() <= 0 && !borrowers.isEmpty()) {
+            // A seat that looks free does not count: its listener may just have moved to another server's reserve.
+            if (!silent.isEmpty()) {
+                lendOne();
+            } else if (!borrowers.isEmpty()) {
                 counters.get("seats_taken_back_total").increment();
                 borrowers.getLast().onGivenAway();
             }
             roster.reinstate(Objects.requireNonNull(seat.claim));
         }
         forget(seat);
+    }
+
+    private void lendOne() {
+        Seat lender = silent.removeFirst();
+        lent.add(lender);
+        roster.suspend(Objects.requireNonNull(lender.claim));
+        counters.get("seats_lent_total").increment();
     }
 
     void forget(Seat seat) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One native listener's session: its lease, its address and its requests. What concerns only its audio is done here, and
  * the rest is mailed to its seat. The public methods are those that the hub mails back.
  */
-public final class Connection {
+public final class Connection implements Liveness.Listener {
     private static final long LEASE_NS = Request.LEASE_MS * Timing.MS;
 
     /** A listener who needs its standby at once sends a ping and a request for cover with its hello. */
@@ -96,21 +96,23 @@ public final class Connection {
         challenge();
     }
 
-    /** Until the listener is next heard. */
-    void holdAudio() {
+    @Override
+    public void holdAudio() {
         playback().doubt(server.env().nowNs());
     }
 
-    void challenge() {
+    @Override
+    public void challenge() {
         send(new Reply.Challenge(0));
     }
 
-    /** Whether {@link Liveness} expects its pings. */
-    boolean isWatched() {
+    @Override
+    public boolean isWatched() {
         return roundsSeated == ROUNDS_TO_SETTLE;
     }
 
-    void tellOfSilence(boolean isSilent) {
+    @Override
+    public void tellOfSilence(boolean isSilent) {
         tell(atHub -> atHub.onSilence(isSilent));
     }
 

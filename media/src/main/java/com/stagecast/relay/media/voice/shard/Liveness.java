@@ -35,10 +35,10 @@ final class Liveness {
     /** A round's challenges are spread over this many steps, so that audio does not wait for them. */
     private static final int STEPS_PER_ROUND = 6;
 
-    private final Iterable<Connection> all;
-    private final Set<Connection> unanswered = new LinkedHashSet<>();
-    private final Set<Connection> silent = new LinkedHashSet<>();
-    private final Queue<Connection> toChallenge = new ArrayDeque<>();
+    private final Iterable<? extends Listener> all;
+    private final Set<Listener> unanswered = new LinkedHashSet<>();
+    private final Set<Listener> silent = new LinkedHashSet<>();
+    private final Queue<Listener> toChallenge = new ArrayDeque<>();
     private int watched;
     private double missing;
     private double excused;
@@ -50,7 +50,20 @@ final class Liveness {
     private int challengesPerStep;
     private boolean holdsAudio;
 
-    Liveness(Iterable<Connection> all, long nowNs) {
+    /** A listener's session. */
+    interface Listener {
+        /** Whether its pings are expected. */
+        boolean isWatched();
+
+        void challenge();
+
+        /** Until it is next heard. */
+        void holdAudio();
+
+        void tellOfSilence(boolean isSilent);
+    }
+
+    Liveness(Iterable<? extends Listener> all, long nowNs) {
         this.all = all;
         readUpToNs = nowNs;
     }
@@ -61,10 +74,10 @@ final class Liveness {
     }
 
     /** A watched listener's session has ended. */
-    void forget(Connection connection) {
+    void forget(Listener listener) {
         watched--;
-        unanswered.remove(connection);
-        silent.remove(connection);
+        unanswered.remove(listener);
+        silent.remove(listener);
     }
 
     /** Any datagram of a client has been read, after this long in the socket. */
@@ -73,10 +86,10 @@ final class Liveness {
     }
 
     /** A watched listener has sent something. */
-    void onHeard(Connection connection, boolean mayBePing) {
+    void onHeard(Listener listener, boolean mayBePing) {
         missing = Math.max(0, missing - (mayBePing ? 1 : 0));
-        if (unanswered() > 0 && !unanswered.remove(connection) && silent.remove(connection)) {
-            connection.tellOfSilence(false);
+        if (unanswered() > 0 && !unanswered.remove(listener) && silent.remove(listener)) {
+            listener.tellOfSilence(false);
         }
     }
 
@@ -120,14 +133,14 @@ final class Liveness {
         holdsAudio &= !silent.isEmpty();
         if (lacksTime && !holdsAudio && !silent.isEmpty()) {
             holdsAudio = true;
-            silent.forEach(Connection::holdAudio);
+            silent.forEach(Listener::holdAudio);
         }
     }
 
     private void begin() {
-        for (Connection connection : all) {
-            if (connection.isWatched() && !silent.contains(connection)) {
-                unanswered.add(connection);
+        for (Listener listener : all) {
+            if (listener.isWatched() && !silent.contains(listener)) {
+                unanswered.add(listener);
             }
         }
         missingAtStart = missing;
@@ -136,9 +149,9 @@ final class Liveness {
 
     private void check() {
         for (int left = challengesPerStep; left > 0 && !toChallenge.isEmpty(); left--) {
-            Connection connection = toChallenge.remove();
-            if (unanswered.contains(connection)) {
-                connection.challenge();
+            Listener listener = toChallenge.remove();
+            if (unanswered.contains(listener)) {
+                listener.challenge();
             }
         }
         if (missing < missingAtStart / 2) {
@@ -156,11 +169,11 @@ final class Liveness {
             toChallenge.addAll(unanswered);
             challengesPerStep = Math.ceilDiv(toChallenge.size(), STEPS_PER_ROUND);
         } else if (rounds > CHALLENGES + 1) {
-            List<Connection> found = missing > missingAtStart ? List.copyOf(unanswered) : List.of();
+            List<Listener> found = missing > missingAtStart ? List.copyOf(unanswered) : List.of();
             unanswered.clear();
             silent.addAll(found);
             holdsAudio = false;
-            found.forEach(connection -> connection.tellOfSilence(true));
+            found.forEach(listener -> listener.tellOfSilence(true));
         }
     }
 }
