@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +50,13 @@ public final class CellSurvey implements Cells {
     /** A directory writes this many pages in a few milliseconds, for which its voters' reports wait. */
     private static final int LEAST_QUESTIONS_AT_ONCE = 8;
 
-    private static final long SLACK_NS = 15 * Timing.MS;
+    /** A look-up or a count costs a directory far less than a page. */
+    private static final int SHORT_QUESTIONS_PER_PAGE = 8;
+
+    /** A directory that has said it is behind may be too slow even for those, so each then takes a place. */
+private static final long BEHIND_REMEMBERED_NS = 10 * Timing.SECOND;
+
+private static final long SLACK_NS = 15 * Timing.MS;
 
     private final Env env;
     private final Mesh mesh;
@@ -63,6 +70,8 @@ public final class CellSurvey implements Cells {
     private final Map<String, Double> timeBehind = new HashMap<>();
 
     private long lookedAtNs;
+    private long shortQuestions;
+private long countsAllUntilNs;
     private String laggard = "";
 
     /** How many of the open ones count towards {@link #MAX_OPEN}. */
@@ -294,7 +303,7 @@ public final class CellSurvey implements Cells {
         if (survey.unanswered.remove(spared) != null) {
             survey.silent.add(spared);
         }
-        if (share != null) {
+        if (share != null && takesAPlace(questionsByCell.values())) {
             survey.unanswered.keySet().forEach(cell -> asked(cell).onBegun(survey.nonce));
         }
         open.put(survey.nonce, survey);
@@ -304,9 +313,17 @@ public final class CellSurvey implements Cells {
         survey.finishIfOver();
     }
 
+    /** In the cells' windows, which are counted in pages. */
+    private boolean takesAPlace(Collection<? extends Question<?>> questions) {
+        boolean isShort =
+                questions.stream().allMatch(each -> each instanceof Question.Find || each instanceof Question.Count);
+        return !isShort || env.nowNs() < countsAllUntilNs || shortQuestions++ % SHORT_QUESTIONS_PER_PAGE == 0;
+    }
+
     public void onMessage(Link from, Reader in) {
         if (from.role() == Role.DIRECTORY && Uplink.saysBehind(in)) {
             asked(from.cell()).onBehind();
+countsAllUntilNs = env.nowNs() + BEHIND_REMEMBERED_NS;
             return;
         }
         Survey<?> survey = from.role() == Role.DIRECTORY ? open.get(in.u64()) : null;
