@@ -131,7 +131,7 @@ public final class Stewardship {
     }
 
     /**
-     * For a leader that takes on no work while it is behind. If it stays behind all the same, its machine is too slow, and it hands
+     * For a leader that takes on little work while it is behind. If it stays behind all the same, its machine is too slow, and it hands
      * over to a fellow that has time. That happens once in a long while, in case the heir fares no better.
      */
     public void handOverIfTooSlow(long now) {

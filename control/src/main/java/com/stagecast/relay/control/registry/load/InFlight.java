@@ -71,7 +71,11 @@ public final class InFlight {
         return !isFull || nowNs - movedNs > STOPPED_AFTER_NS + aloneNs;
     }
 
-    public boolean has(long nonce) {
+    public int size() {
+return open.size();
+}
+
+public boolean has(long nonce) {
         return open.containsKey(nonce);
     }
 
