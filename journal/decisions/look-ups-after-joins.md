@@ -27,6 +27,19 @@ And an answer that lacked the listener's cell showed an abandoned seat elsewhere
 | Before | 70 ms | not done in 10 s | 24 |
 | After | 70 ms | 60 ms | 501. The rest are refused as `overloaded` |
 
+On real processes, with one cell of 40 servers, a directory's leader was given a fifth of a core and 2,000 look-ups a second. The machine was shared and very busy, so each build has only two noisy rushes of 60,000 joins.
+
+| | Joins a second | Commits that timed out | Complete answers a second, between rushes |
+|---|---|---|---|
+| Before | 5,500 and 3,200 | 4,234 and 35,032 | 165 and 0 |
+| After | 14,500 and 18,200 | 0 | 156 and 181 |
+| Beside reads that reach no directory, before and after | 14,600 and 10,100 | 0 | |
+
+The cost is 3 ms for each look-up, and that a starved directory answers few: 20 to 30 a second during a rush.
+
 ## What failed
+
+With a place in the window for each look-up, a step to 3,000 a second across regions had 60% refused in its first second. So eight count as one page.
+That alone let the slow directories of `LookUpsTest` queue past the askers' patience, and complete answers fell to 82 a second. Each takes a place again for 10 s after a directory has said that it is behind.
 
 Replies that had shared a command left together. Three long pages are 66 datagrams, the simulated network reordered them past the session's window, and `SlowReadTest` lost two reads of 600. A turn now ends after 32 datagrams.

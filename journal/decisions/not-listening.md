@@ -25,14 +25,14 @@ Whatever needs a peer to have been *heard* still uses the ordinary clock, so no 
 
 - A leader that is not listening still deposes a broker of which the bridges say that they get nothing.
 - A bridge's report counts only when it is whole. It is cut by bytes, so 26 brokers take one datagram.
-- The leader begins no small room's write while datagrams wait 20 ms for it. That is what keeps it listening under overload.
+- The leader keeps only 32 small rooms' writes open while datagrams wait 20 ms for it. That is what keeps it listening under overload.
 - A member that is 500 ms behind refuses calls at once, if another is listening. Before, a main room's grant that came to it failed after 6 s.
 - Each deposal is logged with its reason, and counted in `deposals_total`.
 
 ## The lead
 
 "A leader that is not listening never hands over" was my first rule, and it is wrong: one slow machine would then stop all hand-offs.
-A leader that is behind takes on no small room's work. If it is still behind after 3 s, the fault is its own, and it hands over to a member that listens and is under half busy.
+A leader that is behind takes on almost no work. If it is still behind after 3 s, the fault is its own, and it hands over to a member that listens and is under half busy.
 That happens once in 10 minutes at most. In `scenarios/slow-members.toml`, simulated, a hand-off under such a leader was silent for 1.7 s.
 
 ## The gain
@@ -44,8 +44,10 @@ In the simulation: 52 brokers, 48 bridges, 25 µs for each datagram at each memb
 | Before | 3,011 | 295 / 461 ms | 263 / 276 ms |
 | This change and [the recounts](recounts.md) | 3,055 | 154 / 213 ms | 68 / 87 ms |
 
+On real processes, on seven shared cores, that scenario passed with a worst gap of 40 ms, and deposed nobody.
+
 ## What stands in the way
 
-If *every* member is too slow even for an idle cluster's traffic, nobody is deposed and the lead stays, but no call finishes until that ends: 12 s in the last part of that scenario.
+If *every* member is too slow even for an idle cluster's traffic, nobody is deposed and the lead stays, but no call finishes until that ends: 11 to 12 s in the last part of that scenario.
 Their sockets hold seconds of stale datagrams. Discarding those unread would leave a lossy link, over which retries make progress. That is not built.
 With 52 brokers the idle traffic is now 2,300 datagrams a second in and 1,700 out, so it takes a thread that spends 250 µs on each.

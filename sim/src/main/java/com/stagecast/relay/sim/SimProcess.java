@@ -38,6 +38,9 @@ public final class SimProcess implements Env {
     /** After this many datagrams of clients, a real loop reads what nodes have sent once more before it ticks. */
     private static final int INPUTS_PER_BATCH = 64;
 
+    /** A turn's cost is spent at its start, so this bounds how long a cost outlasts its removal. */
+    private static final long LONGEST_READING_NS = 500 * Timing.MS;
+
     private static final long NONE_AT_HAND = -1;
 
     private final World world;
@@ -398,7 +401,7 @@ public final class SimProcess implements Env {
     private void takeTurn() {
         awaitsCore = false;
         if (isRunnable() && sibling == null) {
-            run(backlog, INPUTS_PER_TURN);
+            run(backlog, (int) Math.min(INPUTS_PER_TURN, 1 + LONGEST_READING_NS / Math.max(1, root.receiveCostNs)));
             int clients = readsNodesAgain ? 0 : Math.min(fromClients.size(), INPUTS_PER_TURN);
             run(fromClients, clients);
             behind = !backlog.isEmpty() || !fromClients.isEmpty();

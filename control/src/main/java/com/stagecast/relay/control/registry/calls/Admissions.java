@@ -37,7 +37,12 @@ public final class Admissions {
     private record Share(InFlight inFlight, Intake intake) {
         static Share of(Env env, BooleanSupplier keepsUp) {
             InFlight inFlight = new InFlight(env, LEAST_WRITES_AT_ONCE, SLACK_NS);
-            return new Share(inFlight, new Intake(env, () -> inFlight.hasRoom() && (keepsUp.getAsBoolean() || inFlight.size() < LEAST_WRITES_AT_ONCE)));
+            return new Share(
+                    inFlight,
+                    new Intake(
+                            env,
+                            () -> inFlight.hasRoom()
+                                    && (keepsUp.getAsBoolean() || inFlight.size() < LEAST_WRITES_AT_ONCE)));
         }
     }
 
@@ -48,7 +53,7 @@ public final class Admissions {
         this.spread = spread;
         main = Share.of(env, () -> true);
         // The answers to the work in hand come by the socket, so more work would only put them further behind.
-// A few writes always go on, so a leader that is behind for another reason is slow and not dead.
+        // A few writes always go on, so a leader that is behind for another reason is slow and not dead.
         standard = Share.of(env, () -> mesh.hearing().lagNs() < LONGEST_LAG_NS);
     }
 

@@ -72,10 +72,10 @@ public final class InFlight {
     }
 
     public int size() {
-return open.size();
-}
+        return open.size();
+    }
 
-public boolean has(long nonce) {
+    public boolean has(long nonce) {
         return open.containsKey(nonce);
     }
 

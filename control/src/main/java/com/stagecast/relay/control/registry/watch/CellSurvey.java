@@ -54,9 +54,9 @@ public final class CellSurvey implements Cells {
     private static final int SHORT_QUESTIONS_PER_PAGE = 8;
 
     /** A directory that has said it is behind may be too slow even for those, so each then takes a place. */
-private static final long BEHIND_REMEMBERED_NS = 10 * Timing.SECOND;
+    private static final long BEHIND_REMEMBERED_NS = 10 * Timing.SECOND;
 
-private static final long SLACK_NS = 15 * Timing.MS;
+    private static final long SLACK_NS = 15 * Timing.MS;
 
     private final Env env;
     private final Mesh mesh;
@@ -71,7 +71,7 @@ private static final long SLACK_NS = 15 * Timing.MS;
 
     private long lookedAtNs;
     private long shortQuestions;
-private long countsAllUntilNs;
+    private long countsAllUntilNs;
     private String laggard = "";
 
     /** How many of the open ones count towards {@link #MAX_OPEN}. */
@@ -323,7 +323,7 @@ private long countsAllUntilNs;
     public void onMessage(Link from, Reader in) {
         if (from.role() == Role.DIRECTORY && Uplink.saysBehind(in)) {
             asked(from.cell()).onBehind();
-countsAllUntilNs = env.nowNs() + BEHIND_REMEMBERED_NS;
+            countsAllUntilNs = env.nowNs() + BEHIND_REMEMBERED_NS;
             return;
         }
         Survey<?> survey = from.role() == Role.DIRECTORY ? open.get(in.u64()) : null;
