@@ -25,7 +25,7 @@ And an answer that lacked the listener's cell showed an abandoned seat elsewhere
 | | 300 joins, alone | Beside the look-ups | Complete answers a second |
 |---|---|---|---|
 | Before | 70 ms | not done in 10 s | 24 |
-| After | 70 ms | 60 ms | 501. The rest are refused as `overloaded` |
+| After | 90 ms | 40 ms | 424. The rest are refused as `overloaded` |
 
 On real processes, with one cell of 40 servers, a directory's leader was given a fifth of a core and 2,000 look-ups a second. The machine was shared and very busy, so each build has only two noisy rushes of 60,000 joins.
 

@@ -45,4 +45,5 @@ The tree alone hardly moves the peak. I had missed that a saturated leader is la
 At the peak the leader handles nine datagrams for each hand-off: probes, promises, countdowns and checkpoints, with both brokers. Those grow with hand-offs.
 Pings, probes and leases still grow with brokers, at 27 datagrams a second each way for each.
 
-`FiftyBrokersTest` offers three times the peak beside a follower that reads 670 datagrams a second. At 60 µs a datagram the peak was 1,232, it went on finishing 1,347, and the main room's slowest grant took 144 ms.
+`FiftyBrokersTest` offers three times the peak beside a follower that reads 670 datagrams a second. At 60 µs a datagram the peak was 1,385, it went on finishing 1,477, and the main room's slowest grant took 162 ms.
+The old build kept its pace there too, at 1,048 of 1,040, but a grant of the main room took 6.7 s. So the simulation does not show the night's collapse from one slow member: it has no heap, and no cost for a census's lines. It collapses when every member is slow.
