@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.listen;
 
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.fuzz.RandomScenario;
@@ -109,6 +110,24 @@ class SharedLinkTest {
         assertThat(show.count("frames_per_datagram")).isEqualTo(frames);
         assertThat(show.count("resends_total")).isZero();
         assertThat(show.mostMissed()).isZero();
+    }
+
+    /** Their delay is made up, so sending them less changes nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 90})
+    void listenersWhoOnlyClaimAQueueThinNobodyElseAndShutNoDoor(int ofAHundred) {
+        Show show = new Show(1, 1, 1);
+        List<Phone> crowd = show.seat(100, 20);
+        show.run(6000);
+        for (int step = 0; step < 100; step++) {
+            crowd.subList(0, ofAHundred).forEach(phone -> phone.downlinkNs += 8 * Timing.MS);
+            show.run(20);
+        }
+        show.run(2000);
+
+        assertThat(show.count("dropped_total:network_full")).isPositive();
+        assertThat(show.phone(show.token("ann"), ListenerOptions.DEFAULT, 20).awaitFirstFrameMs()).isLessThan(500);
+        assertThat(crowd.subList(ofAHundred, 100)).allMatch(phone -> phone.missed == 0 && phone.gapMs() < 60);
     }
 
     @Test

@@ -131,6 +131,9 @@ public final class Downlink {
 
     /** Whether the listener should report each change at once. Loss alone comes and goes, and its news would add to it. */
     public boolean wantsNews(long nowNs) {
+        if (isNew) {
+            return false;
+        }
         return isSlow()
                 ? lastMs != LOSS_MS
                 : lastMs > Math.max(LOSS_MS, jitterMs + NEWS_MS) || !NEWS.isSpent(newsUntilNs, nowNs);
@@ -142,7 +145,7 @@ public final class Downlink {
         isNew = true;
     }
 
-    boolean isNew() {
+    public boolean isNew() {
         return isNew;
     }
 

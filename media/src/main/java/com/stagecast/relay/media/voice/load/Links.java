@@ -106,7 +106,7 @@ public final class Links {
                 isMost(Math.max(warning, 3 * queued), sampled),
                 isMost(warning, sampled),
                 isMost(queued, sampled) ? sampleMs() * Timing.MS : 0,
-                isMost(2 * newcomers, all) && isMost(3 * queued, sampled),
+                isMost(4 * newcomers, all) && isMost(3 * warning, sampled),
                 isFull,
                 isFull && isMost(witnesses, seated),
                 (int) Math.min(Steps.LAST, Steps.MOST_FRAMES + ofLongestCycle),

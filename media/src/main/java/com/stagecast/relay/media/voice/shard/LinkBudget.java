@@ -108,6 +108,8 @@ final class LinkBudget {
     boolean tryAnswer(boolean isNews, long nowNs) {
         if (isNews && link.isFilling(nowNs) && wantsNews(nowNs)) {
             return false;
+        } else if (link.isNew() && link.showsQueue() && nowNs - answeredNs < PONG_EVERY_NS) {
+            return false;
         } else if (link.isSlow() && nowNs - answeredNs < (isNews ? PONG_EVERY_NS : PONG_EVERY_NS / 5)) {
             return false;
         }
