@@ -30,6 +30,6 @@ We first took the two failing tests for luck, but they failed on many seeds, for
 
 `network-overload` failed 2 of 50 seeds afterwards, with gaps of 568 and 851 ms. Earlier commits failed 0 to 2, with up to 599 ms, so the worst case may have grown.
 In seed 11 both servers forgot the overrun after 12 s, and stepped down quickly while a queue of 20 ms stood. Remembering it for as long as the queue passes 30 ms left gaps of 577 and 720 ms, and was dropped.
-A later search of seeds 1 to 200 found one such gap, of 841 ms in seed 190. `KnownGapsTest.soDoesOneBehindADeepQueue…` plays that seed, and is expected to fail.
+A later search of seeds 1 to 200 found one such gap, of 841 ms in seed 190. `SharedLinkTest.aFullNetworkBehindADeepQueue…` plays that seed. It has passed since [the panel was replaced](../../decisions/a-slow-link-gets-less.md).
 Which seeds show it shifts with other changes, so a pass of that test proves no fix: search again with `drill fuzz scenarios/failover/network-overload.toml --seeds 200`.
 In seeds 120, 140, 153 and 159, from 28 to 41 newcomers got seats while the network was full, where the scenario allows none. That has not been traced, and has no test.

@@ -131,9 +131,6 @@ public final class Downlink {
 
     /** Whether the listener should report each change at once. Loss alone comes and goes, and its news would add to it. */
     public boolean wantsNews(long nowNs) {
-        if (isNew) {
-            return false;
-        }
         return isSlow()
                 ? lastMs != LOSS_MS
                 : lastMs > Math.max(LOSS_MS, jitterMs + NEWS_MS) || !NEWS.isSpent(newsUntilNs, nowNs);

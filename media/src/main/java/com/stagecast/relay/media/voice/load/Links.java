@@ -15,6 +15,7 @@ public final class Links {
 
     private static final int LEAST_CROWD = 3;
 
+    private long doubtNs = Long.MIN_VALUE / 2;
     private int all;
     private int newcomers;
     private int slow;
@@ -55,6 +56,16 @@ public final class Links {
     /** The queue that the sample reports on average. */
     public int sampleMs() {
         return (int) (reportedMs / Math.max(1, sampled));
+    }
+
+    /** A seated listener seems to have joined again, or to have gone. */
+    public void onDoubt(long nowNs) {
+        doubtNs = nowNs;
+    }
+
+    /** Whether newcomers may be a crowd that rejoins, and is sent everything twice for now. Their news would add to that. */
+    public boolean mayBeRejoining(long nowNs) {
+        return nowNs - doubtNs < Timing.SECOND;
     }
 
     /** Counts a link in with 1, and out with -1, as it must be before it changes. */

@@ -101,14 +101,15 @@ final class LinkBudget {
 
     /** Whether the listener is to report each change of its strain at once. */
     boolean wantsNews(long nowNs) {
-        return isSeated && (isSampled || (!followsSample() && link.wantsNews(nowNs)));
+        boolean isSpared = followsSample() || (link.isNew() && links().mayBeRejoining(nowNs));
+        return isSeated && (isSampled || (!isSpared && link.wantsNews(nowNs)));
     }
 
     /** Whether a ping is to be answered. A listener repeats one that is not, with its strain by then. */
     boolean tryAnswer(boolean isNews, long nowNs) {
         if (isNews && link.isFilling(nowNs) && wantsNews(nowNs)) {
             return false;
-        } else if (link.isNew() && link.showsQueue() && nowNs - answeredNs < PONG_EVERY_NS) {
+        } else if (link.isNew() && link.showsQueue() && nowNs - answeredNs < 2 * PONG_EVERY_NS) {
             return false;
         } else if (link.isSlow() && nowNs - answeredNs < (isNews ? PONG_EVERY_NS : PONG_EVERY_NS / 5)) {
             return false;
