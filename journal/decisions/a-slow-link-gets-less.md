@@ -67,7 +67,7 @@ These were measured on the way, on one seed each, so they are rough.
 - **Pongs were a fifth of the first surge.** News of a rising queue now gets none.
 - **Moving a listener into a running wave** sent it up to five frames twice, just as its link filled. It now starts a wave, unless one is at its very frame.
 - **A burst of news leaves half a second without pings,** which the check for departed crowds took for a departure. Its challenges then filled the link.
-- **A crowd's own joins fill a link for 2 s.** Thinning for that left 96% played 5 s later, and refusing joins for it shuts the door on the crowd. Newcomers are not thinned, and only make the server bundle. Asking none of them for news left the server blind for 5 s, and cost `network-overload` a gap of 604 ms.
+- **A crowd's own joins fill a link for 2 s.** Thinning for that left 96% played 5 s later, and refusing joins for it shuts the door on the crowd. Newcomers are not thinned, and only make the server bundle, and only if they are rejoining: otherwise a crowd with jitter does so too, and `bad-links` fails. Asking none of them for news left the server blind for 5 s, and cost `network-overload` a gap of 604 ms.
 
 ## What is still missed
 

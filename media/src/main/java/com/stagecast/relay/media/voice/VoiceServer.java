@@ -260,7 +260,7 @@ public final class VoiceServer implements Machine {
         link = connections
                 .links()
                 .plus(inShards.links())
-                .ownLink(link.isFull(), seats.table.reporters() + seats.table.strained(), seated);
+                .ownLink(link.isFull(), seats.table.reporters() + seats.table.strained(), seated, nowNs);
         isQueueShared = (link.warns() && !roster.standbys().haveTime()) || (isQueueShared && link.isThinned());
         Outlook outlook = new Outlook(
                 absences.readDelayNs(),

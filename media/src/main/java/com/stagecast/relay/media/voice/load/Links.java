@@ -88,6 +88,7 @@ public final class Links {
     /** Changes neither. */
     public Links plus(Links other) {
         Links sum = new Links();
+        sum.doubtNs = Math.max(doubtNs, other.doubtNs);
         sum.all = all + other.all;
         sum.newcomers = newcomers + other.newcomers;
         sum.slow = slow + other.slow;
@@ -107,7 +108,7 @@ public final class Links {
      * @param wasFull whether it was a moment ago. Some are then let off their thinning before the rest
      * @param witnesses how many of all who are seated are native listeners, or are known to be strained
      */
-    public OwnLink ownLink(boolean wasFull, int witnesses, int seated) {
+    public OwnLink ownLink(boolean wasFull, int witnesses, int seated, long nowNs) {
         if (all < QUORUM) {
             return new OwnLink(false, false, 0, false, false, false, 0, all);
         }
@@ -117,7 +118,7 @@ public final class Links {
                 isMost(Math.max(warning, 3 * queued), sampled),
                 isMost(warning, sampled),
                 isMost(queued, sampled) ? sampleMs() * Timing.MS : 0,
-                isMost(4 * newcomers, all) && isMost(3 * warning, sampled),
+                mayBeRejoining(nowNs) && isMost(4 * newcomers, all) && isMost(3 * warning, sampled),
                 isFull,
                 isFull && isMost(witnesses, seated),
                 (int) Math.min(Steps.LAST, Steps.MOST_FRAMES + ofLongestCycle),

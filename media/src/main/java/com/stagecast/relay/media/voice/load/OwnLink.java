@@ -7,7 +7,7 @@ package com.stagecast.relay.media.voice.load;
  * @param warns whether it is suspect, or two in nine have a queue. Servers thus hear of a queue that they share before any turns gray
  * @param isSuspect whether most are slow, or have the start of a queue
  * @param queueNs how long audio waits, if it does so for most, or else 0
- * @param isRushed whether a sixth have just joined, and some have the start of a queue. They are not thinned for that of their own joins
+ * @param isRushed whether a sixth have just joined again, and some have the start of a queue. They are not thinned for that of their own joins
  * @param isFull whether nearly every native listener is strained. A few who are not show that the trouble is further on
  * @param isFullForAll whether an edge's listeners are too, as far as there are any
  * @param step the one of the {@link Steps} that thins as much as the native listeners are on average

@@ -75,7 +75,7 @@ class DownlinkTest {
             links.count(each, true, 1);
         }
 
-        OwnLink own = links.ownLink(false, reporters, seated);
+        OwnLink own = links.ownLink(false, reporters, seated, nowNs);
 
         assertThat(own.isFull()).isEqualTo(isFull);
         assertThat(own.isFullForAll()).isEqualTo(isFullForAll);
