@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.listen;
 
-import com.stagecast.relay.sdk.listen.ListenerOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.fuzz.RandomScenario;
@@ -10,6 +9,7 @@ import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.Bottleneck;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
@@ -126,7 +126,8 @@ class SharedLinkTest {
         show.run(2000);
 
         assertThat(show.count("dropped_total:network_full")).isPositive();
-        assertThat(show.phone(show.token("ann"), ListenerOptions.DEFAULT, 20).awaitFirstFrameMs()).isLessThan(500);
+        assertThat(show.phone(show.token("ann"), ListenerOptions.DEFAULT, 20).awaitFirstFrameMs())
+                .isLessThan(500);
         assertThat(crowd.subList(ofAHundred, 100)).allMatch(phone -> phone.missed == 0 && phone.gapMs() < 60);
     }
 

@@ -15,7 +15,7 @@ public final class Links {
 
     private static final int LEAST_CROWD = 3;
 
-    private long doubtNs = Long.MIN_VALUE / 2;
+    private long rejoinNs = Long.MIN_VALUE / 2;
     private int all;
     private int newcomers;
     private int slow;
@@ -58,14 +58,14 @@ public final class Links {
         return (int) (reportedMs / Math.max(1, sampled));
     }
 
-    /** A seated listener seems to have joined again, or to have gone. */
-    public void onDoubt(long nowNs) {
-        doubtNs = nowNs;
+    /** A listener restores a ticket, or a seated one seems to have joined again. */
+    public void onRejoin(long nowNs) {
+        rejoinNs = nowNs;
     }
 
     /** Whether newcomers may be a crowd that rejoins, and is sent everything twice for now. Their news would add to that. */
     public boolean mayBeRejoining(long nowNs) {
-        return nowNs - doubtNs < Timing.SECOND;
+        return nowNs - rejoinNs < Timing.SECOND;
     }
 
     /** Counts a link in with 1, and out with -1, as it must be before it changes. */
@@ -88,7 +88,7 @@ public final class Links {
     /** Changes neither. */
     public Links plus(Links other) {
         Links sum = new Links();
-        sum.doubtNs = Math.max(doubtNs, other.doubtNs);
+        sum.rejoinNs = Math.max(rejoinNs, other.rejoinNs);
         sum.all = all + other.all;
         sum.newcomers = newcomers + other.newcomers;
         sum.slow = slow + other.slow;

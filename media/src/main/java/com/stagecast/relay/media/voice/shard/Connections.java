@@ -129,6 +129,7 @@ public final class Connections implements Guests {
             boolean isRestored = body.remaining() > 0 && body.bool();
             Hub.Applicant applicant = connect(hello, onChecked);
             if (isRestored) {
+                shared.links().onRejoin(env.nowNs());
                 gate.restores.add(applicant.address(), false, new Restore(applicant.connection(), hello));
             } else {
                 gate.onStandby();

@@ -194,7 +194,7 @@ final class Playback extends Recipient {
     /** Holds its audio back until {@link #onStillThere}. */
     void doubt(long nowNs) {
         inDoubt = true;
-        server.links().onDoubt(nowNs);
+        server.links().onRejoin(nowNs);
         budget.discount();
         place(nowNs);
     }

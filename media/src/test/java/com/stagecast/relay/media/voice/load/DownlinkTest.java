@@ -65,7 +65,12 @@ class DownlinkTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"88, 88, 88, true, true", "80, 88, 88, false, false", "15, 15, 15, false, false", "30, 30, 90, true, false"})
+    @CsvSource({
+        "88, 88, 88, true, true",
+        "80, 88, 88, false, false",
+        "15, 15, 15, false, false",
+        "30, 30, 90, true, false"
+    })
     void aServersOwnLinkIsFullOnlyIfNearlyAllShareTheQueue(
             int queued, int reporters, int seated, boolean isFull, boolean isFullForAll) {
         Links links = new Links();
