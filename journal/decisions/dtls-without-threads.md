@@ -31,6 +31,8 @@ A server's repeats are now looked at every 250 ms, with the rest of a connection
 
 A warm server's side of a handshake takes 0.76 ms on a busy machine: 0.18 for the first flight, and 0.58 for the second. The curves are about 0.2 of that. Much of the rest is allocation and locking, probably in OpenSSL 3.0's decoder for the peer's certificate.
 
+[A rush](../measurements/a-rush-of-browsers-again.md) is no shorter for it: 56, 63 and 51 s, against 55, 67 and 56.
+
 The first version made the rush slower: 73 s, against 38. Left to its defaults, the library agreed with itself on P-384, which it computes in generic code, and a handshake took 2.7 ms. The curves are now listed, and the server's order wins.
 
 The simulated WebRTC tests run in virtual time with all their limits. `DtlsSessionTest` went from waiting 20 s for one case to 43 cases in 3 s.

@@ -21,8 +21,8 @@ The newest hello goes first. Clients give up after 5 to 8 s, so in order of arri
 Nobody is closed any more. In a rush of 5,400 the benchmark's players, who wait for 8 s, give up 13,000 to 18,000 times, so the server takes about a quarter of the connections that it did.
 1,200 to 1,900 offers are still refused by the admission queue after their handshake.
 
-**The rush is no shorter.** With eight benchmarks side by side on 32 cores it took 63, 62 and 61 s, against 56, 63 and 51 without this change. The sockets' thread went from 12.1, 12.5 and 10.8 s of CPU to 10.4, 11.2 and 10.7. The handshakes' threads gained what it lost, and the compiler had more to do.
-The guess that refusals were nearly half of that thread's time came from a profiled run, and did not hold without the profiler. [The rush as a whole](../measurements/a-rush-of-browsers-again.md) says what is left.
+**On a crowded machine the rush is no shorter.** With eight benchmarks side by side on 32 cores it took 63, 62 and 61 s, against 56, 63 and 51 without this change. The sockets' thread went from 12.1, 12.5 and 10.8 s of CPU to 10.4, 11.2 and 10.7. The handshakes' threads gained what it lost, and the compiler had more to do.
+With only two benchmarks on the machine, that thread took 5.9 to 7.3 s against 0.5.0's 11.8 to 18.1, and the admission queue refused at most 47. [The rush as a whole](../measurements/a-rush-of-browsers-again.md) says what is left.
 
 ## Costs
 

@@ -103,7 +103,7 @@ enum OpenSsl {
                     .upcallStub(target, shape, Arena.global())
                     .address();
         } catch (ReflectiveOperationException e) {
-            throw new AssertionError(e);
+            throw new LinkageError(e.getMessage(), e);
         }
     }
 

@@ -15,8 +15,10 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.server.config.EdgeSettings;
 import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 
 /** Puts the edges on a voice server's thread. */
 final class Edges {
@@ -45,8 +47,16 @@ final class Edges {
             return new Ports.Opened(port, port::start, port::close, fansOut ? loop.onBranches(port) : List.of());
         };
         // Made here, since the voice thread is already dialling its cell.
-        DtlsIdentity identity = new DtlsIdentity();
+        DtlsIdentity identity = newIdentity();
         LedgerFile ledger = new LedgerFile(data.resolve("rtp-registrations"));
         return LoopCalls.call(loop, () -> new Edge(context, voice, edge, identity, ports, ledger, httpCounters));
+    }
+
+    private static DtlsIdentity newIdentity() throws IOException {
+        try {
+            return new DtlsIdentity();
+        } catch (UncheckedIOException noOpenSsl) {
+            throw Objects.requireNonNull(noOpenSsl.getCause());
+        }
     }
 }

@@ -161,7 +161,7 @@ final class SimEdges {
     }
 
     /** A socket that lives on the clock of another process. */
-    private class SharedThread implements Env {
+    private static class SharedThread implements Env {
         private final SimProcess owner;
         private final SimProcess socket;
 
