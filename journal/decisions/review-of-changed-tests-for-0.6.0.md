@@ -1,6 +1,6 @@
 # A review of the tests that were changed for 0.6.0
 
-A test may be replaced only by one as strict. This model-run review, which wrote none of the changes, read every change to an existing test, scenario, mutant and promise from 04d93751 to 7e9c7276.
+A test may be replaced only by one as strict. This model-run review, which wrote none of the changes, read every change to an existing test, scenario, mutant and promise from 04d93751 to 73b324e1.
 It read the diffs, and planted faults where it says so. It ran no browser and no real cluster.
 
 ## A stall of a listeners' host
@@ -22,9 +22,9 @@ With stubs for its twelve suites, `all` ran each of them on 32 cores and on 4, a
 
 | Finding | Verdict |
 |---|---|
-| `rehearsal` in `tools/test/run` passed a show that exited 3 without any verdict. A stub showed it | Looser |
-| `SlowLinkTest` and `FailingDiskTest` try again, up to 20 times, if their leader is deposed. The result decides that, and not the watchdog | Looser. A bug that deposed the leader in nine tries of ten would pass 88% of runs |
-| `ShortestPathTest` waits about 230 s for AF_XDP to return, where it waited 30 | Looser. The old wait was under the node's longest interval of 32 s, so it was wrong |
+| `rehearsal` in `tools/test/run` passed a show that exited 3 without any verdict. A stub showed it | Was looser. It now needs the last verdict |
+| `SlowLinkTest` and `FailingDiskTest` tried again, up to 20 times, if their leader was deposed. The result decided that, and not the watchdog | The third election with no stall now fails them. That is still looser than one try: a bug that deposed the leader in half of the tries would pass 7 runs of 8 |
+| `ShortestPathTest` waits 70 s for AF_XDP to return, where it waited 30 | Looser, and rightly: a node may wait 32 s to try again |
 | `DrillOutcome` discards `half_joins` and `stale_send_s` with a void window, and the clients' own lag also voids one | Stricter than before, when a void demo passed |
 | The rehearsal's `whole` is void only if it fails, and a stall of 400 ms explains it | Stricter than before, since a later show must now pass it |
 | `AcknowledgementsTest`, `FellowsTest`, `BenchCommandsTest`, `AnyNetworkTest`, `SwarmTest`, and the players' and Android's trials | As strict |
@@ -56,9 +56,9 @@ No test that passed has been marked as a known issue, and no seed has changed.
 |---|---|
 | `docs/promises.md`: a newcomer on a lent seat waits again if its owner returns | A weaker promise, [made on purpose](no-cliffs-at-the-door.md#who-loses-when-the-silent-come-back) |
 | `scenarios/slow-machines.toml`, which is new: `gap_ms = 250` became 500, with `settled_gap_ms = 250` | Looser for phones, and for the first 2 s of a stay. The target is for clean links |
-| `PanelTest` and two cases of `PaceTest` went with their mechanism | `SharedLinkTest` covers honest crowds. The guards against false reports have no new test |
+| `PanelTest` and two cases of `PaceTest` went with their mechanism | `SharedLinkTest` covers honest crowds, and now also listeners who only claim a queue. Nothing tests directly that a full network is forgotten once its crowd has gone |
 | `HandshakesTest` no longer tests a full queue | It covers something different. The port's limit on connections now bounds the queue |
 | `LateServerTest` checks that hellos waited only in a new, longer case | The limit of a second is unchanged |
 | `EcdsaTest` went with its class, and the mutant `overdue-seats` with its mechanism | Replaced by cases of `DtlsSessionTest`, and by `silent-seats` and `lent-seats` |
 | Seed 190 of `network-overload` is no longer a known issue. `HostPlanTest`, `PlanTest`, `OwnLinkTest`, `RunningNodeTest`, `EdgeRoutesTest` | Stricter |
-| Five remade mutants, and the other tests that were touched | As strict |
+| Six remade mutants, and the other tests that were touched | As strict. `census-recount`, `dtls-goodbye`, `paused-registry`, `silent-seats` and `lent-seats` were run, and caught |
