@@ -15,6 +15,7 @@ class TablesTest {
                 .isEqualTo("""
                         listeners     1200
                         silent_cells  north,west
+                        complete      false
 
                         CELL    LISTENERS
                         east-1  1200
