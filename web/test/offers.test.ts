@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer } from "node:net";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually } from "./support/cluster.js";
@@ -65,6 +67,29 @@ test("tries that reach no server make no peer connection", async (t) => {
   await playsBy(page, "webrtc");
 
   assert.deepEqual([await refusalsLeft(), await made.evaluate((peers) => peers.length)], [0, 1]);
+});
+
+test("what a proxy answers in the relay's place ends no listener", async (t) => {
+  const statuses = [429, 408, 404, 200];
+  const nodePort = await studio.cluster.port(NODE);
+  const page = "<html>Not now</html>";
+  const proxy = createServer((client) => {
+    client.on("error", () => {});
+    client.once("data", (request) => {
+      const status = request.includes("/v1/play") && statuses.shift();
+      if (status) return void client.end(`HTTP/1.1 ${status} No\r\nContent-Length: ${page.length}\r\n\r\n${page}`);
+      const node = connect(nodePort, "127.0.0.1").on("error", () => client.destroy());
+      node.write(request);
+      client.pipe(node).pipe(client);
+    });
+  }).listen(0, "127.0.0.1");
+  t.after(() => void proxy.close());
+  await once(proxy, "listening");
+  const url = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+
+  await studio.listenAt(await studio.page(t), NODE, { ...(await access(await studio.room())), url });
+
+  assert.deepEqual(statuses, []);
 });
 
 test("a page that has used up its peer connections listens by WebSocket", async (t) => {
