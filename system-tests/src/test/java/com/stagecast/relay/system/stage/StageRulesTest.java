@@ -34,7 +34,7 @@ class StageRulesTest {
     void badInputIsRefusedWithItsCauseAndChangesNothing() {
         Map.of(
                         new Write.SetStage(ROOM, voices()), "revoke the floor",
-                        new Write.SetStage(ROOM, voices("a", "b", "c", "d", "e")), "1 to 4",
+                        new Write.SetStage(ROOM, voices("a", "b", "c", "d", "e")), "too many; a stage has at most 4",
                         new Write.SetStage(ROOM, voices("Zoë", "Zoe\u0308")), "twice",
                         new Write.SetStage(ROOM, voices("")), "name",
                         new Write.SetStage(ROOM, voices(Names.STAGE)), "reserved",
