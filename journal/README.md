@@ -22,6 +22,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The operator sets the catalog's budget](decisions/catalog-budget.md)
 - [One hub and several shards in a voice server](decisions/hub-and-shards.md)
 - [Any awake thread runs an overdue turn](decisions/helping-a-stalled-thread.md)
+- [Less work for each frame](decisions/less-for-each-frame.md)
 - [A broker on several cores](decisions/broker-threads.md)
 - [Main rooms get the spares](decisions/main-slots.md)
 - [The catalog for a million rooms](decisions/catalog-for-a-million-rooms.md)

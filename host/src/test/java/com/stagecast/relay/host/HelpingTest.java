@@ -1,5 +1,6 @@
 package com.stagecast.relay.host;
 
+import java.io.UncheckedIOException;
 import static com.stagecast.relay.sim.Probe.LOOPBACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -111,6 +112,41 @@ class HelpingTest {
 
             assertThat(wrong).hasValue(0);
             assertThat(threadsOfHub).hasSizeGreaterThan(1);
+        }
+    }
+
+    /** A stock player has no marks by which to drop a fenced speaker's packet that its successor's has overtaken. */
+    @Test
+    void whatAFanOutPortSendsIsNotOvertakenWhileItsThreadStandsStill() throws Exception {
+        try (MachineLoop loop = MachineLoop.bind("hub", LOOPBACK, this::open);
+                MachineLoop player = MachineLoop.bind("player", LOOPBACK)) {
+            Probe heard = player.start(_ -> Probe.silent());
+            start(loop);
+            Port port = loop.ask(() -> openForFanOut(loop)).get();
+            CompletableFuture<Void> stalled = new CompletableFuture<>();
+
+            loop.post(() -> {
+                Thread sender = Thread.currentThread();
+                beforeFlush = () -> {
+                    if (Thread.currentThread().equals(sender) && stalled.complete(null)) {
+                        LockSupport.parkNanos(400_000_000);
+                    }
+                };
+                port.send(player.address(), new byte[] {1}, 1);
+            });
+            stalled.get();
+            loop.post(() -> port.send(player.address(), new byte[] {2}, 1));
+
+            assertThat(heard.next().bytes()).containsExactly(1);
+            assertThat(heard.next().bytes()).containsExactly(2);
+        }
+    }
+
+    private static Port openForFanOut(MachineLoop loop) {
+        try {
+            return loop.openForFanOut(0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
