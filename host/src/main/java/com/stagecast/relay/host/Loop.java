@@ -132,6 +132,11 @@ public abstract class Loop implements AutoCloseable {
         return meter.load();
     }
 
+    /** The longest that a turn's datagrams have lately taken to leave. */
+    public long sendDelayNs() {
+        return lock.sendDelayNs(nowNs());
+    }
+
     /** Runs a task on the loop's thread. Another thread waits here while the queue is full. */
     public final void post(Runnable task) {
         if (isOnLoop()) {
@@ -413,6 +418,7 @@ public abstract class Loop implements AutoCloseable {
 
     /** The system calls, which take longest, and so are made without the lock. */
     private void finishTurnOf(Loop loop) {
+        long turnEndNs = nowNs();
         holdsWakeUps = false;
         wakeOthers();
         if (loop.lock.dueNs() < loop.alarmNs && loop.sleeping.compareAndSet(true, false)) {
@@ -420,7 +426,7 @@ public abstract class Loop implements AutoCloseable {
         }
         flush();
         precedence.advance();
-        loop.lock.onSent(nowNs());
+        loop.lock.onSent(turnEndNs, nowNs());
     }
 
     private long measuredTurn() {

@@ -57,6 +57,10 @@ final class Siblings {
             return load;
         }
 
+        long sendDelayNs() {
+            return lock.sendDelayNs(world.nowNs());
+        }
+
         /** Only its own thread hears of a datagram. */
         void onInput(boolean isTask) {
             if (isTask) {
@@ -115,9 +119,10 @@ final class Siblings {
                 if (!member.equals(this)) {
                     member.setAlarm(member.process.hasInput() ? world.nowNs() : member.lock.dueNs());
                 }
+                long turnEndNs = world.nowNs();
                 member.process.sendOn(core, turn.datagrams());
                 onCore(() -> {
-                    member.lock.onSent(world.nowNs());
+                    member.lock.onSent(turnEndNs, world.nowNs());
                     then.run();
                 });
             });

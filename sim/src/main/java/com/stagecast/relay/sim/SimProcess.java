@@ -321,6 +321,11 @@ public final class SimProcess implements Env {
     }
 
     @Override
+    public long sendDelayNs() {
+        return sibling == null ? 0 : sibling.sendDelayNs();
+    }
+
+    @Override
     public long behindNs() {
         return behind ? waitedNs() : 0;
     }

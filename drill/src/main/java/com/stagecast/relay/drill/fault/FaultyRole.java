@@ -219,6 +219,11 @@ final class FaultyRole implements Env, Machine {
     }
 
     @Override
+    public long sendDelayNs() {
+        return host.sendDelayNs();
+    }
+
+    @Override
     public void readNodesFirst() {
         host.readNodesFirst();
     }

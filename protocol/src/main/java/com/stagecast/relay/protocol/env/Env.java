@@ -78,6 +78,11 @@ public interface Env {
         return 0;
     }
 
+    /** The longest that datagrams have lately taken to leave after {@link #send}, as when a core stood still. 0 if the host cannot tell. */
+    default long sendDelayNs() {
+        return 0;
+    }
+
     /** Gives clients a socket of their own on this port, so that what other nodes send never waits behind theirs. */
     default void readNodesFirst() {}
 

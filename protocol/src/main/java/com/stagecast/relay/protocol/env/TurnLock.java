@@ -19,6 +19,9 @@ public final class TurnLock {
     /** Helpers do not watch a machine's sockets, so they run it this often while its own thread is away. */
     private static final long POLL_NS = 5 * Timing.MS;
 
+    /** Longer than a listener takes to report a delay. */
+    private static final long DELAY_MEMORY_NS = Timing.SECOND;
+
     private static final long NEVER = Long.MAX_VALUE / 2;
 
     private final AtomicBoolean locked = new AtomicBoolean();
@@ -27,6 +30,8 @@ public final class TurnLock {
     private volatile long dueNs;
     private volatile long unlockedNs;
     private volatile long sentNs;
+    private volatile long worstDelayNs;
+    private volatile long worstDelayedAtNs;
 
     public TurnLock(long nowNs) {
         dueNs = nowNs;
@@ -65,9 +70,18 @@ public final class TurnLock {
         locked.set(false);
     }
 
-    /** The datagrams of a turn have left. */
-    public void onSent(long nowNs) {
+    /** The datagrams of a turn have left. Of two threads that say so at once, one's delay may be forgotten. */
+    public void onSent(long turnEndNs, long nowNs) {
         sentNs = nowNs;
+        if (nowNs - turnEndNs >= sendDelayNs(nowNs)) {
+            worstDelayNs = nowNs - turnEndNs;
+            worstDelayedAtNs = nowNs;
+        }
+    }
+
+    /** See {@link Env#sendDelayNs}. */
+    public long sendDelayNs(long nowNs) {
+        return nowNs - worstDelayedAtNs < DELAY_MEMORY_NS ? worstDelayNs : 0;
     }
 
     /** A task has been queued for the machine. */
