@@ -1,6 +1,5 @@
 package com.stagecast.relay.host;
 
-import java.io.UncheckedIOException;
 import static com.stagecast.relay.sim.Probe.LOOPBACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sim.Probe;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.util.ArrayList;
