@@ -132,6 +132,9 @@ final class Backups {
             if (!answered || next.isInDoubt(nowNs) || !standby.owesAnswer(nowNs)) {
                 Line.hangUp(next);
                 next = null;
+                if (server != null && !answered && standby.owesAnswer(nowNs)) {
+                    server.pingSoon(); // It may have named a successor, which the spare has displaced.
+                }
             }
         } else if (answered && (hearsServer || !nextIsSpare)) {
             promote();

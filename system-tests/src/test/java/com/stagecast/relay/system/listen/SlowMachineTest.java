@@ -115,7 +115,7 @@ class SlowMachineTest {
 
     /** For 130 ms of each second, and at another moment on each server. That is too short for a listener to leave by itself. */
     private void stall(SimNode server, int seconds) {
-        long startNs = show.world.nowNs() + show.nodes(Role.VOICE, 0).indexOf(server) * 250 * MS;
+        long startNs = show.world.nowNs() + show.nodes(Role.VOICE, 0).indexOf(server) * (250 * MS);
         server.process()
                 .setStalls(LongStream.range(0, seconds)
                         .mapToObj(second -> new Stall(0, 130 * MS).laterBy(startNs + second * SECOND)));
