@@ -34,3 +34,60 @@ The scaling is unkind in two ways. Datagrams between nodes cost twenty times as 
 | Shedding for the network | Waits while the standbys have time and seats, and no longer for a fixed 3.4 s |
 
 `Grayness` keeps only its first job, which is to have the standbys play at once. The move is the protocol's `Move`, so released apps follow it.
+
+Two more changes came from reading what single listeners got:
+
+- **A hub that stalled between reading and ticking took its feed for dead,** since nothing had come for 40 ms. It told its listeners, they all asked for cover, and those on unsteady links skipped two or three frames to the standby's newest.
+  Silence now counts only up to 12 ms after the socket was surely read.
+- **A standby that stops sends the bundle that it has begun.** Before, its 80 ms were lost on top of the first late bundle of the server that was back: 226 ms for a paused server near capacity, and now 151.
+
+## What each part gains
+
+The scenario, simulated. Each entry is the longest gap on a clean link in ms, the worst clean listener's concealed ms, and the standbys' share. The limits are 250, 350 and 3%.
+
+| Code | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 0.5.0 | at least 270, 259, 11.0% | 383, 328, 7.7% | not run |
+| [Threads help each other](helping-a-stalled-thread.md) | 259 on any link, 14% | 276 on any link, 7% | not run |
+| And weights and patience | 227, 390, 2.4% | 218, 332, 2.3% | 230, 466, 0.7% |
+
+| Seeds that nothing was tuned to | 11 | 12 | 13 |
+|---|---|---|---|
+| 0.5.0 | 305, 286, 5.3% | 343, 137, 4.9% | 453, 462, 7.9% |
+| Everything | 163, 172, 0.3% | 181, 126, 0.5% | **325, 364**, 2.5% |
+
+The parts alone were tried on 12 servers for 46 s, one run each, so small differences mean nothing:
+
+| Change | Machines | Before | After |
+|---|---|---|---|
+| Weights alone, in their first form | 5.1 and 3 cores stolen on two of six | 348, 357, 5.5% | 310, 192, 3.1% |
+| Weights alone, with moves from 40 ms | Middling: 0.5 to 2.4 stolen | 296, 225, 3.2% | 253, 237, 3.7%, with patience too. 1,221 moved for nothing |
+| Patience from the third worst slot, and capped by the bundle alone | Middling | 252, 242, 2.9% | 174, 199, 1.1% |
+| The feed that is not dead | Middling | 200, 222, 1.6%; 2,502 requests for cover; the worst listener missed 0.6% | 207, 145, 0.7%; 406; none |
+
+On real processes, with threads stopped by ptrace: five servers of one thread and 3,000 clean listeners on seven cores of a busy machine, for 40 s, with the trace's hosts 74, 10, 21, 13 and 3 and the loss of a server.
+That is an eighth of the final's load on each server. Both builds have threads that help each other.
+
+| Seed | Before | After |
+|---|---|---|
+REAL
+
+## What failed
+
+- **A shorter overlap after an absence** (45 ms, or a quarter of the absence more) saved a tenth to a fifth of the standbys' frames. But a server that is back is still catching up: a pause near capacity cost 284 ms in place of 226. Dropped.
+- **Asking for cover as soon as a shard is 80 ms behind** hardly ever fired: 3 steps in a run. Nearly all absences were the hub's, and by one or two calls.
+- **Capping patience by the whole hold** counted the shards' delay twice, so it fell to 0 just when it was needed, and the share rose to 6.4%.
+- **Five bad seconds of sixty** found a host that turned slow only after 5 s, and its first 10 s are what costs. Quarter seconds find it in 2.
+- **A weight that fell at once** sent 91 of 120 listeners away when all servers turned slow, since one of them noticed first.
+- **Counting all of a gray spell as late** emptied a server after one stall of every link, because a spell lasts 3 s beyond its cause.
+
+## What stands in the way
+
+- Seed 13 misses. Its gap of 325 ms came 1 s after the loss of a server, to one of that server's listeners, in a cell where four other servers had been emptied. It was not traced to its end.
+- A machine that turns very slow has 2 s to be noticed, 1.5 s for its weight to halve, and up to 8 s to empty. Its standbys send up to a tenth of the cell's frames meanwhile, so a short run with many such machines can pass 3%.
+- Browsers on WHEP follow offers and standbys, but are not moved.
+
+## The hub's fixed cost
+
+The standby lists were rebuilt 50 times a second, and each ping copied them up to ten times. They are now rebuilt on a change, and a ping copies nothing. The gain was not measured alone.
+Peers' reports stay at five a second, since they took 0.2% of a core. They are only a fifth of what voice servers send each other: the rest are the pings of two links for each pair, which are the next thing to cut.

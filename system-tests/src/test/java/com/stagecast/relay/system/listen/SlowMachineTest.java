@@ -4,6 +4,11 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.rig.Servers;
+import java.nio.file.Path;
+import java.io.IOException;
+import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
@@ -103,6 +108,25 @@ class SlowMachineTest {
 
         show.seat(300, 20);
         assertThat(seatedOn(slow)).isGreaterThan(40);
+    }
+
+    @Test
+    void aCellOfTheFinalKeepsItsLimitsOnMachinesWhoseTimeIsStolen() throws IOException {
+        Scenario scenario = Scenario.read(Path.of("../scenarios/slow-machines.toml"));
+        assertThat(SeedRun.run(scenario).violations()).isEmpty();
+    }
+
+    /** A hub that stalls between reading and ticking has not lost its feed, and must not tell its listeners so. */
+    @Test
+    void aStallInTheMiddleOfATurnMakesNobodyAskForCover() {
+        show = new Show(Scale.of(1, 2, 100).with(new Servers(List.of(), 3, 0, 2)), 1);
+        show.seat(20, 20);
+        slow = show.serverOf(show.phones.getFirst());
+        slow.process().setDatagramCostNs(1000);
+        slow.process().post(() -> slow.process().spend(41 * MS));
+        show.run(1000);
+
+        assertThat(show.count("covers_total")).isZero();
     }
 
     private void seat(int seatsPerServer) {
