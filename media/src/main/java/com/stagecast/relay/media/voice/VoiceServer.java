@@ -227,12 +227,14 @@ public final class VoiceServer implements Machine {
         long silentNs = strain.cycle() * Pace.USUAL_FRAME_NS + shardsBehindNs();
         long holdNs =
                 strain.cycle() * Pace.USUAL_FRAME_NS + Schedule.GRACE_NS + shards.longestSilenceNs() + link.queueNs();
+        // A stock player cannot ask for cover or be moved, so the roll call must stay quick for it.
+        boolean mostAreNative = seated - seats.table.reporters() <= seated / 3;
         absences.state(
                 hasListeners || roster.peers().anyListeners(),
                 fed && !shards.isAnyStalled(),
                 strain.lagNs(),
                 holdNs,
-                Patience.ns(strain.lagNs(), lateness.worstNs(), silentNs, standbysHaveTime));
+                Patience.ns(strain.lagNs(), mostAreNative ? lateness.worstNs() : 0, silentNs, standbysHaveTime));
     }
 
     /** How long a frame would now wait for the hub, and then for the slowest shard. It shows on an empty server too. A queue on its link counts only if it is this server's alone. */
