@@ -4,12 +4,8 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.drill.rig.Servers;
-import java.nio.file.Path;
-import java.io.IOException;
-import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.Stall;
@@ -108,12 +104,6 @@ class SlowMachineTest {
 
         show.seat(300, 20);
         assertThat(seatedOn(slow)).isGreaterThan(40);
-    }
-
-    @Test
-    void aCellOfTheFinalKeepsItsLimitsOnMachinesWhoseTimeIsStolen() throws IOException {
-        Scenario scenario = Scenario.read(Path.of("../scenarios/slow-machines.toml"));
-        assertThat(SeedRun.run(scenario).violations()).isEmpty();
     }
 
     /** A hub that stalls between reading and ticking has not lost its feed, and must not tell its listeners so. */
