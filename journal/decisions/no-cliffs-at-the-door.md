@@ -50,6 +50,14 @@ Two seeds that nothing was tuned to gave these times.
 | 23 | 1.42 | 1.69 | 1.76 | 1.76 | 1.65 | 1.46 |
 
 In the miss, servers dropped 36,720 datagrams for lack of time. By the code, a thread that sheds for the network and is then saturated for a moment takes itself to be short of CPU for a second.
+Once each listener had a budget of its own, the hiccup no longer shut the door, and seeds 1 and 7 took 1.47 and 1.46 s.
+
+On real processes, on a quiet 32-core machine, `second-show` was run alternately with 0.5.0. The later build has the other changes since too.
+
+| | Last hears, s | Listeners refused |
+|---|---|---|
+| Before | 7.67, 7.69, 7.80 | 9,024, 9,014, 9,023 |
+| After | 1.35, 1.11, 1.24 | 0 |
 
 ## Who loses when the silent come back
 
@@ -58,7 +66,7 @@ A crowd that has left cannot be told from one whose carrier is down. So a server
 | Option | Why not |
 |---|---|
 | End a silent seat at once | The least code, but an outage of one second would swap a sold-out final's audience for those who wait |
-| Keep both | The cell stays overbooked, by up to twice |
+| Keep both | Tried: `OverbookingTest` ends with 146 listeners in 120 seats. A sold-out cell has nowhere to move the excess |
 | Lend only after goodbyes | A show's end has them and an outage has none, but a crash of the app leaves the cliff |
 | **Lend, and take back** | The newcomer hears for a few seconds and then waits, where before it only waited |
 
@@ -74,7 +82,7 @@ Single silent listeners are not looked for. They are mostly in tunnels, and woul
 
 ## What is left
 
-- A crowd that is seated and then hears late, as on a starved rig, [still shuts the door](warm-before-the-crowd.md#what-it-gains) for seconds.
+- A crowd that is seated and then hears late, as on a starved rig, [shut the door](warm-before-the-crowd.md#what-it-gains) for seconds. That was not run again once each listener had its own budget.
 - An app with only a token cannot be known before its hello is opened. If it restarts alone in a sold-out cell, it waits like a newcomer. So does a released app with only a receipt.
 - Browsers' seats are not checked, since they do not ping. Browsers can borrow.
 - The seats of a capped room are lent only if the server is full too.

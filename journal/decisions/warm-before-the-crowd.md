@@ -29,7 +29,7 @@ Compiled code belongs to classes, so the real node gains it with no line of its 
 
 **Five of the six warm runs were bad.** Two of those had their counters read. In both, the server had taken the network for full five times, and its door was shut for seconds. In the good run it never had.
 Three cores cannot play 5,000 listeners who are all seated within 0.6 s, so my guess is that they reported their own lag as a queue, and that a quicker server makes this likelier. Other work shared those cores during some of the runs.
-So the gain rests on one run, and a crowd that hears late can still shut a door.
+So the gain rests on one run. All of this was before each listener had a budget of its own, which no longer counts newcomers towards a full network.
 
 ## When it runs
 
