@@ -43,7 +43,21 @@ The middle column is the released SDK against the new servers. These were taken 
 The shares played are means. At 70%, the worst listener played 25 to 49%.
 
 `network-overload`, where the servers' own link is full, delivered 75 to 76% on six seeds, against a limit of 59, with gaps of 377 to 430 ms.
-On real processes, `stadium.toml` with 300 listeners passed: 71% were played in the dips, the links were never offered over 1.25 times, and the others missed nothing. That was one run on a shared machine.
+On real processes, `stadium.toml` with 300 listeners passed: 71% were played in the dips, the links were never offered over 1.25 times, and the others missed nothing. That was one run on a shared machine, with the new SDK. Forty random schedules with a shared link passed.
+
+## What it costs a lone phone
+
+Released apps, on seeds 101 and 102. Each cell has the share played over 12 s. A third of the server's listeners have such a link, each of its own.
+
+| The link | Before | After |
+|---|---|---|
+| 30 ms of jitter, 1% loss | 99.6 to 99.7% | 99.7% |
+| 60 ms of jitter, 4% in bursts, 120 ms away | 99.5 to 99.7% | 99.6 to 99.7% |
+| 10% in bursts, or 20% and 100 ms away | 99.9 to 100% | 100% |
+| 30% in bursts | 99.4 to 99.6% | 95 to 96% |
+| Gets 100 ms longer, with 40 ms of jitter and 3% loss | 97% | 91 to 97%, and 51% for the worst phone |
+
+The last two are worse. At 30%, the repairs look like those of a full link. When a server went mute to lossy phones, their worst gap was 429 to 552 ms on six seeds, against 440 to 659 before. Two other seeds gave 609 and 650, against 442 and 465.
 
 ## What each part gains
 
@@ -73,6 +87,6 @@ These were measured on the way, on one seed each, so they are rough.
 
 - **A link that all but fails, or drops with no queue,** is over 1.25 times for 1.25 to 2.5 s. For the first half second it looks like a dead server, and each standby and spare has a budget of its own.
 - **A stadium that is most of one server and little of the others** makes that server gray first. At a lasting 70% behind a deep queue, that cost 1.75 s over the bound, and a gap of 4.6 s.
-- **A phone whose way gets 100 ms longer, with jitter and loss,** is thinned by mistake for a few seconds. One report cannot say whether it is a queue or a doubled one.
+- **A phone whose way gets 100 ms longer, with jitter and loss,** can be thinned by mistake for several seconds. One report cannot say whether it is a queue or a doubled one.
 - **A link that limits datagrams in both directions, for a minority,** still collapses until it heals, as it did before. Thinning saves no datagrams, and the news adds some.
 - **The SDK's `Jam` and `Ration` remain.** They hold back what a listener sends, which no server can do for it.

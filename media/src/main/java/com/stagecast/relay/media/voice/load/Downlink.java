@@ -67,7 +67,7 @@ public final class Downlink {
     private static final double PROBE_GROWTH = 1.7;
     private static final double GENTLE_PROBE_GROWTH = 1.45;
 
-    /** A link that gets every frame is slow no longer after so many calm rounds, or so many with loss, which may be a radio's. */
+    /** A link that gets every frame is slow no longer after so many calm rounds, or in a crowd so many with loss. */
     private static final int CALM_ROUNDS = 2;
 
     private static final int LOSSY_ROUNDS = 8;
@@ -140,6 +140,11 @@ public final class Downlink {
     public void onJoined(long nowNs) {
         cutNs = nowNs + NEW_FOR_NS;
         isNew = true;
+    }
+
+    /** A listener at a new address measures its queue against its old way, which may have been much shorter. */
+    public void onMoved() {
+        jitterMs = MOST_JITTER_MS;
     }
 
     public boolean isNew() {
@@ -221,7 +226,7 @@ public final class Downlink {
         } else if (!showsLastCut(nowNs)) {
             return;
         } else if (standingMs <= LOSS_MS && isCalm) {
-            boolean isOver = carries >= WHOLE && calmRounds >= (standingMs < LOSS_MS ? CALM_ROUNDS : LOSSY_ROUNDS);
+            boolean isOver = carries >= WHOLE && calmRounds >= (standingMs < LOSS_MS || !isCrowdSlow ? CALM_ROUNDS : LOSSY_ROUNDS);
             float probe =
                     FIRST_PROBE * (float) Math.pow(isOwnLinkFull ? GENTLE_PROBE_GROWTH : PROBE_GROWTH, calmRounds);
             carries = isOver && !areMostLosing ? 0 : Math.min(WHOLE, carries + probe);
@@ -246,6 +251,8 @@ public final class Downlink {
         boolean mayBeDoubled = !isSlow() && Math.abs(grownMs - fromMs) <= 4;
         if (lastMs <= Math.max(jitterMs, NEWS_MS - 1) || !showsLastCut(nowNs)) {
             fromMs = -1;
+        } else if (!isSlow() && fromMs > JUMP_MS && 3 * jitterMs > fromMs && Math.abs(grownMs - fromMs) <= jitterMs) {
+            fromAskedNs = askedNs; // The same, on a way that has suddenly got longer and jitters.
         } else if (fromMs < 0 || lastMs < Math.min(fromMs, EXPIRING_MS) || elapsedNs > Timing.SECOND || mayBeDoubled) {
             fromMs = lastMs;
             fromAskedNs = askedNs;

@@ -65,7 +65,7 @@ public final class Links {
 
     /** Whether newcomers may be a crowd that rejoins, and is sent everything twice for now. Their news would add to that. */
     public boolean mayBeRejoining(long nowNs) {
-        return nowNs - rejoinNs < Timing.SECOND;
+        return nowNs - rejoinNs < Pace.MEMORY_NS;
     }
 
     /** Counts a link in with 1, and out with -1, as it must be before it changes. */

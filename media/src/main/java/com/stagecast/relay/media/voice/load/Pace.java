@@ -290,7 +290,7 @@ public final class Pace {
             raisedNs = nowNs;
             setStep(wanted);
         } else if ((isLate(waitNs) && !sheds())
-                || ((isCongested() || link.isRushed()) && !sheds())
+                || ((isCongested() || link.isRushed() || link.queueNs() > 0) && !sheds())
                 || !wouldFitOneLower()) {
             calmSinceNs = nowNs;
         } else if (nowNs - calmSinceNs >= calmNeededNs()) {

@@ -319,6 +319,7 @@ public final class Connection implements Liveness.Listener {
             return;
         }
         playback().moveTo(from);
+        playback().budget.onMoved();
         playback().onStillThere(Mark.NONE, nowNs);
         tell(atHub -> atHub.onAddress(from));
         server.env().counters().get("address_changes_total").increment();

@@ -69,6 +69,12 @@ final class LinkBudget {
         }
     }
 
+    /** Its listener has a new address. */
+    void onMoved() {
+        setCounted(false);
+        link.onMoved();
+    }
+
     /** Null if it is sent every frame as it comes, and whatever it asks for. */
     @Nullable
     Thinning thinning() {
