@@ -166,9 +166,10 @@ public final class Downlink {
      *
      * @param askedNs when it was sent, by the listener's clock
      * @param bundle the frames in each datagram for a link that is not slow
+     * @param areMostLosing see {@link Links#areMostLosing}. A sudden delay is then no new route
      * @return whether it differs from the last by enough to have been the ping's reason
      */
-    public boolean onReport(int reportedMs, long askedNs, int bundle, long nowNs) {
+    public boolean onReport(int reportedMs, long askedNs, int bundle, boolean areMostLosing, long nowNs) {
         if (askedNs < lastAskedNs) {
             return false; // It was overtaken.
         }
@@ -177,14 +178,14 @@ public final class Downlink {
         boolean isNews = Math.abs(ms - lastMs) >= NEWS_MS;
         if (isNews && !isSlow()) {
             newsUntilNs = NEWS.spend(Math.min(newsUntilNs, nowNs + 2 * NEWS.burstNs()), nowNs);
-            int swingMs = ms < lastMs ? lastMs - ms : fromMs < 0 && ms - lastMs > JUMP_MS ? (ms - lastMs) / 2 : 0;
+            int swingMs = ms < lastMs ? lastMs - ms : fromMs < 0 && ms - lastMs > JUMP_MS && !areMostLosing ? (ms - lastMs) / 2 : 0;
             jitterMs = (short) Math.clamp(swingMs, jitterMs, MOST_JITTER_MS);
         }
         roseNs = isNews && ms > Math.max(lastMs, jitterMs) ? nowNs : roseNs;
         lastMs = ms;
         leastMs = (short) Math.min(leastMs, ms);
         baseMs = (short) Math.min(baseMs, ms);
-        measureGrowth(askedNs, bundle, nowNs);
+        measureGrowth(askedNs, bundle, areMostLosing, nowNs);
         return isNews;
     }
 
@@ -244,14 +245,14 @@ public final class Downlink {
         }
     }
 
-    private void measureGrowth(long askedNs, int bundle, long nowNs) {
+    private void measureGrowth(long askedNs, int bundle, boolean areMostLosing, long nowNs) {
         long elapsedNs = askedNs - fromAskedNs;
         int grownMs = lastMs - fromMs;
         // A listener doubles the queue that it reports while it loses datagrams.
         boolean mayBeDoubled = !isSlow() && Math.abs(grownMs - fromMs) <= 4;
         if (lastMs <= Math.max(jitterMs, NEWS_MS - 1) || !showsLastCut(nowNs)) {
             fromMs = -1;
-        } else if (!isSlow() && fromMs > JUMP_MS && 3 * jitterMs > fromMs && Math.abs(grownMs - fromMs) <= jitterMs) {
+        } else if (!isSlow() && !areMostLosing && fromMs > JUMP_MS && 3 * jitterMs > fromMs && Math.abs(grownMs - fromMs) <= jitterMs) {
             fromAskedNs = askedNs; // The same, on a way that has suddenly got longer and jitters.
         } else if (fromMs < 0 || lastMs < Math.min(fromMs, EXPIRING_MS) || elapsedNs > Timing.SECOND || mayBeDoubled) {
             fromMs = lastMs;

@@ -32,6 +32,9 @@ final class LinkBudget {
     /** Frames. A radio's repairs seldom come to more at once. */
     private static final int A_FEW = 8;
 
+    /** What an app reports whose round trip is slow, although it has measured no queue. That may be on the way up alone. */
+    private static final int JAMMED_MS = 330;
+
     /** A slow link gets an answer to one piece of news in this time, and to one other ping in a fifth of it. */
     private static final long PONG_EVERY_NS = 500 * Timing.MS;
 
@@ -90,16 +93,18 @@ final class LinkBudget {
         Pace pace = server.pace();
         // Listeners take the time that a slow wave needs for a queue.
         int ms = pace.wasSaturated() && !pace.isCongested() ? 0 : ping.strainMs();
+        ms = ms == JAMMED_MS && !links().mayBeRejoining(nowNs) && !links().isCrowdSlow() ? 0 : ms;
         if (ms > Request.MOST_STRAIN_FROM_LOSS_MS) { // and so they do a stall of the thread that sent their wave
             ms = (int) Math.max(0, ms - server.env().sendDelayNs() / Timing.MS);
         }
         int heldUpMs = link.heldUpMs(ms, nowNs - server.env().waitedNs() - ping.askedNs());
         // One listener's pings may wait behind an upload of its own, so that counts only if it happens to many.
         ms = pace.lacksBandwidth() ? Math.max(ms, heldUpMs) : ms;
+        boolean areMostLosing = links().areMostLosing();
         // The reports that fall after a stall may pass through the figure that stands for loss.
-        boolean sharesLoss = ms == Request.MOST_STRAIN_FROM_LOSS_MS && !link.showsQueue() && links().areMostLosing();
+        boolean sharesLoss = ms == Request.MOST_STRAIN_FROM_LOSS_MS && !link.showsQueue() && areMostLosing;
         setCounted(false);
-        boolean isNews = link.onReport(ms, ping.askedNs(), pace.framesPerDatagram(), nowNs);
+        boolean isNews = link.onReport(ms, ping.askedNs(), pace.framesPerDatagram(), areMostLosing, nowNs);
         if (sharesLoss) {
             link.onFull(nowNs);
         }

@@ -53,7 +53,7 @@ class DownlinkTest {
     @Test
     void aReportThatWasOvertakenIsIgnored() {
         report(link, 80, 0);
-        link.onReport(900, nowNs - Timing.SECOND, 3, nowNs);
+        link.onReport(900, nowNs - Timing.SECOND, 3, false, nowNs);
         assertThat(link.showsQueue()).isFalse();
     }
 
@@ -98,7 +98,7 @@ class DownlinkTest {
     private void report(Downlink to, int apartMs, int... strainsMs) {
         for (int ms : strainsMs) {
             nowNs += apartMs * Timing.MS;
-            to.onReport(ms, nowNs, 3, nowNs);
+            to.onReport(ms, nowNs, 3, false, nowNs);
         }
     }
 
