@@ -82,6 +82,7 @@ These were measured on the way, on one seed each, so they are rough.
 - **Moving a listener into a running wave** sent it up to five frames twice, just as its link filled. It now starts a wave, unless one is at its very frame.
 - **A burst of news leaves half a second without pings,** which the check for departed crowds took for a departure. Its challenges then filled the link.
 - **A crowd's own joins fill a link for 2 s.** Thinning for that left 96% played 5 s later, and refusing joins for it shuts the door on the crowd. Newcomers are not thinned, and only make the server bundle, and only if they are rejoining: otherwise a crowd with jitter does so too, and `bad-links` fails. Asking none of them for news left the server blind for 5 s, and cost `network-overload` a gap of 604 ms.
+- **An app whose round trip is slow reports 330 ms,** even if only its way up is queued. Taking that for a queue made a server full for nothing, so it counts only in a slow crowd or a rejoin.
 
 ## What is still missed
 

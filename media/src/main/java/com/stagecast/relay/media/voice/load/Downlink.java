@@ -178,7 +178,9 @@ public final class Downlink {
         boolean isNews = Math.abs(ms - lastMs) >= NEWS_MS;
         if (isNews && !isSlow()) {
             newsUntilNs = NEWS.spend(Math.min(newsUntilNs, nowNs + 2 * NEWS.burstNs()), nowNs);
-            int swingMs = ms < lastMs ? lastMs - ms : fromMs < 0 && ms - lastMs > JUMP_MS && !areMostLosing ? (ms - lastMs) / 2 : 0;
+            int swingMs = ms < lastMs
+                    ? lastMs - ms
+                    : fromMs < 0 && ms - lastMs > JUMP_MS && !areMostLosing ? (ms - lastMs) / 2 : 0;
             jitterMs = (short) Math.clamp(swingMs, jitterMs, MOST_JITTER_MS);
         }
         roseNs = isNews && ms > Math.max(lastMs, jitterMs) ? nowNs : roseNs;
@@ -227,7 +229,8 @@ public final class Downlink {
         } else if (!showsLastCut(nowNs)) {
             return;
         } else if (standingMs <= LOSS_MS && isCalm) {
-            boolean isOver = carries >= WHOLE && calmRounds >= (standingMs < LOSS_MS || !isCrowdSlow ? CALM_ROUNDS : LOSSY_ROUNDS);
+            boolean isOver = carries >= WHOLE
+                    && calmRounds >= (standingMs < LOSS_MS || !isCrowdSlow ? CALM_ROUNDS : LOSSY_ROUNDS);
             float probe =
                     FIRST_PROBE * (float) Math.pow(isOwnLinkFull ? GENTLE_PROBE_GROWTH : PROBE_GROWTH, calmRounds);
             carries = isOver && !areMostLosing ? 0 : Math.min(WHOLE, carries + probe);
@@ -252,7 +255,11 @@ public final class Downlink {
         boolean mayBeDoubled = !isSlow() && Math.abs(grownMs - fromMs) <= 4;
         if (lastMs <= Math.max(jitterMs, NEWS_MS - 1) || !showsLastCut(nowNs)) {
             fromMs = -1;
-        } else if (!isSlow() && !areMostLosing && fromMs > JUMP_MS && 3 * jitterMs > fromMs && Math.abs(grownMs - fromMs) <= jitterMs) {
+        } else if (!isSlow()
+                && !areMostLosing
+                && fromMs > JUMP_MS
+                && 3 * jitterMs > fromMs
+                && Math.abs(grownMs - fromMs) <= jitterMs) {
             fromAskedNs = askedNs; // The same, on a way that has suddenly got longer and jitters.
         } else if (fromMs < 0 || lastMs < Math.min(fromMs, EXPIRING_MS) || elapsedNs > Timing.SECOND || mayBeDoubled) {
             fromMs = lastMs;

@@ -93,10 +93,10 @@ final class LinkBudget {
         Pace pace = server.pace();
         // Listeners take the time that a slow wave needs for a queue.
         int ms = pace.wasSaturated() && !pace.isCongested() ? 0 : ping.strainMs();
-        ms = ms == JAMMED_MS && !links().mayBeRejoining(nowNs) && !links().isCrowdSlow() ? 0 : ms;
         if (ms > Request.MOST_STRAIN_FROM_LOSS_MS) { // and so they do a stall of the thread that sent their wave
             ms = (int) Math.max(0, ms - server.env().sendDelayNs() / Timing.MS);
         }
+        ms = ping.strainMs() == JAMMED_MS && !links().mayBeRejoining(nowNs) && !links().isCrowdSlow() ? 0 : ms;
         int heldUpMs = link.heldUpMs(ms, nowNs - server.env().waitedNs() - ping.askedNs());
         // One listener's pings may wait behind an upload of its own, so that counts only if it happens to many.
         ms = pace.lacksBandwidth() ? Math.max(ms, heldUpMs) : ms;
