@@ -58,6 +58,9 @@ The scenario, simulated. Each entry is the longest gap on a clean link in ms, th
 
 Seed 13 gave **257, 390 and 4.2%** after one further small change, which shows how little one run means. All of these were measured before slow links were thinned by listener.
 
+With slow links thinned by listener too, seed 1 gave **283**, 280 and **3.3%**, seed 11 gave 209, 211 and 0.5%, and seed 12 gave 158, 157 and 0.5%. Seeds [103 and 104](helping-a-stalled-thread.md) miss as well.
+So the targets hold on about half of the seeds, and the scenario's test is a known issue.
+
 The scenario first had `gap_ms = 250`. That key counts phones too, whose gaps are 240 to 320 ms with no stolen time at all, and the target is for clean links.
 So it has `settled_gap_ms = 250` and `gap_ms = 500`, which is looser for phones and for a clean link's first 2 s. The figures here are of all clean links, as in the detail `gap_ms_on_clean_links`.
 
@@ -90,11 +93,11 @@ That is an eighth of the final's load on each server. Both builds have threads t
 
 ## What stands in the way
 
-- Seed 13 misses. Two of its ten machines had 3.9 and 4.7 cores stolen. Its gap of 325 ms came 1 s after the loss of a server, to one of that server's listeners, and was not traced.
+- Seeds 1 and 13 miss, and both have two or more machines with about 3 cores stolen or worse. Seed 13 is the clearer case. Two of its ten machines had 3.9 and 4.7 cores stolen. Its gap of 325 ms came 1 s after the loss of a server, to one of that server's listeners, and was not traced.
 - A machine that turns very slow has 2 s to be noticed, 1.5 s for its weight to halve, and up to 8 s to empty. Its standbys send up to a tenth of the cell's frames meanwhile, so a short run with many such machines can pass 3%.
 - Browsers on WHEP follow offers and standbys, but are not moved.
 
 ## The hub's fixed cost
 
-The standby lists were rebuilt 50 times a second, and each ping copied them up to ten times. They are now rebuilt on a change, and a ping copies nothing. The gain was not measured alone.
+The standby lists were rebuilt 50 times a second, and each ping copied them up to ten times. They are now rebuilt on a change, and a ping copies nothing. The gain was not measured alone: [the profile](less-for-each-frame.md) has it together with other savings.
 Peers' reports stay at five a second, since they took 0.2% of a core. They are only a fifth of what voice servers send each other: the rest are the pings of two links for each pair, which are the next thing to cut.

@@ -4,12 +4,17 @@ import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.Stall;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +111,19 @@ class SlowMachineTest {
         assertThat(seatedOn(slow)).isGreaterThan(40);
     }
 
+    /** About half of all seeds miss a limit, and a change to the servers' traffic shifts which. These four have. */
+    @Test
+    @KnownIssue("limits on slow machines")
+    void aCellOfTheFinalKeepsItsLimitsOnMachinesWhoseTimeIsStolen() throws IOException {
+        Scenario scenario = Scenario.read(Path.of("../scenarios/slow-machines.toml"));
+        for (long seed : List.of(1, 104, 103, 13)) {
+            SeedRun run = SeedRun.run(scenario.withSeed(seed));
+            assertThat(run.violations())
+                    .allMatch(line -> line.matches("(settled_gap_ms|concealed_ms_on_clean_links|standby_share) is .*"));
+            assertThat(run.violations()).as("limits on slow machines").isEmpty();
+        }
+    }
+
     /** A hub that stalls between reading and ticking has not lost its feed, and must not tell its listeners so. */
     @Test
     void aStallInTheMiddleOfATurnMakesNobodyAskForCover() {
@@ -113,8 +131,10 @@ class SlowMachineTest {
         show.seat(20, 20);
         slow = show.serverOf(show.phones.getFirst());
         slow.process().setDatagramCostNs(1000);
-        slow.process().post(() -> slow.process().spend(41 * MS));
-        show.run(1000);
+        for (int i = 0; i < 5; i++) {
+            slow.process().post(() -> slow.process().spend(41 * MS));
+            show.run(307);
+        }
 
         assertThat(show.count("covers_total")).isZero();
     }
