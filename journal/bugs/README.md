@@ -271,6 +271,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A refused `stagecast_join` left the room](listening/c-refused-join-leaves.md)
 - [A change of Opus mode overwrote sound that was waiting](listening/change-of-mode-overwrites-sound.md)
 - [A Java client found a new network's NAT64 ten seconds late](listening/nat64-found-ten-seconds-late.md)
+- [A player skipped a frame that was only overtaken](listening/swapped-pair-at-a-player.md)
 - [A newcomer on a congested host got no standby, and heard nothing](listening/no-standby-on-a-congested-host.md)
 - [A listener that lost its own network first said `NO_FEED`](listening/offline-listener-blames-the-feed.md)
 - [After its device had slept, a player played what it had waiting](listening/player-plays-on-after-sleep.md)

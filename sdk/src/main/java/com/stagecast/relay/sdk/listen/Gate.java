@@ -28,6 +28,9 @@ final class Gate {
     /** A hole that cannot be repaired in time may still be a datagram that was overtaken. */
     private static final long REORDER_NS = 30 * Timing.MS;
 
+    /** Two datagrams that leave together may arrive swapped, this far apart. */
+    private static final long SWAP_NS = 2 * Timing.MS;
+
     /** A clock that was only read through a queue makes frames look older than they are, and is worth reading again. */
     private static final long LOOSE_CLOCK_NS = Timing.MAX_AGE_NS / 4;
 
@@ -302,7 +305,7 @@ final class Gate {
             return frame.captureNs() + copiedByAgeNs - nowNs;
         }
         boolean followsOneLost = frame.grant() == mark().grant() && frame.sequence() == mark().sequence() + 2;
-        return followsOneLost && repeats.use() == FrameUse.PLAYED_WITH_FEC ? 0 : Long.MAX_VALUE;
+        return followsOneLost && repeats.use() == FrameUse.PLAYED_WITH_FEC ? SWAP_NS : Long.MAX_VALUE;
     }
 
     /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
