@@ -24,7 +24,7 @@ Released apps cannot be changed, so everything is decided at the servers, from w
 ## What it gains
 
 Simulated, on seeds 101 to 103, which were not tuned to. Each cell has the least and the most of the three. A hundred of 300 listeners on four servers share the link. The bundle is three frames, and the dip is to 70% for 2 s, unless the row says otherwise.
-The middle column is the released SDK against the new servers. These were taken before the last change to how newcomers are treated.
+The middle column is the released SDK against the new servers. These were taken before the last changes, which concern newcomers and longer ways.
 
 | Case | Measure | Before | Released apps | New SDK |
 |---|---|---|---|---|
@@ -41,6 +41,7 @@ The middle column is the released SDK against the new servers. These were taken 
 | 160 of 176 at 45%, on two servers | Frames that the worst good listener missed, of 600 | 465 to 497 | 0 | 0 |
 
 The shares played are means. At 70%, the worst listener played 25 to 49%.
+The last build, with released apps on seeds 201 to 203, played 90 to 92% through the dip and 68 to 69% at a lasting 70%. It was never over 1.25 times, and the others missed nothing.
 
 `network-overload`, where the servers' own link is full, delivered 75 to 76% on six seeds, against a limit of 59, with gaps of 377 to 430 ms.
 On real processes, `stadium.toml` with 300 listeners passed: 71% were played in the dips, the links were never offered over 1.25 times, and the others missed nothing. That was one run on a shared machine, with the new SDK. Forty random schedules with a shared link passed.
