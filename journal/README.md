@@ -103,6 +103,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Slow machines get fewer listeners](decisions/slow-machines.md)
 - [Nobody rests while a server idles](decisions/work-conserving-admission.md)
 - [No cliffs at the door](decisions/no-cliffs-at-the-door.md)
+- [Seats are not lent](decisions/seats-are-not-lent.md)
 - [Warm before the crowd comes](decisions/warm-before-the-crowd.md)
 
 ## Speed

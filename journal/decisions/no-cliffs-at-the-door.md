@@ -1,5 +1,7 @@
 # No cliffs at the door
 
+Lending [was later taken out](seats-are-not-lent.md), since it overbooked a cell. The figures for `second-show` below are with it.
+
 ## The problem
 
 Three simulated servers seat 15,000 listeners from empty in 1.5 s, of which 1.25 s is their workers' time. Six small changes to that load, now in `scenarios/joins-*.toml`, took up to 7 s while the workers idled.

@@ -54,11 +54,11 @@ No test that passed has been marked as a known issue, and no seed has changed.
 
 | Change | Verdict |
 |---|---|
-| `docs/promises.md`: a newcomer on a lent seat waits again if its owner returns | A weaker promise, [made on purpose](no-cliffs-at-the-door.md#who-loses-when-the-silent-come-back) |
+| `docs/promises.md`: a newcomer on a lent seat waits again if its owner returns | A weaker promise, [made on purpose](no-cliffs-at-the-door.md#who-loses-when-the-silent-come-back), and [since withdrawn](seats-are-not-lent.md) |
 | `scenarios/slow-machines.toml`, which is new: `gap_ms = 250` became 500, with `settled_gap_ms = 250` | Looser for phones, and for the first 2 s of a stay. The target is for clean links |
 | `PanelTest` and two cases of `PaceTest` went with their mechanism | `SharedLinkTest` covers honest crowds, and now also listeners who only claim a queue. Nothing tests directly that a full network is forgotten once its crowd has gone |
 | `HandshakesTest` no longer tests a full queue | It covers something different. The port's limit on connections now bounds the queue |
 | `LateServerTest` checks that hellos waited only in a new, longer case | The limit of a second is unchanged |
-| `EcdsaTest` went with its class, and the mutant `overdue-seats` with its mechanism | Replaced by cases of `DtlsSessionTest`, and by `silent-seats` and `lent-seats` |
+| `EcdsaTest` went with its class, and the mutant `overdue-seats` with its mechanism | Replaced by cases of `DtlsSessionTest`, and by `silent-seats` and `lent-seats`. Those two went with lending, and `overdue-seats` is back |
 | Seed 190 of `network-overload` is no longer a known issue. `HostPlanTest`, `PlanTest`, `OwnLinkTest`, `RunningNodeTest`, `EdgeRoutesTest` | Stricter |
 | Six remade mutants, and the other tests that were touched | As strict. `census-recount`, `dtls-goodbye`, `paused-registry`, `silent-seats` and `lent-seats` were run, and caught |

@@ -64,9 +64,7 @@ final class ClaimTable {
     void remove(Claim claim) {
         List<Claim> all = on(claim.seat());
         int at = all.indexOf(claim);
-        if (at < 0) {
-            return; // It was suspended.
-        } else if (at > 0) {
+        if (at > 0) {
             all.get(at - 1).next = claim.next;
         } else if (claim.next != null) {
             firsts.put(claim.next);

@@ -263,20 +263,6 @@ public final class Roster {
         leftAtNs.put(claim, env.nowNs());
     }
 
-    /** Frees the seat of a listener who may yet come back, and has it unlisted until it is {@linkplain #reinstate reinstated}. */
-    public void suspend(Claim claim) {
-        peers.count(claim.seat().room(), -1);
-        claim.takesSeat = false;
-        claims.remove(claim);
-        outbox.changed(claim.seat(), true);
-    }
-
-    /** The directory takes it as one that has kept its seat, and ends it only if its participant has joined again. */
-    public void reinstate(Claim claim) {
-        claim.takesSeat = true;
-        moveIn(claim);
-    }
-
     /** Gives a seat up. Doing so again changes nothing. */
     public void release(Claim claim) {
         if (claim.state == Claim.State.RELEASED) {

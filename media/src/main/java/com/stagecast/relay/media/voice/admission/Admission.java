@@ -41,6 +41,7 @@ public final class Admission {
     private final Roster roster;
     private final Rules rules;
     private final Seats seats;
+    private final Pace pace;
     private final Gate gate;
     private final Repeats repeats = new Repeats();
     private List<Checked> checked = new ArrayList<>();
@@ -64,7 +65,7 @@ public final class Admission {
         }
     }
 
-    /** What lets a join in where no seat is free: only the directory's word that it replaces one. */
+    /** What suggests that a join replaces a seat. Where none is free, only the directory's word that it does lets it in. */
     private enum Proof {
         NONE,
         /** A receipt of this cell. */
@@ -73,7 +74,7 @@ public final class Admission {
         TICKET
     }
 
-    /** A join whose token is good, and which waits for its room's feed or for a seat. */
+    /** A join whose token is good, and which waits for its room's feed or for the server to have time. */
     private record Checked(Seat seat, @Nullable Receipt receipt, Proof proof, long begunNs, long untilNs) {}
 
     public Admission(
@@ -85,6 +86,7 @@ public final class Admission {
         this.roster = roster;
         this.rules = rules;
         this.seats = seats;
+        this.pace = pace;
         gate = new Gate(env, pace, headroom, this::vacancy);
     }
 
@@ -203,7 +205,7 @@ public final class Admission {
     }
 
     /**
-     * Moves on the joins that wait for a feed or a seat.
+     * Moves on the joins that wait for a feed, or for the server to have time.
      *
      * @param newUnanswered how many of the seated are silent, or are being asked whether they are still there
      */
@@ -219,9 +221,12 @@ public final class Admission {
         gate.step(nowNs);
     }
 
-    /** How many seats may turn out to be free for lending. Joins are worked on meanwhile, so that finding out costs them no time. */
+    /**
+     * How many of the seated may have left, and be among those who now ask to join. Their seats are not free, since a crowd that has
+     * left cannot be told from one whose network is down. But so many joins may ask the directory whether they replace a seat.
+     */
     private int deserted() {
-        return Math.max(seats.loans.available(), unanswered - seats.loans.lent());
+        return pace.wasRushed() ? Math.max(unanswered, seats.table.overdue()) : 0;
     }
 
     private @Nullable Reason reserve(
@@ -265,9 +270,9 @@ public final class Admission {
     private void sit(Checked join, long nowNs) {
         Seat seat = join.seat();
         boolean hasTime = join.proof() == Proof.TICKET || roster.peers().hasTimeForMore();
-        if (seat.pass().isCanary() || (hasTime && seats.loans.tryFreeSeatFor(seat))) {
+        if (seat.pass().isCanary() || (hasTime && seats.free() > 0)) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());
-        } else if (join.proof() != Proof.NONE) {
+        } else if (join.proof() != Proof.NONE || (hasTime && seats.free() + deserted() > 0)) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());
             seat.claim.requireEarlierSeat();
         } else if (nowNs < join.untilNs() && seats.free() + deserted() > checked.size()) {

@@ -41,11 +41,6 @@ public final class Gate {
         return hasReceipt && !vacancy.get().hasSeat() ? restores : queue;
     }
 
-    /** Whether a newcomer would find no seat. */
-    public boolean lacksSeats() {
-        return !vacancy.get().hasSeat();
-    }
-
     /** Whether joins could use the time or the bandwidth that this thread spends on audio. */
     public boolean lacksTime() {
         return pace.wasRushed() || headroom.isFull();

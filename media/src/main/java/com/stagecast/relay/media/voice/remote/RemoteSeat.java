@@ -209,15 +209,6 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     }
 
     @Override
-    public void onSilence(boolean isSilent) {
-        if (isSilent) {
-            server.seats().loans.onSilent(this);
-        } else {
-            server.seats().loans.onHeard(this);
-        }
-    }
-
-    @Override
     public void onGone() {
         server.seats().close(this, null);
     }

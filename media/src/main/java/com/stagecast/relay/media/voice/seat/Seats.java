@@ -28,7 +28,6 @@ public final class Seats implements Seat.Owner {
     public final Credentials credentials;
     public final Renewals renewals;
     public final Survey survey;
-    public final Loans loans;
 
     private final Env env;
     private final Roster roster;
@@ -44,7 +43,6 @@ public final class Seats implements Seat.Owner {
         table = new SeatTable(env.counters());
         renewals = new Renewals(env, credentials);
         survey = new Survey(env, table, audiences);
-        loans = new Loans(roster, env.counters(), this::free);
         roster.setOnUnheld(this::onUnheld);
         credentials.replacements.watch(this::onReplacedElsewhere);
     }
@@ -78,7 +76,7 @@ public final class Seats implements Seat.Owner {
      */
     public boolean isFullOfRestores() {
         long most = (roster.peers().hasTimeForMore() ? 2L : 1L) * roster.peers().seatsWithReserve();
-        return table.count(Seat.State.SEATED) - notTakenUp.size() - loans.lent() > most
+        return table.count(Seat.State.SEATED) - notTakenUp.size() > most
                 || table.count(Seat.State.JOINING) + notTakenUp.size() >= most;
     }
 
@@ -170,7 +168,6 @@ public final class Seats implements Seat.Owner {
         }
         unclaim(seat);
         notTakenUp.remove(seat);
-        loans.forget(seat);
         table.remove(seat);
         audiences.release(seat.audience);
         seat.onClosed(reason);

@@ -111,11 +111,6 @@ public final class Connection implements Liveness.Listener {
         return roundsSeated == ROUNDS_TO_SETTLE;
     }
 
-    @Override
-    public void tellOfSilence(boolean isSilent) {
-        tell(atHub -> atHub.onSilence(isSilent));
-    }
-
     private void onHeard(boolean mayBePing) {
         if (isWatched()) {
             server.liveness().onHeard(this, mayBePing);

@@ -3,15 +3,14 @@ package com.stagecast.relay.media.voice.shard;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 
 /**
- * Finds the seats of a crowd that has left without a goodbye, long before their leases end.
+ * Finds the listeners of a crowd that has left without a goodbye, long before their leases end. They keep their seats.
  *
  * <p>Each listener pings every 3 s at a moment of its own, so a thread's pings are a steady stream, which thins out at once when many
- * leave. If it does while their seats are wanted, all are challenged. Those who have not answered 600 ms later are <i>silent</i>,
+ * leave. If it does while joins are short of time, all are challenged. Those who have not answered 600 ms later are <i>silent</i>,
  * unless the stream has recovered: a queue in the network delays pings, but does not stop them.
  *
  * <p>Time here is the arrival of the last datagram that was read, so answers that wait in the socket make nobody silent.
@@ -59,8 +58,6 @@ final class Liveness {
 
         /** Until it is next heard. */
         void holdAudio();
-
-        void tellOfSilence(boolean isSilent);
     }
 
     Liveness(Iterable<? extends Listener> all, long nowNs) {
@@ -88,8 +85,8 @@ final class Liveness {
     /** A watched listener has sent something. */
     void onHeard(Listener listener, boolean mayBePing) {
         missing = Math.max(0, missing - (mayBePing ? 1 : 0));
-        if (unanswered() > 0 && !unanswered.remove(listener) && silent.remove(listener)) {
-            listener.tellOfSilence(false);
+        if (unanswered() > 0 && !unanswered.remove(listener)) {
+            silent.remove(listener);
         }
     }
 
@@ -109,8 +106,8 @@ final class Liveness {
     }
 
     /**
-     * @param mayCheck whether newcomers want seats, so that a check is worth its datagrams
-     * @param lacksTime whether they need the time or the bandwidth that the audio of the silent takes
+     * @param mayCheck whether a check is worth its datagrams
+     * @param lacksTime whether joins need the time or the bandwidth that the audio of the silent takes
      */
     void step(boolean mayCheck, boolean lacksTime, long nowNs) {
         long elapsedNs = Math.max(0, nowNs - waitedNs - readUpToNs);
@@ -169,11 +166,11 @@ final class Liveness {
             toChallenge.addAll(unanswered);
             challengesPerStep = Math.ceilDiv(toChallenge.size(), STEPS_PER_ROUND);
         } else if (rounds > CHALLENGES + 1) {
-            List<Listener> found = missing > missingAtStart ? List.copyOf(unanswered) : List.of();
+            if (missing > missingAtStart) {
+                silent.addAll(unanswered);
+            }
             unanswered.clear();
-            silent.addAll(found);
             holdsAudio = false;
-            found.forEach(listener -> listener.tellOfSilence(true));
         }
     }
 }

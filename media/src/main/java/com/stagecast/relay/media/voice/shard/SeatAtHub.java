@@ -32,9 +32,6 @@ public interface SeatAtHub {
 
     void onShow(byte[] ticket);
 
-    /** The listener has been {@linkplain Liveness found silent}, or has been heard since. */
-    void onSilence(boolean isSilent);
-
     /** The listener has left, or its lease has run out. */
     void onGone();
 }
