@@ -115,7 +115,7 @@ final class LinkBudget {
 
     /** Whether the listener is to report each change of its strain at once. */
     boolean wantsNews(long nowNs) {
-        boolean isSpared = followsSample() || (link.isNew() && links().mayBeRejoining(nowNs));
+        boolean isSpared = followsSample() || isInRejoiningCrowd(nowNs);
         return isSeated && (isSampled || (!isSpared && link.wantsNews(nowNs)));
     }
 
@@ -123,7 +123,7 @@ final class LinkBudget {
     boolean tryAnswer(boolean isNews, long nowNs) {
         if (isNews && link.isFilling(nowNs) && wantsNews(nowNs)) {
             return false;
-        } else if (link.isNew() && link.showsQueue() && nowNs - answeredNs < 2 * PONG_EVERY_NS) {
+        } else if (isInRejoiningCrowd(nowNs) && link.showsQueue() && nowNs - answeredNs < 2 * PONG_EVERY_NS) {
             return false;
         } else if (link.isSlow() && nowNs - answeredNs < (isNews ? PONG_EVERY_NS : PONG_EVERY_NS / 5)) {
             return false;
@@ -189,6 +189,11 @@ final class LinkBudget {
     /** Behind the server's own link all wait alike, and everybody's news would only add to that. */
     private boolean followsSample() {
         return !isSampled && link.isSlow() && server.pace().isCongested();
+    }
+
+    /** Its queue is then most likely that of the joins, to which news and pongs would add. */
+    private boolean isInRejoiningCrowd(long nowNs) {
+        return link.isNew() && links().mayBeRejoining(nowNs);
     }
 
     private int price() {
