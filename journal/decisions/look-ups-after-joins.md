@@ -43,3 +43,8 @@ With a place in the window for each look-up, a step to 3,000 a second across reg
 That alone let the slow directories of `LookUpsTest` queue past the askers' patience, and complete answers fell to 82 a second. Each takes a place again for 10 s after a directory has said that it is behind.
 
 Replies that had shared a command left together. Three long pages are 66 datagrams, the simulated network reordered them past the session's window, and `SlowReadTest` lost two reads of 600. A turn now ends after 32 datagrams.
+
+## A room that moves during a look-up
+
+A model-run test on real processes found that asking only a room's own cells gave a wrong answer. If the room was first assigned to another cell during the look-up, and the old cell answered late, a listener who had moved was in neither reply, and the answer said `complete: true`.
+Now the cells that were left out are looked at again when the replies are in, and one that has come to matter counts as silent. `LookUpsTest.andIfTheRoomIsGivenACell…` failed before. This still relies on the answering member having applied the assignment by then.

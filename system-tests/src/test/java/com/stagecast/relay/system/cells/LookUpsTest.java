@@ -67,6 +67,26 @@ class LookUpsTest {
     }
 
     @Test
+    void andIfTheRoomIsGivenACellThatTheyDidNotAsk() {
+        show.cluster.ok(new Write.CreateRoom("moving", List.of(ONE), RoomInfo.Handoff.BARRIER, ""));
+        show.runFor(SECOND);
+        List<Address> slow = show.nodes(Role.DIRECTORY, ONE).stream()
+                .map(member -> member.addressOf(Role.DIRECTORY))
+                .toList();
+        world.setNetwork((from, _, _, arriveAfterNs) -> arriveAfterNs.accept(slow.contains(from) ? 300 * MS : MS / 10));
+
+        show.cluster.call("", new Read.GetAssignment("moving", "ann"), answers::add);
+        show.runFor(50 * MS);
+        show.cluster.call("", new Write.AssignCells("moving", List.of(TWO)), _ -> {});
+        show.runFor(2 * SECOND);
+
+        assertThat(answers)
+                .singleElement()
+                .matches(answer -> answer instanceof Answer.Ok<Read.Assignment> ok
+                        && ok.value().silentCells().equals(List.of(TWO)));
+    }
+
+    @Test
     @Slow
     void aFloodOfThemIsRefusedAndHoldsUpNoJoin() {
         show.cluster.nodes(Role.DIRECTORY).forEach(member -> member.process().setDatagramCostNs(500_000));

@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,11 @@ public final class CellSurvey implements Cells {
      *
      * @param areFarApart whether one of several came only after its cell was asked again
      */
-    public record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells, boolean areFarApart) {}
+    public record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells, boolean areFarApart) {
+        Replies<R> withSilent(Stream<String> more) {
+            return new Replies<>(byCell, Stream.concat(silentCells.stream(), more).sorted().toList(), areFarApart);
+        }
+    }
 
     private final class Survey<R> {
         final long nonce = env.random().nextLong();
@@ -198,7 +203,7 @@ public final class CellSurvey implements Cells {
         return until(latestNs, share, _ -> true);
     }
 
-    /** The same for a read to which only some cells matter. The others are not asked, and are not silent. */
+    /** The same for a read to which only some cells matter. The others are not asked, and are silent only if they come to matter meanwhile. */
     public Cells until(long latestNs, ReadBudget.@Nullable Share share, Predicate<String> matters) {
         String spared = share == null || laggard.isEmpty() || asked(laggard).hasRoom() ? "" : laggard;
         return new Cells() {
@@ -206,8 +211,9 @@ public final class CellSurvey implements Cells {
             public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
                 checkRoom();
                 Map<String, Question<R>> questions = toEveryCell(questionForCell);
-                questions.keySet().removeIf(matters.negate());
-                start(questions, latestNs, true, share, spared, done);
+                List<String> unasked = questions.keySet().stream().filter(matters.negate()).toList();
+                unasked.forEach(questions::remove);
+                start(questions, latestNs, true, share, spared, replies -> done.accept(replies.withSilent(unasked.stream().filter(matters))));
             }
 
             @Override
