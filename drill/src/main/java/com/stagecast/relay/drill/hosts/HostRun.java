@@ -52,6 +52,9 @@ public final class HostRun implements Premises {
     /** How long it waits at the end for a reading with a short round trip. */
     private static final long LAST_READING_NS = 6 * Timing.SECOND;
 
+    /** A slow host can need minutes to warm up. It plays half warm, since the whole cluster would wait for it. */
+    private static final long WARM_UP_NS = 60 * Timing.SECOND;
+
     private static final long POLL_NS = 100 * Timing.MS;
     private static final int SPARE_FILES = 1500;
     private static final int LOG_TAIL_BYTES = 16 << 10;
@@ -146,13 +149,17 @@ public final class HostRun implements Premises {
 
     private void awaitReady(HostRig rig, HostClock clock, Consumer<String> progress) throws IOException {
         List<String> told = List.of();
+        long warmByNs = Long.MAX_VALUE;
         while (true) {
             List<String> crashes = rig.crashes();
             if (!crashes.isEmpty()) {
                 throw new IOException(crashes.getFirst());
             }
             List<String> awaited = rig.unready();
-            awaited = awaited.isEmpty() && rig.hasColdNodes() ? List.of("the end of this host's warm-up") : awaited;
+            if (awaited.isEmpty() && rig.hasColdNodes()) {
+                warmByNs = Math.min(warmByNs, director.nowNs() + WARM_UP_NS);
+                awaited = director.nowNs() < warmByNs ? List.of("the end of this host's warm-up") : awaited;
+            }
             awaited = awaited.isEmpty() && !clock.isHeard() ? List.of("the reference clock") : awaited;
             if (awaited.isEmpty()) {
                 progress.accept(Cues.READY);
