@@ -88,7 +88,8 @@ public final class CellSurvey implements Cells {
      */
     public record Replies<R>(SortedMap<String, R> byCell, List<String> silentCells, boolean areFarApart) {
         Replies<R> withSilent(Stream<String> more) {
-            return new Replies<>(byCell, Stream.concat(silentCells.stream(), more).sorted().toList(), areFarApart);
+            return new Replies<>(
+                    byCell, Stream.concat(silentCells.stream(), more).sorted().toList(), areFarApart);
         }
     }
 
@@ -211,9 +212,17 @@ public final class CellSurvey implements Cells {
             public <R> void ask(Function<String, Question<R>> questionForCell, Consumer<Replies<R>> done) {
                 checkRoom();
                 Map<String, Question<R>> questions = toEveryCell(questionForCell);
-                List<String> unasked = questions.keySet().stream().filter(matters.negate()).toList();
+                List<String> unasked =
+                        questions.keySet().stream().filter(matters.negate()).toList();
                 unasked.forEach(questions::remove);
-                start(questions, latestNs, true, share, spared, replies -> done.accept(replies.withSilent(unasked.stream().filter(matters))));
+                start(
+                        questions,
+                        latestNs,
+                        true,
+                        share,
+                        spared,
+                        replies ->
+                                done.accept(replies.withSilent(unasked.stream().filter(matters))));
             }
 
             @Override
