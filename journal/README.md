@@ -218,6 +218,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [0.4.0 beside earlier builds](measurements/0.4.0-beside-earlier-builds.md)
 - [What the first fixes of 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 - [Where the time goes in 0.5.0](measurements/where-the-time-goes-in-0.5.0.md)
+- [The first runs of `drill meet`, and one full cell](measurements/first-runs-of-the-meeting.md)
 
 ## Bugs
 

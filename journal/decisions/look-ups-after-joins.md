@@ -47,4 +47,4 @@ Replies that had shared a command left together. Three long pages are 66 datagra
 ## A room that moves during a look-up
 
 A model-run test on real processes found that asking only a room's own cells gave a wrong answer. If the room was first assigned to another cell during the look-up, and the old cell answered late, a listener who had moved was in neither reply, and the answer said `complete: true`.
-Now the cells that were left out are looked at again when the replies are in, and one that has come to matter counts as silent. `LookUpsTest.andIfTheRoomIsGivenACell…` failed before. This still relies on the answering member having applied the assignment by then.
+Now the cells that were left out are looked at again when the replies are in, and one that has come to matter counts as silent. `LookUpsTest.andIfTheRoomIsGivenACell…` failed before. This still relies on the answering member having applied the assignment by then, and misses a cell that is itself added during the look-up.

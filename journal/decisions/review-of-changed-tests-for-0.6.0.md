@@ -62,3 +62,18 @@ No test that passed has been marked as a known issue, and no seed has changed.
 | `EcdsaTest` went with its class, and the mutant `overdue-seats` with its mechanism | Replaced by cases of `DtlsSessionTest`, and by `silent-seats` and `lent-seats`. Those two went with lending, and `overdue-seats` is back |
 | Seed 190 of `network-overload` is no longer a known issue. `HostPlanTest`, `PlanTest`, `OwnLinkTest`, `RunningNodeTest`, `EdgeRoutesTest` | Stricter |
 | Six remade mutants, and the other tests that were touched | As strict. `census-recount`, `dtls-goodbye`, `paused-registry`, `silent-seats` and `lent-seats` were run, and caught |
+
+## A second model-run review, up to 5a809436
+
+It only read. No test that passed in 0.5.0 is now an expected failure, and only links have changed in the promises.
+
+| Test | Against 0.5.0 |
+|---|---|
+| The two fixes of the judge above, `KnownGapsTest`, and `recovery.test.ts` with `offers.test.ts` | Stricter |
+| `CellCheckTest`, `TablesTest`, `StageRulesTest`, and the mutant `overdue-seats` | As strict |
+| `PanelTest`, `LateServerTest`, `HandshakesTest` | Their successors cover something different. The cases of delayed reports and of a full queue have none, and one count in `HandshakesTest` may now be 0 |
+| `PaceTest` | Looser. `aLateReport…` and the gray server's case of a forgotten network have no direct successor |
+| `SlowLinkTest`, `FailingDiskTest` | Looser. They pass after two elections that no stall explains |
+| `ShortestPathTest` | Looser. It waits 70 s, and not 30 |
+
+It also noted that one restored ticket is enough for a server to suspect a rejoining crowd, and so to hold back a slow newcomer's pongs.
