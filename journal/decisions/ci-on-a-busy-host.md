@@ -80,7 +80,7 @@ On 4 cores of a shared and busy machine. A process of the highest real-time prio
 | The rehearsal, with the cell's nodes stopped for 0.8 s | None | Failed, for a gap of 1,071 ms |
 | The same run, with a repeated frame planted inside a planted stall | None | Failed for the frame. That step's limits on time were void, though they held |
 
-The whole of CI has not been timed in these lanes. From the parts, it should take about 27 minutes.
+The whole of CI took 24 minutes on an idle machine of 32 cores, at 5a809436. It has not been run whole on a busy one. The quick suite took 80 s there, and 19 minutes of CPU where 10 is the aim. Its tests take about 4, so we suspect the start of up to 32 JVMs for each module.
 
 ## What is left
 
