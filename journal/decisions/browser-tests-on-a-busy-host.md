@@ -33,3 +33,10 @@ Chromium's own jitter buffer and ICE have no twin.
 
 We stopped all four cores of the tests for 150 to 700 ms about every 20 s, which is worse than any host in the trace. `sockets.test.ts` passed.
 Its longest test, with two timed parts of about 8 s each, needed five runs and 151 s. The other timed tests in it needed one run each.
+
+## A busy host can still fail them
+
+Of two full runs of CI on the same code, the second failed four browser tests, each waiting 20 s to recognise speech. Its browser suite took 871 s against 600, and the watchdog saw only one stall. So we were wrong that `eventually` is all that those tests need.
+
+We reproduced it by stopping the six cores of one test for 10 to 45 ms about every 100 ms, which is no stall by the watchdog's rule. The sound was as loud as ever, but its likeness fell from 0.95 to between 0.35 and 0.62, where 0.8 is required. The product of 0.5.0 failed alike.
+Probably the player stretches and shortens the speech, so that its loudness no longer lines up with the original's. The two voices need a mark that does not depend on timing, such as their pitch. That is not built, and the limit is unchanged.
