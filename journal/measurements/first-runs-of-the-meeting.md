@@ -7,7 +7,7 @@
 
 ## Nine machines
 
-`hosts-rehearsal.toml` ran twice from one command, on c670406e. The first show passed. The second failed, because one phone that rejoined 5.5 s before the end never heard.
+`hosts-rehearsal.toml` ran twice from one command, on c670406e. [The first show](hosts-rehearsal-passed.json.gz) passed. [The second](failed/hosts-rehearsal.json.gz) failed, because one phone that rejoined 5.5 s before the end never heard.
 Its own link lost everything for 2.35 s of that, and we could not account for the rest. Both shows lost 30 s to start caches, which every machine now makes while they meet.
 
 ## A cell that never started
