@@ -65,6 +65,8 @@ final class Connection {
     boolean defers;
     boolean hears;
 
+    boolean statesLevels;
+
     /** Whether it has waited behind a source that had audio. */
     boolean hasWaited;
 

@@ -230,6 +230,7 @@ final class Statuses {
                 otherAddressOf(room, Lane.A, to),
                 otherAddressOf(room, Lane.B, to),
                 connections.size() > CROWDED_ABOVE && !room.isMain(),
+                connection.statesLevels && room.stage().voice(microphone.speaker) != null,
                 to.equals(connection.session.peer()) ? forecast(room, connection) : null);
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);

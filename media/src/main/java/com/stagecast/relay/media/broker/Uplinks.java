@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -100,5 +101,6 @@ final class Uplinks {
 
     private void read(Connection connection, Reader in, long now) {
         frame.read(in, connection.clock, now).shiftCapture(connection.wall.creditNs(), now);
+        connection.statesLevels |= frame.brokerEpoch() != Track.NO_LEVEL;
     }
 }

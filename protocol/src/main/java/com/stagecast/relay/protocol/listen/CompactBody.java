@@ -138,7 +138,7 @@ public final class CompactBody implements FrameReader {
         mediaUs += index > 0 ? FRAME_US : 0;
         int length = left > 1 && has(LENGTHS) ? in.count() : in.remaining() / left;
         int lane = (lanes >> index) & 1;
-        Frame.checkRead(++sequence, mediaUs, FRAME_US, length);
+        Frame.checkRead(grant, ++sequence, mediaUs, FRAME_US, length);
         long captureNs = server.earliestLocalNs(stampUs - ages[index++] * FramePacker.AGE_UNIT_US, nowNs);
         return new Frame(
                 grant,

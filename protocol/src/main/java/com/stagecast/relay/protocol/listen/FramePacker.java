@@ -91,7 +91,7 @@ public final class FramePacker implements FrameReader {
         int lifeUs = (flags & LIFE) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
         long captureNs = server.earliestLocalNs(stampUs - (long) in.count() * AGE_UNIT_US, nowNs);
         int length = (flags & TO_THE_END) != 0 ? in.remaining() : in.count();
-        Frame.checkRead(sequence, mediaUs, durationUs, length);
+        Frame.checkRead(grant, sequence, mediaUs, durationUs, length);
         Lane lane = (flags & LANE_B) != 0 ? Lane.B : Lane.A;
         boolean startsTake = (flags & STARTS_TAKE) != 0;
         return new Frame(

@@ -11,11 +11,15 @@ import com.stagecast.relay.protocol.wire.Writer;
  *
  * @param receipt the last that it was given, or empty if this is its first
  */
-public record JoinRequest(String token, byte[] receipt) {
+public record JoinRequest(String token, byte[] receipt, Takes takes) {
     private static final int MAX_RECEIPT_BYTES = 273;
 
     /** Leaves room in a hello for the longest receipt, so that a token that can join can also resume. */
     public static final int MAX_TOKEN_BYTES = Acceptor.MAX_BODY_BYTES - MAX_RECEIPT_BYTES - 4;
+
+    public JoinRequest(String token, byte[] receipt) {
+        this(token, receipt, Takes.ONE_STREAM);
+    }
 
     /** Throws {@link IllegalArgumentException}, with the cause, unless both fit a hello. */
     public static void checkFits(String token, byte[] receipt) {
@@ -28,10 +32,14 @@ public record JoinRequest(String token, byte[] receipt) {
     }
 
     public byte[] toBytes() {
-        return new Writer().text(token).bytes(receipt).toBytes();
+        Writer out = takes.write(new Writer().text(token).bytes(receipt));
+        // The longest token and the longest receipt leave no room for the last byte. A join can do without a receipt.
+        return out.length() > Acceptor.MAX_BODY_BYTES && receipt.length > 0
+                ? new JoinRequest(token, new byte[0], takes).toBytes()
+                : out.toBytes();
     }
 
     public static JoinRequest read(Reader in) {
-        return new JoinRequest(in.text(), in.bytes());
+        return new JoinRequest(in.text(), in.bytes(), Takes.read(in));
     }
 }

@@ -208,6 +208,7 @@ public enum SpeakMessage {
      * @param leased whether the broker may forward. One that may not can have been replaced, and not know it
      * @param otherA lane A's broker in the other IP family, so that a speaker does not take that address for another broker
      * @param mayPair whether the broker has so many speakers that this one should leave out every second datagram of audio, and ping seldom
+     * @param onStage whether it is a voice, which should send nothing while it is silent. Only a source that states levels is told
      */
     public record Status(
             long askedNs,
@@ -226,7 +227,11 @@ public enum SpeakMessage {
             @Nullable Address otherA,
             @Nullable Address otherB,
             boolean mayPair,
+            boolean onStage,
             @Nullable Forecast forecast) {
+        private static final int MAY_PAIR = 1;
+        private static final int ON_STAGE = 2;
+
         public Writer write(Writer out) {
             STATUS.start(out)
                     .u64(askedNs)
@@ -242,10 +247,11 @@ public enum SpeakMessage {
                     .varint(highestMediaUs)
                     .bool(leased);
             optional(optional(out, otherA), otherB);
+            int flags = (mayPair ? MAY_PAIR : 0) | (onStage ? ON_STAGE : 0);
             if (forecast != null) {
-                return forecast.write(out.bool(mayPair));
+                return forecast.write(out.u8(flags));
             }
-            return mayPair ? out.bool(true) : out;
+            return flags != 0 ? out.u8(flags) : out;
         }
 
         public static Status read(Reader in) {
@@ -265,7 +271,8 @@ public enum SpeakMessage {
                     in.bool(),
                     optional(in),
                     optional(in),
-                    in.remaining() > 0 && in.bool(),
+                    in.remaining() > 0 && (in.peek() & MAY_PAIR) != 0,
+                    in.remaining() > 0 && (in.u8() & ON_STAGE) != 0,
                     in.remaining() > 0 ? Forecast.read(in) : null);
         }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.protocol.wire;
 
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.time.PeerClock;
 import java.util.zip.Checksum;
 
@@ -13,7 +14,7 @@ import java.util.zip.Checksum;
  * @param captureNs the earliest moment at which it can have been captured, on this machine's monotonic clock
  * @param lifeUs for how long after that it may be played: 400 ms, or less if its speaker is about to lose the floor
  * @param lane the lane that carried this copy
- * @param brokerEpoch the epoch under which that lane's broker held its slot; 0 before a broker has admitted it
+ * @param brokerEpoch the epoch under which that lane's broker held its slot; from a speaker, the {@linkplain Track#level(int) level}, or 0
  */
 public record Frame(
         long grant,
@@ -66,11 +67,12 @@ public record Frame(
     }
 
     /** The bounds of the protocol, for whoever reads a frame from a peer. */
-    public static void checkRead(long sequence, long mediaUs, int durationUs, int payloadBytes) {
+    public static void checkRead(long grant, long sequence, long mediaUs, int durationUs, int payloadBytes) {
         if ((sequence | mediaUs) < 0 || sequence > MAX_SEQUENCE) {
             throw new MalformedException("a frame's sequence or time is out of range");
         }
-        if (durationUs <= 0 || durationUs > MAX_DURATION_US || payloadBytes > MAX_PAYLOAD_BYTES) {
+        int most = Track.is(grant) ? Track.MAX_BYTES : MAX_PAYLOAD_BYTES;
+        if (durationUs <= 0 || durationUs > MAX_DURATION_US || payloadBytes > most) {
             throw new MalformedException("a frame lasts no time, or is too long or too large");
         }
     }

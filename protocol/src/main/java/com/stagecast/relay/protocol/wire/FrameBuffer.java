@@ -44,7 +44,7 @@ public final class FrameBuffer implements FrameHead {
         lifeUs = (flags & CUT_SHORT) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
         leewayNs = 0;
         int length = in.count();
-        Frame.checkRead(sequence, mediaUs, durationUs, length);
+        Frame.checkRead(grant, sequence, mediaUs, durationUs, length);
         return setPayload(in.array(), in.skip(length), length);
     }
 

@@ -1,0 +1,22 @@
+package com.stagecast.relay.protocol.listen;
+
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Writer;
+
+/** How a listener wants to hear a stage. It ends each hello, and a lone holder sounds the same with each. */
+public enum Takes {
+    /** The relay's mix. A hello that does not say means this. */
+    ONE_STREAM,
+    /** Each voice as a {@link Track}, except in a main room, where bytes count for most. */
+    TRACKS_UNLESS_MAIN,
+    /** Tracks in every room, for one who may be a voice and must not hear itself. */
+    TRACKS;
+
+    public Writer write(Writer out) {
+        return this == ONE_STREAM ? out : out.choice(this);
+    }
+
+    public static Takes read(Reader in) {
+        return in.remaining() > 0 ? in.choice(values()) : ONE_STREAM;
+    }
+}
