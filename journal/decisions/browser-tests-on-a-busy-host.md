@@ -34,9 +34,22 @@ Chromium's own jitter buffer and ICE have no twin.
 We stopped all four cores of the tests for 150 to 700 ms about every 20 s, which is worse than any host in the trace. `sockets.test.ts` passed.
 Its longest test, with two timed parts of about 8 s each, needed five runs and 151 s. The other timed tests in it needed one run each.
 
-## A busy host can still fail them
+## Recognising speech on a busy host
 
 Of two full runs of CI on the same code, the second failed four browser tests, each waiting 20 s to recognise speech. Its browser suite took 871 s against 600, and the watchdog saw only one stall. So we were wrong that `eventually` is all that those tests need.
 
 We reproduced it by stopping the six cores of one test for 10 to 45 ms about every 100 ms, which is no stall by the watchdog's rule. The sound was as loud as ever, but its likeness fell from 0.95 to between 0.35 and 0.62, where 0.8 is required. The product of 0.5.0 failed alike.
-Probably the player stretches and shortens the speech, so that its loudness no longer lines up with the original's. The two voices need a mark that does not depend on timing, such as their pitch. That is not built, and the limit is unchanged.
+The next run of CI failed one test in the same way.
+
+We then recorded 72 stretches of 2.4 s from a stock player and both transports: calm, with 15% of four cores' time taken, and with 28%. The player stretches and shortens the speech, so its loudness no longer lines up with the original's. Even two calm stretches scored under 0.65.
+
+| Measure | The right speech, under stalls | The other speech | What it wrongly accepts |
+|---|---|---|---|
+| Correlation of loudness, limit 0.8 | 0.32 to 0.97 | 0.34 to 0.54 | Each frame played three times |
+| Each voice's pitch, our first plan | Not built | | Any sound of that pitch, such as a stuck loop |
+| Spectra's directions, aligned by dynamic time warping | 0.94 to 0.98 | 0.62 to 0.71 | 200 ms of speech and then silence |
+| Spectra's distances, aligned likewise | 0.94 to 0.98 | 0.57 to 0.65 | Silence, which fits any pause |
+| The same, and a recording with over 40% of pauses is not judged. **Chosen**, limit 0.9 | 0.94 to 0.98 | 0.57 to 0.65 | Each frame played three times, now and then |
+
+The wait is still 20 s, and the other speech must still score under 0.8. `speech.test.ts` spoils the speech in nine ways that must be refused. A third of one voice's stretches are not judged, which costs one more poll.
+The old measure also refused sound whose pace was uneven. No test meant to check that with it: gaps and skips have their own tests.

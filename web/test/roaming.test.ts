@@ -5,7 +5,7 @@ import { eventually, sleep } from "./support/cluster.js";
 import { Ear } from "./support/ear.js";
 import { knownIssue } from "./support/known-issue.js";
 import { HAS_OWN_NETWORK, openPhone, runInOwnNetwork } from "./support/phone.js";
-import { WINDOW_SAMPLES } from "./support/speech.js";
+import { WINDOW_SAMPLES } from "./support/spectrogram.js";
 import { Studio } from "./support/studio.js";
 import { TcpProxy } from "./support/tcp-proxy.js";
 import { timed, timedTest } from "./support/timed.js";

@@ -11,14 +11,13 @@ import {
 import { PITCH_METER, skippedMs } from "./siren.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
-  power = 0;
-  samples = 0;
-  constructor({ processorOptions }) { super(); this.window = processorOptions.windowSamples; }
+  filled = 0;
+  constructor({ processorOptions }) { super(); this.window = new Float32Array(processorOptions.windowSamples); }
   process([[channel = new Float32Array(128)]]) {
-    for (const sample of channel) this.power += sample * sample;
-    if ((this.samples += channel.length) >= this.window) {
-      this.port.postMessage(Math.sqrt(this.power));
-      this.power = this.samples = 0;
+    this.window.set(channel, this.filled);
+    if ((this.filled += channel.length) === this.window.length) {
+      this.port.postMessage(this.window);
+      this.filled = 0;
     }
     return true;
   }
@@ -246,6 +245,12 @@ export class Probe {
 
   /** The loudness of what is being played, window by window: on the left, or for side 1 on the right. */
   async record(windows: number, windowSamples: number, side = 0): Promise<number[]> {
+    const sound = await this.sound(windows, windowSamples, side);
+    return sound.map((window) => Math.sqrt(window.reduce((power, sample) => power + sample * sample, 0)));
+  }
+
+  /** The samples of those windows. */
+  async sound(windows: number, windowSamples: number, side = 0): Promise<Float32Array[]> {
     const context = new AudioContext({ sampleRate: 48_000 });
     await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(RECORDER)}`);
     const recorder = new AudioWorkletNode(context, "recorder", { processorOptions: { windowSamples } });
@@ -259,13 +264,13 @@ export class Probe {
     this.#onStream();
     speakers.connect(context.createChannelSplitter(2)).connect(recorder, side);
     recorder.connect(context.destination);
-    const loudness: number[] = [];
+    const sound: Float32Array[] = [];
     await new Promise<void>((resolve) => {
-      recorder.port.onmessage = ({ data }) => loudness.push(data) >= windows && resolve();
+      recorder.port.onmessage = ({ data }) => sound.push(data) >= windows && resolve();
     });
     this.#onStream = () => {};
     await context.close();
-    return loudness.slice(0, windows);
+    return sound.slice(0, windows);
   }
 }
 

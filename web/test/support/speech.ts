@@ -1,34 +1,43 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { join } from "node:path";
 import { SIREN } from "./siren.js";
+import { likeness, type Spectrogram, spectrogram } from "./spectrogram.js";
 
 const FFMPEG = process.env.FFMPEG ?? "ffmpeg";
 const BITRATE = "32k";
 
-/** Loudness is compared in windows of 16 ms, which are six blocks of a browser's audio thread. */
-export const WINDOW_SAMPLES = 768;
+export const ANA =
+  "Welcome to the grand final. Five players, one map, and everything to lose. Here they come, out of the gate!";
+export const BEN =
+  "Oh! What a shot. No. No way. He clutches it, unbelievably, with a single point of health remaining. Wow.";
+
+/** The same speech scores 0.94 or more after Opus, even on a busy machine. */
+export const SAME_SPEECH = 0.9;
+
+/** Different speech scores about 0.6. */
+export const OTHER_SPEECH = 0.8;
+
+/** So many windows are recorded to recognise speech. */
+export const RECORDED_WINDOWS = 150;
 
 /** A synthesized sentence, which ffmpeg can send in a loop and a test can recognise. */
 export class Speech {
   readonly file: string;
-  readonly #envelope: number[] = [];
+  readonly samples: Float32Array;
+  readonly #spectrogram: Spectrogram;
 
   constructor(dir: string, name: string, text: string) {
     this.file = join(dir, `${name}.wav`);
     const spoken = execFileSync("espeak-ng", ["--stdout", text]);
     execFileSync(FFMPEG, ["-v", "error", "-i", "-", "-ar", "48000", this.file], { input: spoken });
     const raw = execFileSync(FFMPEG, ["-v", "error", "-i", this.file, "-f", "f32le", "-"], { maxBuffer: 1 << 24 });
-    const samples = new Float32Array(new Uint8Array(raw).buffer);
-    for (let at = 0; at + WINDOW_SAMPLES <= samples.length; at += WINDOW_SAMPLES) {
-      this.#envelope.push(Math.hypot(...samples.subarray(at, at + WINDOW_SAMPLES)));
-    }
+    this.samples = new Float32Array(new Uint8Array(raw).buffer);
+    this.#spectrogram = spectrogram(this.samples);
   }
 
-  /** The best correlation, from -1 to 1, of a recording's loudness with any stretch of this speech. */
-  likeness(heard: number[]): number {
-    const own = this.#envelope;
-    const stretch = (start: number) => heard.map((_, i) => own[(start + i) % own.length] ?? 0);
-    return Math.max(...own.map((_, start) => correlation(heard, stretch(start))));
+  /** How like a recording is to any stretch of this speech, up to 1. */
+  likeness(heard: Spectrogram): number {
+    return likeness(heard, this.#spectrogram);
   }
 
   sendByWhip(url: string, token: string, bitrate = BITRATE): ChildProcess {
@@ -70,13 +79,4 @@ export class Speech {
     const encoder = ["-c:a", "libopus", "-ac", "2", "-b:a", bitrate];
     return spawn(FFMPEG, [...input, ...encoder, ...output], { stdio: ["ignore", "ignore", "inherit"] });
   }
-}
-
-function correlation(xs: number[], ys: number[]): number {
-  const centred = (values: number[]) => {
-    const mean = values.reduce((sum, value) => sum + value, 0) / values.length;
-    return values.map((value) => value - mean);
-  };
-  const [a, b] = [centred(xs), centred(ys)];
-  return a.reduce((sum, value, i) => sum + value * (b[i] ?? 0), 0) / (Math.hypot(...a) * Math.hypot(...b)) || 0;
 }

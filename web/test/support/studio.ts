@@ -6,15 +6,8 @@ import type { Browser, Page } from "playwright-core";
 import type { Options } from "../../src/index.js";
 import { launch, serveProbe } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
-import { Speech, WINDOW_SAMPLES } from "./speech.js";
-
-const ANA =
-  "Welcome to the grand final. Five players, one map, and everything to lose. Here they come, out of the gate!";
-const BEN = "Oh! What a shot. No. No way. He clutches it, unbelievably, with a single point of health remaining. Wow.";
-
-/** The same speech scores about 0.95 after Opus, and different speech about 0.5. */
-const SAME_SPEECH = 0.8;
-const RECORDED_WINDOWS = 150;
+import { spectrogram, WINDOW_SAMPLES } from "./spectrogram.js";
+import { ANA, BEN, OTHER_SPEECH, RECORDED_WINDOWS, SAME_SPEECH, Speech } from "./speech.js";
 
 /** A server that takes a player over shuts the other out with a step in the RTP sequence of more than this. */
 const REPLAY_WINDOW = 1024;
@@ -98,10 +91,11 @@ export class Studio {
   async hears(page: Page, who: "ana" | "ben"): Promise<void> {
     const heard = await eventually(`${who}'s speech`, async () => {
       const size = { windows: RECORDED_WINDOWS, samples: WINDOW_SAMPLES };
-      const loudness = await page.evaluate(({ windows, samples }) => probe.record(windows, samples), size);
-      return this[who].likeness(loudness) > SAME_SPEECH ? loudness : undefined;
+      const windows = await page.evaluate(({ windows, samples }) => probe.sound(windows, samples), size);
+      const sound = spectrogram(Float32Array.from(windows.flatMap((window) => [...window])));
+      return this[who].likeness(sound) > SAME_SPEECH ? sound : undefined;
     });
-    assert.ok(this[who === "ana" ? "ben" : "ana"].likeness(heard) < SAME_SPEECH, "the voices can be told apart");
+    assert.ok(this[who === "ana" ? "ben" : "ana"].likeness(heard) < OTHER_SPEECH, "the voices can be told apart");
   }
 
   /**
