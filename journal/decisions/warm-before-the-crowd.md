@@ -33,7 +33,8 @@ So the gain rests on one run. All of this was before each listener had a budget 
 
 ## When it runs
 
-It never holds up readiness, and begins 5 to 7 s after the start, when a replacement has met its crowd. It looks four times a second whether a role's thread is 15% busy, or other processes use half of the machine, and then ends its cluster and waits.
+It never holds up readiness, and begins 5 to 7 s after the start, when a replacement has met its crowd. It looks four times a second whether a role's thread is 15% busy, or other processes use half of the machine, and then sends its listeners away. After 5 s of that it ends its cluster too.
+At first one busy look ended the cluster. The logs of 40 voice servers on real machines showed up to five fresh starts on one server, each after 5 to 7 s of waiting, so the slowest machines stayed cold the longest.
 The lowest priority would have been simpler. But the workers' pool is shared with the real node, and a thread that the rehearsal happened to start would have kept that priority.
 
 A node on loopback has no warm-up, and the test suites turn it off, since they start many nodes on few cores. A drill on hosts waits up to a minute for it, because [slow hosts need far longer](../measurements/first-runs-of-the-meeting.md).

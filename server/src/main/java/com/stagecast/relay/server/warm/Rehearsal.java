@@ -98,7 +98,7 @@ public final class Rehearsal implements AutoCloseable {
             cluster.write(new Write.CreateRoom(Audience.ROOM));
             cluster.write(new Write.GrantFloor(Audience.ROOM, Audience.SPEAKER));
             Audience audience = loop.start(_ -> new Audience(loop, cluster));
-            for (int unheard = 0; joined.value() < joins && isIdle.getAsBoolean(); ) {
+            for (int unheard = 0; joined.value() < joins && awaitIdle(loop, audience); ) {
                 int heard = loop.ask(() -> audience.nextWave(WAVE)).join();
                 joined.add(heard);
                 unheard = heard > 0 ? 0 : unheard + 1;
@@ -108,5 +108,20 @@ public final class Rehearsal implements AutoCloseable {
                 Thread.sleep(STAY.multipliedBy(Math.min(1 + unheard, 4)));
             }
         }
+    }
+
+    /**
+     * Sends the listeners away while the time is needed, and returns false if that lasts. A slow machine often looks busy for a
+     * moment, and a new cluster each time would cost more than the waves.
+     */
+    private boolean awaitIdle(MachineLoop loop, Audience audience) throws InterruptedException {
+        for (long looks = LOOK_EVERY.dividedBy(STAY); looks > 0; looks--) {
+            if (isIdle.getAsBoolean()) {
+                return true;
+            }
+            joined.add(loop.ask(() -> audience.nextWave(0)).join());
+            Thread.sleep(STAY);
+        }
+        return false;
     }
 }

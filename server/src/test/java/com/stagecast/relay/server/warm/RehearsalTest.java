@@ -7,7 +7,10 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.testing.RealTime;
 import java.net.InetAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,27 @@ class RehearsalTest {
             assertThat(joined.value()).isGreaterThanOrEqualTo(JOINS);
             assertThat(hasThreads()).isFalse();
         }
+    }
+
+    @Test
+    @RealTime
+    void keepsItsClusterOnAMachineThatIsBusyAtEveryOtherLook() throws InterruptedException {
+        Counters counters = new Counters();
+        Counter cold = counters.get(Rehearsal.COLD_GAUGE);
+        AtomicInteger looks = new AtomicInteger();
+        Set<Thread> firstNodes = ConcurrentHashMap.newKeySet();
+        BooleanSupplier isIdle = () -> {
+            Thread.getAllStackTraces().keySet().stream()
+                    .filter(thread -> thread.getName().equals("warm-up-1"))
+                    .forEach(firstNodes::add);
+            return looks.incrementAndGet() % 2 == 1;
+        };
+
+        try (var _ = new Rehearsal(JOINS, true, isIdle, counters)) {
+            await(() -> cold.value() == 0);
+        }
+
+        assertThat(firstNodes).hasSize(1);
     }
 
     @Test
