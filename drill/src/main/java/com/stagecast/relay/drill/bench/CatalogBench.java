@@ -155,10 +155,10 @@ public final class CatalogBench implements Callable<Integer> {
 
     private void handOff(ClusterFile file, long voicePid) throws IOException, InterruptedException {
         long idleNs = Math.min(seconds, 5) * Timing.SECOND;
-        long beforeIdleNs = voiceThreadNs(voicePid);
+        long beforeIdleNs = RoleThread.cpuNs(voicePid, Role.VOICE);
         Thread.sleep(Duration.ofNanos(idleNs));
         double snapshots = -snapshots(file);
-        long beforeNs = voiceThreadNs(voicePid);
+        long beforeNs = RoleThread.cpuNs(voicePid, Role.VOICE);
         long startNs = System.nanoTime();
         long[] tookNs = each(Math.multiplyExact(rate, seconds), number -> {
                     LockSupport.parkNanos(startNs + number * Timing.SECOND / rate - System.nanoTime());
@@ -169,7 +169,7 @@ public final class CatalogBench implements Callable<Integer> {
                 .sorted()
                 .toArray();
         double spanNs = (double) (System.nanoTime() - startNs);
-        long busyNs = voiceThreadNs(voicePid) - beforeNs;
+        long busyNs = RoleThread.cpuNs(voicePid, Role.VOICE) - beforeNs;
         System.out.printf(
                 Locale.ROOT,
                 "handoffs_per_s=%.0f p50_ms=%d p99_ms=%d max_ms=%d retries=%d snapshots=%.0f voice_thread_percent=%.2f when_idle=%.2f%n",
@@ -235,18 +235,6 @@ public final class CatalogBench implements Callable<Integer> {
         return file.nodes(Role.REGISTRY).stream()
                 .mapToDouble(member -> Scrape.of(member).sum("log_snapshots_total"))
                 .sum();
-    }
-
-    private static long voiceThreadNs(long pid) throws IOException {
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + pid + "/task"))) {
-            for (Path thread : threads) {
-                if (Files.readString(thread.resolve("comm")).strip().equals(VOICE)) {
-                    return Long.parseLong(
-                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
-                }
-            }
-        }
-        throw new IOException("the voice server has no thread for its role");
     }
 
     private static String nameOf(int number) {

@@ -15,6 +15,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.JwksTokens;
+import com.stagecast.relay.drill.bench.RoleThread;
 import com.stagecast.relay.drill.bench.Scrape;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.protocol.door.Receipt;
@@ -71,6 +72,9 @@ public final class DirectoryBench implements Callable<Integer> {
     @Option(names = "--servers", description = "Voice servers. Default: ${DEFAULT-VALUE}.")
     private int serverCount = 40;
 
+    @Option(names = "--rejoins", description = "How often the cell rejoins by token. Default: ${DEFAULT-VALUE}.")
+    private int rejoins = 1;
+
     private final Semaphore committed = new Semaphore(0);
     private final AtomicLong lastCommitNs = new AtomicLong();
     private final AtomicLong longestStallNs = new AtomicLong();
@@ -93,7 +97,9 @@ public final class DirectoryBench implements Callable<Integer> {
         try (LocalCluster cluster = new LocalCluster(ClusterDir.create(folder, layOut()))) {
             start(new ClusterDir(folder), cluster);
             round("cold", false, Map.of());
-            round("rejoin", false, Map.of());
+            for (int i = 0; i < rejoins; i++) {
+                round("rejoin", false, Map.of());
+            }
             round("rejoin_leader_killed", true, Map.of());
             round("rejoin_by_receipt", false, Map.copyOf(receipts));
         } finally {
@@ -152,13 +158,15 @@ public final class DirectoryBench implements Callable<Integer> {
     }
 
     /** Each listener joins afresh at a server drawn at random, so nearly every rejoin also unseats it elsewhere. */
-    private void round(String name, boolean killsLeader, Map<String, Receipt> shown) throws InterruptedException {
+    private void round(String name, boolean killsLeader, Map<String, Receipt> shown) throws IOException, InterruptedException {
         Collections.shuffle(participants);
         NodeConfig leader = members.keySet().stream()
                 .filter(member -> metric(member, "log_leads") == 1)
                 .findFirst()
                 .orElseThrow(() -> new Failure("the directory has no leader"));
         long entriesBefore = metric(leader, "directory_entries_total");
+        long leaderPid = requireNonNull(members.get(leader)).pid();
+        long cpuBeforeNs = RoleThread.cpuNs(leaderPid, Role.DIRECTORY);
         long startNs = System.nanoTime();
         for (int i = 0; i < serverCount; i++) {
             Server server = servers.get(i);
@@ -172,6 +180,7 @@ public final class DirectoryBench implements Callable<Integer> {
         }
         awaitCommits(listeners - listeners / 2);
         double seconds = (System.nanoTime() - startNs) / 1e9;
+        long joinsCpuNs = killsLeader ? 0 : RoleThread.cpuNs(leaderPid, Role.DIRECTORY) - cpuBeforeNs;
         await(
                 "replaced seats were not given up",
                 () -> total("directory_claims") == listeners && total("directory_backlog") == 0);
@@ -189,7 +198,11 @@ public final class DirectoryBench implements Callable<Integer> {
                 listeners / seconds,
                 longestStallNs.get() / Timing.MS,
                 listeners,
-                killsLeader ? "" : " log_entries=" + (metric(leader, "directory_entries_total") - entriesBefore));
+                killsLeader
+                        ? ""
+                        : " log_entries=" + (metric(leader, "directory_entries_total") - entriesBefore)
+                                + " leader_cpu_ms=" + joinsCpuNs / Timing.MS + " until_settled="
+                                + (RoleThread.cpuNs(leaderPid, Role.DIRECTORY) - cpuBeforeNs) / Timing.MS);
     }
 
     private void onCommitted(String participant, Receipt receipt) {
