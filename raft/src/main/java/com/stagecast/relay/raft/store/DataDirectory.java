@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
 /** One member's files, which it holds locked while this is open. docs/storage-design.md describes them. */
 public final class DataDirectory implements AutoCloseable {
     /** The version of the layout, of Ratis's files, of ours and of the states in them. Every earlier one is read too. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     private static final int FIRST_COMPARED_FORMAT = 4;
 

@@ -69,6 +69,12 @@ class ReleasedRecordsTest {
     /** A directory of the third release, with second devices, a forgotten listener and an ended room. */
     private static final Path THIRD = Path.of("src/test/resources/records-2-of-0.3.0");
 
+    /**
+     * Format 4, written by 0.5.0: capped rooms, a stage, a recording under way and a forgotten listener. It lacks only the files
+     * that name its cluster, whose key the test does not have.
+     */
+    private static final Path FOURTH = Path.of("src/test/resources/records-4");
+
     private static final long SECOND_LATE = 1799342591409009L;
     private static final long FINAL = 2;
     private static final long FINALE = 3;
@@ -195,6 +201,49 @@ class ReleasedRecordsTest {
                 .extracting(name -> directory.generation(new Seat(FINAL, name)))
                 .containsExactly(1799419937215858L, 1799419828093289L, 1799419907686523L, 1799419934985206L);
         assertThat(directory.rooms()).containsExactly(FINAL);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT_AND_LOG", "BACKUP"})
+    void aRegistryInTheFourthFormatOpensWhole(Source source) throws Exception {
+        RegistryState state = open(
+                FOURTH,
+                source,
+                Role.REGISTRY,
+                "core-1",
+                "",
+                (context, mesh) -> new RegistryState(context, mesh, new Deaf()));
+        Catalog catalog = state.catalog();
+
+        assertThat(catalog.version())
+                .isEqualTo(
+                        answer(FOURTH, "cluster", JsonNode.class).get("version").asLong());
+        JsonNode rooms = answer(FOURTH, "rooms", JsonNode.class).get("rooms");
+        assertThat(catalog.rooms()).hasSameSizeAs(rooms);
+        for (JsonNode answered : rooms) {
+            JsonNode opened = Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(
+                    state.infoOf(catalog.room(answered.get("name").asText()))));
+            assertThat(opened.properties()).containsAll(answered.properties());
+        }
+        assertThat(state.events().after("", 0, 100).events())
+                .containsExactly(Json.MAPPER.treeToValue(
+                        answer(FOURTH, "events", JsonNode.class).get("events"), Event[].class));
+        assertThat(catalog.removedParticipant(catalog.room("final").id(), "troll"))
+                .isNotNull();
+        assertThat(catalog.slots()).extracting(Slot::broker).containsExactly("core-1", "core-2", "core-3");
+        assertThat(catalog.nodes()).hasSize(7);
+        assertThat(state.webhooks().all()).extracting("name").containsExactly("audit");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT_AND_LOG", "BACKUP"})
+    void aDirectoryInTheFourthFormatOpensWhole(Source source) throws Exception {
+        Directory directory = open(FOURTH, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory());
+
+        assertThat(List.of(new Seat(3, "fan"), new Seat(20, "fan"), new Seat(4, "stays"), new Seat(3, "léft")))
+                .extracting(directory::generation)
+                .containsExactly(1799580135491543L, 1799580133221621L, 1799580074636148L, 0L);
+        assertThat(directory.size()).isEqualTo(3);
     }
 
     static Stream<Arguments> restoredRecords() {

@@ -158,7 +158,8 @@ public final class DirectoryBench implements Callable<Integer> {
     }
 
     /** Each listener joins afresh at a server drawn at random, so nearly every rejoin also unseats it elsewhere. */
-    private void round(String name, boolean killsLeader, Map<String, Receipt> shown) throws IOException, InterruptedException {
+    private void round(String name, boolean killsLeader, Map<String, Receipt> shown)
+            throws IOException, InterruptedException {
         Collections.shuffle(participants);
         NodeConfig leader = members.keySet().stream()
                 .filter(member -> metric(member, "log_leads") == 1)
