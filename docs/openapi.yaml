@@ -605,6 +605,7 @@ paths:
                 machine: { type: string, description: Names what it would fail together with. }
                 address: { type: string, description: Its advertised IP address and first port., examples: ["10.0.0.7:7000"] }
                 other_addresses: { type: array, items: { type: string }, default: [], description: "The same port in the other IP family, for clients." }
+                private_address: { type: string, default: "", description: The IP address at which other nodes reach the same ports. }
                 seats: { type: integer, default: 0 }
       responses:
         "200": { $ref: "#/components/responses/Change" }
@@ -628,7 +629,7 @@ paths:
           application/json:
             schema:
               type: object
-              required: [secret, phase, cell, address, other_addresses, machine, seats, edge_url]
+              required: [secret, phase, cell, address, other_addresses, machine, seats, edge_url, private_address]
               properties:
                 secret: { type: string, description: "32 random bytes in base64. The server's name is their digest." }
                 phase: { type: string, enum: [starting, serving, leaving, gone], description: Only a server that is serving is offered to listeners. }
@@ -638,6 +639,7 @@ paths:
                 machine: { type: string, description: "Empty for that of any node at the same IP address, or else the address." }
                 seats: { type: integer }
                 edge_url: { type: string, description: "Where browsers reach it, or empty if they cannot." }
+                private_address: { type: string, description: "The IP address at which other nodes reach it, or empty." }
       responses:
         "200":
           description: What a host of the cluster file has in its files.

@@ -27,6 +27,8 @@ packetsPerSecond: 0
 port: 7400
 # A shell command that prints the IP address or DNS name at which listeners reach the machine. It has $HOST_IP and $NODE_NAME.
 addressCommand: echo "$HOST_IP"
+# Whether the other nodes call it at $HOST_IP instead. All of them must be able to reach that.
+privateNetwork: false
 
 # For browsers: a Secret of the type kubernetes.io/tls with a PKCS#8 key, and the server's URL, which may use $ADDRESS and $NODE_NAME.
 tlsSecret: ""

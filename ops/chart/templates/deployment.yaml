@@ -63,6 +63,7 @@ spec:
               [[ $ADDRESS != *:* ]] || ADDRESS="[$ADDRESS]"
               [[ $HOST_IP != *:* ]] || HOST_IP="[$HOST_IP]"
               exec stagecast node "$@" --address "$ADDRESS:{{ $port }}" --bind "$HOST_IP"
+              {{- if .Values.privateNetwork }} --private-address "$HOST_IP"{{ end }}
               {{- if .Values.metrics }} --metrics-address "$HOST_IP:{{ add $port 1 }}"{{ end }}
               {{- with .Values.publicUrl }} --public-url "{{ . }}"{{ end }}
             - voice

@@ -105,7 +105,9 @@ public final class Endpoints {
                             "seats",
                             0,
                             "other_addresses",
-                            List.of()))
+                            List.of(),
+                            "private_address",
+                            ""))
                     .withFixed("drain_by_ms", 0)
                     .withFixed("edge_url", ""),
             Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),

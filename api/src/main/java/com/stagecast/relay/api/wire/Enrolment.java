@@ -10,6 +10,7 @@ import java.util.List;
  * @param secret in base64. The server's name is its digest
  * @param machine empty to let the registry tell it from the address
  * @param edgeUrl where browsers reach it, or empty if they cannot
+ * @param privateAddress the IP at which other nodes reach it, or empty
  */
 public record Enrolment(
         String secret,
@@ -19,7 +20,8 @@ public record Enrolment(
         List<Address> otherAddresses,
         String machine,
         int seats,
-        String edgeUrl) {
+        String edgeUrl,
+        String privateAddress) {
     public static final String PATH = "/v1/enrolments";
 
     public static final String AUTHORITY_PATH = PATH + "/authority/{nonce}";

@@ -15,6 +15,7 @@ import com.stagecast.relay.server.install.HostPlan;
 import com.stagecast.relay.server.install.InstallFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -72,7 +73,8 @@ public final class InitCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
             paramLabel = "HOST",
-            description = "An IP address or a DNS name that clients can reach.")
+            description =
+                    "An IP address or a DNS name that clients can reach. With HOST=PRIVATE, other nodes use the second.")
     private List<String> hosts = new ArrayList<>();
 
     @Override
@@ -89,7 +91,7 @@ public final class InitCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--cores must be at least 1");
         }
         List<InetAddress> ips =
-                hosts.stream().map(host -> resolve(host).getFirst()).toList();
+                hosts.stream().map(host -> resolve(publicPart(host)).getFirst()).toList();
         if (!development && ips.size() < HostPlan.leastHosts(cells)) {
             throw new IllegalArgumentException(
                     "with --cells " + cells + " a cluster needs " + HostPlan.leastHosts(cells) + " hosts, and this is "
@@ -114,20 +116,35 @@ public final class InitCommand implements Callable<Integer> {
 
     private NodeConfig configure(Node planned, List<InetAddress> ips) {
         InetAddress ip = NodeConfig.of(planned).advertisedIp();
-        String host = hosts.get(ips.indexOf(ip));
+        String given = hosts.get(ips.indexOf(ip));
+        String host = publicPart(given);
         boolean takesClients = planned.has(Role.VOICE) || planned.has(Role.BROKER);
         Node node = planned.withOtherAddresses(resolve(host).stream()
-                .filter(other -> takesClients && !other.isLoopbackAddress() && !other.isLinkLocalAddress())
-                .map(other -> Address.of(
-                        new InetSocketAddress(other, planned.address().port())))
-                .filter(other -> other.isIpv4() != planned.address().isIpv4())
-                .limit(1)
-                .toList());
+                        .filter(other -> takesClients && !other.isLoopbackAddress() && !other.isLinkLocalAddress())
+                        .map(other -> Address.of(
+                                new InetSocketAddress(other, planned.address().port())))
+                        .filter(other -> other.isIpv4() != planned.address().isIpv4())
+                        .limit(1)
+                        .toList())
+                .withPrivateAddress(given.equals(host) ? "" : privateIp(given.substring(host.length() + 1), ip));
         boolean onlyIpv4 = node.allAddresses().stream().allMatch(Address::isIpv4);
         InetAddress bind = behindNat ? InetAddress.ofLiteral(onlyIpv4 ? "0.0.0.0" : "::") : NodeConfig.usualBind(node);
         boolean isName = !host.contains(":") && !host.equals(ip.getHostAddress());
         return new NodeConfig(
                 node, bind, isName ? List.of(host) : List.of(), VoiceTuning.DEFAULT, EdgeSettings.DEFAULT);
+    }
+
+    private static String publicPart(String host) {
+        return host.split("=", -1)[0];
+    }
+
+    private static String privateIp(String host, InetAddress publicIp) {
+        return resolve(host).stream()
+                .filter(ip -> !host.isEmpty() && ip instanceof Inet4Address == publicIp instanceof Inet4Address)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the private address '" + host + "' must be in the IP family of " + publicIp.getHostAddress()))
+                .getHostAddress();
     }
 
     private static List<InetAddress> resolve(String host) {

@@ -40,6 +40,12 @@ final class JoiningOptions {
     @Option(names = "--other-addresses", paramLabel = "IP:PORT", description = "The same in the other IP family.")
     private @Nullable List<String> otherAddresses;
 
+    @Option(
+            names = "--private-address",
+            paramLabel = "IP",
+            description = "Where other nodes reach it, if not at --address.")
+    private @Nullable String privateAddress;
+
     @Option(names = "--bind", paramLabel = "IP", description = "The IP to listen on, behind a NAT.")
     private @Nullable String bind;
 
@@ -80,6 +86,7 @@ final class JoiningOptions {
         Map<String, Object> node = new HashMap<>(Map.of("cell", cell));
         putIfGiven(node, "address", address);
         putIfGiven(node, "other_addresses", otherAddresses);
+        putIfGiven(node, "private_address", privateAddress);
         putIfGiven(node, "bind", bind);
         putIfGiven(node, "machine", machine);
         putIfGiven(node, "seats", seats);

@@ -85,7 +85,7 @@ class ChartTest {
                 "../ops/chart",
                 "--reuse-values",
                 "--set",
-                "autoscaling.enabled=true,metrics=true,tlsSecret=web,publicUrl=https://$NODE_NAME.test");
+                "autoscaling.enabled=true,privateNetwork=true,metrics=true,tlsSecret=web,publicUrl=https://$NODE_NAME.test");
 
         assertThat(get("deployment/cell-1-voice").at("/spec/replicas").asInt())
                 .as("pods once the autoscaler is on")

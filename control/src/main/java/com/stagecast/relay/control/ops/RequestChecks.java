@@ -203,6 +203,9 @@ public final class RequestChecks {
         require(
                 node.hasSoundAddresses(),
                 "other_addresses takes one address, in the other IP family and with the same port");
+        require(
+                node.hasSoundPrivateAddress(),
+                "private_address takes an IP address, with no port, in the family of the address");
         return node;
     }
 

@@ -29,6 +29,9 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     static void write(Writer out, Entry entry) {
         switch (entry) {
             case Node node
+            when !node.privateAddress().isEmpty() ->
+                write(out.u8(171).text(node.privateAddress()), node.withPrivateAddress(""));
+            case Node node
             when !node.edgeUrl().isEmpty() -> write(out.u8(170).text(node.edgeUrl()), node.withEdgeUrl(""));
             case Node node
             when !node.otherAddresses().isEmpty() ->
@@ -84,8 +87,13 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     }
 
     private static Node readNode(int tag, Reader in) {
+        if (tag == 170 || tag == 171) {
+            String text = in.text();
+            Node node = readNode(in.u8(), in);
+            return tag == 170 ? node.withEdgeUrl(text) : node.withPrivateAddress(text);
+        }
         if (tag != 1 && tag != 35) {
-            throw new MalformedException("only a node has a URL");
+            throw new MalformedException("only a node has a URL or a private address");
         }
         List<Address> others = tag == 35 ? in.list(Reader::address) : List.of();
         return Node.read(in).withOtherAddresses(others);
@@ -94,11 +102,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     static Entry read(Reader in) {
         int tag = in.u8();
         return switch (tag) {
-            case 1, 35 -> readNode(tag, in);
-            case 170 -> {
-                String url = in.text();
-                yield readNode(in.u8(), in).withEdgeUrl(url);
-            }
+            case 1, 35, 170, 171 -> readNode(tag, in);
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in, Tier.STANDARD);
             case 41 -> Slot.read(in, Tier.MAIN);

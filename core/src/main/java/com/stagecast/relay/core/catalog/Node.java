@@ -5,6 +5,8 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
  * @param drainByMs the Unix time by which its listeners must have moved, or 0 if it is not draining
  * @param otherAddresses the same ports in the other IP family, for clients alone. There is one at most
  * @param edgeUrl where browsers reach a {@link Joined} server, or empty. The cluster file says that of the others
+ * @param privateAddress the IP at which other nodes reach it, with the same ports, or empty if they use its address
  */
 public record Node(
         String name,
@@ -33,7 +36,8 @@ public record Node(
         int seats,
         long drainByMs,
         List<Address> otherAddresses,
-        String edgeUrl)
+        String edgeUrl,
+        String privateAddress)
         implements Entry {
     /** How many ports a node owns, counting from its first. */
     public static final int PORTS = 8;
@@ -52,20 +56,75 @@ public record Node(
             Address address,
             int seats,
             long drainByMs) {
-        this(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, List.of(), "");
+        this(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, List.of(), "", "");
     }
 
     public Node withDrain(long byMs) {
-        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, byMs, otherAddresses, edgeUrl);
+        return new Node(
+                name,
+                roles,
+                cell,
+                lane,
+                spare,
+                region,
+                machine,
+                address,
+                seats,
+                byMs,
+                otherAddresses,
+                edgeUrl,
+                privateAddress);
     }
 
     public Node withOtherAddresses(List<Address> others) {
-        return new Node(name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, others, edgeUrl);
+        return new Node(
+                name,
+                roles,
+                cell,
+                lane,
+                spare,
+                region,
+                machine,
+                address,
+                seats,
+                drainByMs,
+                others,
+                edgeUrl,
+                privateAddress);
     }
 
     public Node withEdgeUrl(String url) {
         return new Node(
-                name, roles, cell, lane, spare, region, machine, address, seats, drainByMs, otherAddresses, url);
+                name,
+                roles,
+                cell,
+                lane,
+                spare,
+                region,
+                machine,
+                address,
+                seats,
+                drainByMs,
+                otherAddresses,
+                url,
+                privateAddress);
+    }
+
+    public Node withPrivateAddress(String ip) {
+        return new Node(
+                name,
+                roles,
+                cell,
+                lane,
+                spare,
+                region,
+                machine,
+                address,
+                seats,
+                drainByMs,
+                otherAddresses,
+                edgeUrl,
+                ip);
     }
 
     public Node withPlace(String newRegion, String newMachine) {
@@ -81,9 +140,11 @@ public record Node(
                 seats,
                 drainByMs,
                 otherAddresses,
-                edgeUrl);
+                edgeUrl,
+                privateAddress);
     }
 
+    /** Those that clients use. */
     public List<Address> allAddresses() {
         return Stream.concat(Stream.of(address), otherAddresses.stream()).toList();
     }
@@ -95,6 +156,28 @@ public record Node(
                         .allMatch(other -> other.isIpv4() != address.isIpv4()
                                 && other.port() == address.port()
                                 && !other.isWildcard());
+    }
+
+    /** Whether its private address is empty, or an IP that can be sent to, in the family of its address. */
+    public boolean hasSoundPrivateAddress() {
+        try {
+            return privateAddress.isEmpty()
+                    || (peerAddress().isIpv4() == address.isIpv4()
+                            && !peerAddress().isWildcard());
+        } catch (IllegalArgumentException notAnIp) {
+            return false;
+        }
+    }
+
+    /** Where other nodes reach its first port. */
+    public Address peerAddress() {
+        return privateAddress.isEmpty()
+                ? address
+                : Address.of(new InetSocketAddress(InetAddress.ofLiteral(privateAddress), address.port()));
+    }
+
+    public Address peerAddressOf(Role role) {
+        return peerAddress().withPort(address.port() + role.ordinal());
     }
 
     /** Where to send a client: in the family by which it came, if this node has that. */

@@ -504,7 +504,7 @@ public final class Mesh implements Machine {
     }
 
     private void dial(Link link, Node node) {
-        Address address = node.addressOf(link.role());
+        Address address = node.peerAddressOf(link.role());
         if (calls.values().stream()
                 .noneMatch(call -> call.link() == link && call.address().equals(address))) {
             Dialer dialer = new Dialer(

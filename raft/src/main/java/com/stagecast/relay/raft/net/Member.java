@@ -11,7 +11,7 @@ import org.apache.ratis.util.NetUtils;
 /** A member of a replica group, and the {@code host:port} at which the others reach it. */
 public record Member(String name, String address) {
     public static Member of(Node node, Role role) {
-        return new Member(node.name(), node.addressOf(role).toString());
+        return new Member(node.name(), node.peerAddressOf(role).toString());
     }
 
     public static Member of(RaftPeer peer) {

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,11 +63,12 @@ public record NodeConfig(
         return Table.of(settings, in -> NodeTable.read(in, new HostNames()));
     }
 
-    /** Its own address, or with one in each family, all that its host has. */
+    /** Its own address, or if it has several, all that its host has. */
     public static InetAddress usualBind(Node node) {
-        return node.otherAddresses().isEmpty()
-                ? node.address().toSocketAddress().getAddress()
-                : InetAddress.ofLiteral("::");
+        if (node.otherAddresses().isEmpty() && node.privateAddress().isEmpty()) {
+            return node.address().toSocketAddress().getAddress();
+        }
+        return InetAddress.ofLiteral(node.allAddresses().stream().allMatch(Address::isIpv4) ? "0.0.0.0" : "::");
     }
 
     public NodeConfig with(VoiceTuning newTuning) {
@@ -96,6 +98,15 @@ public record NodeConfig(
     public List<InetAddress> advertisedIps() {
         return node.allAddresses().stream()
                 .map(each -> each.toSocketAddress().getAddress())
+                .toList();
+    }
+
+    /** Those that its TLS certificate must name. */
+    public List<InetAddress> certifiedIps() {
+        return Stream.concat(
+                        advertisedIps().stream(),
+                        Stream.of(node.peerAddress().toSocketAddress().getAddress()))
+                .distinct()
                 .toList();
     }
 
@@ -143,6 +154,14 @@ public record NodeConfig(
                 + (hostNames.isEmpty() || apart(service) != null
                         ? address
                         : hostNames.getFirst() + ":" + address.port());
+    }
+
+    /** Where a joined server reaches the API. A DNS name comes first, since an operator's own certificate may have no IP. */
+    public String apiUrlForPeers() {
+        return hostNames.isEmpty()
+                ? "https://"
+                        + node.peerAddress().withPort(addressOf(Service.API).port())
+                : url(Service.API);
     }
 
     private @Nullable Address apart(Service service) {

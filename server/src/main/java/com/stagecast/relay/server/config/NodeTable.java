@@ -23,6 +23,7 @@ final class NodeTable {
             "roles",
             "address",
             "other_addresses",
+            "private_address",
             "bind",
             "metrics_address",
             "host_names",
@@ -86,7 +87,11 @@ final class NodeTable {
                         0)
                 .withOtherAddresses(in.texts("other_addresses").stream()
                         .map(text -> address(in, names, "other_addresses", text, 0xffff, !address.isIpv4()))
-                        .toList());
+                        .toList())
+                .withPrivateAddress(privateAddress(in, names, address));
+        if (!node.hasSoundPrivateAddress()) {
+            throw in.bad("private_address", "must be one host's address, in the same IP family as address");
+        }
         if (!node.hasSoundAddresses()) {
             throw in.bad("other_addresses", "takes one address, in the other IP family and with the same port");
         }
@@ -105,6 +110,11 @@ final class NodeTable {
         if (!node.otherAddresses().isEmpty() && !bind.equals(NodeConfig.usualBind(node))) {
             throw in.bad("bind", "must be \"::\", or left out, for a node with other_addresses");
         }
+        if (!node.privateAddress().isEmpty()
+                && !bind.isAnyLocalAddress()
+                && !bind.getHostAddress().equals(node.privateAddress())) {
+            throw in.bad("bind", "must be the private_address or a wildcard, or be left out");
+        }
         return new NodeConfig(
                 node,
                 bind,
@@ -122,6 +132,7 @@ final class NodeTable {
         out.put("address", node.address().toString());
         node.otherAddresses()
                 .forEach(other -> out.withArrayProperty("other_addresses").add(other.toString()));
+        putUnless(out, "private_address", node.privateAddress(), "");
         putUnless(
                 out,
                 "bind",
@@ -216,6 +227,21 @@ final class NodeTable {
             throw in.bad(key, "is what others send to, so it cannot be " + parts.group(1) + "; bind can");
         }
         return Address.of(new InetSocketAddress(ip, port));
+    }
+
+    private static String privateAddress(Table in, HostNames names, Address address) {
+        String key = "private_address";
+        if (!in.has(key)) {
+            return "";
+        }
+        String host = in.text(key);
+        if (IP_AND_PORT.matcher(host).matches()) {
+            throw in.bad(key, "takes no port, since it has those of address");
+        }
+        return (ADDRESS_NAME.matcher(host).matches()
+                        ? lookUp(in, key, host, names, address.isIpv4())
+                        : ip(in, key, host))
+                .getHostAddress();
     }
 
     private static InetAddress lookUp(Table in, String key, String name, HostNames names, boolean prefersIpv4) {

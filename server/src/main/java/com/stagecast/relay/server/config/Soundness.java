@@ -41,8 +41,9 @@ final class Soundness {
             throw new IllegalArgumentException("two nodes are named \"" + one.name() + "\"");
         }
         boolean sameIp = one.allAddresses().stream()
-                .anyMatch(each -> other.allAddresses()
-                        .contains(each.withPort(other.address().port())));
+                        .anyMatch(each -> other.allAddresses()
+                                .contains(each.withPort(other.address().port())))
+                || one.peerAddress().withPort(0).equals(other.peerAddress().withPort(0));
         if (sameIp && Math.abs(one.address().port() - other.address().port()) < NodeConfig.PORTS) {
             throw new IllegalArgumentException("the ports of nodes \"" + one.name() + "\" and \"" + other.name()
                     + "\" overlap: each owns " + NodeConfig.PORTS + ", counting from the one in its address");

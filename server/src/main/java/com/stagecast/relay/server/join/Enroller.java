@@ -158,6 +158,7 @@ public final class Enroller {
                 asked.seats(),
                 0,
                 asked.otherAddresses(),
-                asked.edgeUrl());
+                asked.edgeUrl(),
+                asked.privateAddress());
     }
 }

@@ -271,9 +271,9 @@ public final class Membership implements KeySource, AutoCloseable {
     /** The file has the DNS names that a member's certificate may need, and the catalog only addresses. */
     private void findMembers() {
         Map<Address, String> urls = new LinkedHashMap<>();
-        filedMembers.forEach(member -> urls.put(member.node().address(), member.url(NodeConfig.Service.API)));
-        listedMembers.forEach(
-                member -> urls.putIfAbsent(member.address(), "https://" + NodeConfig.Service.API.at(member)));
+        filedMembers.forEach(member -> urls.put(member.node().address(), member.apiUrlForPeers()));
+        listedMembers.forEach(member ->
+                urls.putIfAbsent(member.address(), NodeConfig.of(member).apiUrlForPeers()));
         List<URI> members = urls.values().stream().map(URI::create).toList();
         client.setMembers(members);
         List.of(clusterToml, jwks, authority).forEach(file -> file.keepOnly(members));
@@ -289,7 +289,8 @@ public final class Membership implements KeySource, AutoCloseable {
                 node.otherAddresses(),
                 node.machine(),
                 node.seats(),
-                node.edgeUrl());
+                node.edgeUrl(),
+                node.privateAddress());
     }
 
     /** The cluster's authority signs nothing for a joined server, since a token's bearer could then name the registry's address. */

@@ -128,9 +128,9 @@ public record Secrets(Path folder) {
                     || Files.exists(keys.renewingFile())
                     || authority.hasOutgrown(
                             Files.readString(keys.certificateFile(), ISO_8859_1),
-                            node.advertisedIps(),
+                            node.certifiedIps(),
                             node.hostNames())) {
-                keys.write(authority.issue(node.name(), node.advertisedIps(), node.hostNames()));
+                keys.write(authority.issue(node.name(), node.certifiedIps(), node.hostNames()));
             }
         }
     }

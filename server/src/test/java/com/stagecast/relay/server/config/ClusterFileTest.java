@@ -3,8 +3,11 @@ package com.stagecast.relay.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.InetAddress;
 import java.util.List;
@@ -83,6 +86,35 @@ class ClusterFileTest {
             """)
     void namesTheMistakeInOtherAddresses(String addresses, String bind, String message) {
         String keys = "bind = '" + bind + "'\nother_addresses = " + addresses;
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterFile.parse(FILE.replace("bind = \"0.0.0.0\"", keys)))
+                .withMessageContaining(message);
+    }
+
+    @Test
+    void peersUseAPrivateAddressAndClientsDoNot() {
+        ClusterFile file = ClusterFile.parse(FILE.replace("bind = \"0.0.0.0\"", "private_address = '10.0.0.7'"));
+        NodeConfig one = file.node("one");
+
+        assertThat(one.node().peerAddressOf(Role.BROKER)).hasToString("10.0.0.7:7402");
+        assertThat(one.node().addressFor(Address.ipv4(1, 1), Role.BROKER)).hasToString("203.0.113.7:7402");
+        assertThat(one.bindOf(Role.BROKER)).hasToString("0.0.0.0:7402");
+        assertThat(ClusterFile.parse(file.toToml())).isEqualTo(file);
+        Node joined = one.node().withEdgeUrl("https://example.com");
+        assertThat(Entry.read(new Reader(joined.toBytes()))).isEqualTo(joined);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            10.0.0.7:7400 | 0.0.0.0     | takes no port
+            fd00::7       | ::          | in the same IP family
+            0.0.0.0       | 0.0.0.0     | must be one host's address
+            10.0.7        | 0.0.0.0     | needs an IP address or a DNS name
+            10.0.0.7      | 203.0.113.7 | bind must be the private_address
+            """)
+    void namesTheMistakeInAPrivateAddress(String address, String bind, String message) {
+        String keys = "bind = '" + bind + "'\nprivate_address = '" + address + "'";
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> ClusterFile.parse(FILE.replace("bind = \"0.0.0.0\"", keys)))

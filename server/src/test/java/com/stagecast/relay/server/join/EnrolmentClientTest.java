@@ -65,7 +65,7 @@ class EnrolmentClientTest {
             EnrolmentClient client =
                     new EnrolmentClient(List.of(URI.create("https://127.0.0.1:" + port.getLocalPort())), token);
             Enrolment renewal =
-                    new Enrolment("", Joiners.Phase.SERVING, "west", Address.ipv4(1, 1), List.of(), "", 1, "");
+                    new Enrolment("", Joiners.Phase.SERVING, "west", Address.ipv4(1, 1), List.of(), "", 1, "", "");
 
             try (Authorities _ = client.authorities()) {
                 assertThatIOException().isThrownBy(() -> client.send(renewal, List.of()));

@@ -121,10 +121,27 @@ final class TwoHosts implements AutoCloseable {
                 program));
     }
 
+    /** The hosts also have 10.9.0.1 to 3. Among themselves they can use only those for UDP and Raft. */
+    void startClusterOnAPrivateNetwork(String hostsFile) throws Exception {
+        inCloud("for n in 1 2 3; do ip addr add 10.9.0.$n/32 dev lo; done");
+        layOut(hostsFile, "a.test=10.9.0.1", "b.test=10.9.0.2", "c.test=10.9.0.3");
+        for (NodeConfig node : new ClusterDir(Path.of(dir())).read().nodes()) {
+            int port = node.node().address().port();
+            inCloud("""
+                    nft add rule inet way in iifname lo ip daddr 198.18.0.0/24 udp dport %1$d-%2$d drop
+                    nft add rule inet way in iifname lo ip daddr 198.18.0.0/24 tcp dport %3$d-%2$d drop
+                    """.formatted(port, port + 4, port + 3));
+        }
+        startOtherNodes();
+    }
+
     private void layOut(String hostsFile) throws Exception {
+        layOut(hostsFile, "a.test", "b.test", "c.test");
+    }
+
+    private void layOut(String hostsFile, String a, String b, String c) throws Exception {
         clusterHosts = hostsFile;
-        Process init = java(
-                cloud, hostsFile, Main.class, "init", "--cells", "1", "--dir", dir(), "a.test", "b.test", "c.test");
+        Process init = java(cloud, hostsFile, Main.class, "init", "--cells", "1", "--dir", dir(), a, b, c);
         assertThat(init.waitFor()).isZero();
         // Nodes that serve both families bind all addresses, so hosts that share a namespace need ports of their own.
         Path file = new ClusterDir(Path.of(dir())).clusterFile();
