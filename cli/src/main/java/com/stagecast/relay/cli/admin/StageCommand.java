@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "stage",
         description =
-                "Give a room's floor to up to four voices, which are mixed. The list replaces the present one. To end the stage, use 'floor revoke' or 'floor grant'.")
+                "Give a room's floor to up to twelve voices. The list replaces the present one. To end the stage, use 'floor revoke' or 'floor grant'.")
 public final class StageCommand implements Callable<Integer> {
     @Mixin
     Api api = new Api();

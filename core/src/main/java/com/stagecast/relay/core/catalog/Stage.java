@@ -6,12 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The voices that are mixed while a room's floor is held by {@link Names#STAGE}. When the floor leaves them, the room keeps
+ * The voices that speak while a room's floor is held by {@link Names#STAGE}. When the floor leaves them, the room keeps
  * its stage until the barrier has passed, since they may talk on until then.
  */
 public record Stage(List<Voice> voices) {
     public static final Stage NONE = new Stage(List.of());
-    public static final int MAX_VOICES = 4;
+    public static final int MAX_VOICES = 12;
 
     /**
      * One participant's stay on the stage.
@@ -48,6 +48,11 @@ public record Stage(List<Voice> voices) {
             }
         }
         return null;
+    }
+
+    /** What it takes in a catalog entry. */
+    public int bytes() {
+        return write(new Writer()).length();
     }
 
     Writer write(Writer out) {

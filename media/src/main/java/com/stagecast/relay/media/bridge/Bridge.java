@@ -23,6 +23,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -83,6 +84,7 @@ public final class Bridge implements Machine, FrameSink {
                 () -> Publisher.NO_LEASE,
                 this::onDemand);
         voiceServers.onComplaints(brokers::complain);
+        voiceServers.onOneStreamWanted(brokers::wantOneStream);
         recorders = new Testifier(env, voiceServers::subscribers);
         lulls = new Lulls(env);
         teller = new Teller(env, mesh, self);
@@ -143,15 +145,27 @@ public final class Bridge implements Machine, FrameSink {
     }
 
     @Override
+    public boolean wantsOneStream(long room) {
+        return voiceServers.wantsOneStream(room);
+    }
+
+    @Override
+    public boolean takesTracks() {
+        return true;
+    }
+
+    @Override
     public void onFrame(long room, FrameBuffer frame) {
         Newest newest = newestByRoom.get(room);
         if (newest == null || frame.grant() < newest.grant || frame.brokerEpoch() < newest.brokerEpoch) {
             env.counters().dropped("fenced").increment();
             return;
         }
-        newest.grant = frame.grant();
         newest.brokerEpoch = frame.brokerEpoch();
-        lulls.onPassed(room);
+        if (!Track.is(frame.grant())) {
+            newest.grant = frame.grant();
+            lulls.onPassed(room);
+        }
         voiceServers.publish(room, frame, false);
     }
 

@@ -17,11 +17,13 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.Objects;
@@ -50,6 +52,9 @@ public final class Broker implements Machine {
     private final Ledgers ledgers;
     private final Flows flows;
     private final Stages stages;
+    private final MixDemand mixes;
+    private final FrameBuffer track = new FrameBuffer();
+    private final Writer scratch = new Writer();
     private final Speakers speakers;
     private final CensusTaker census;
     private final Counter admitted;
@@ -73,6 +78,7 @@ public final class Broker implements Machine {
         ledgers = new Ledgers(env, mesh, self, lease, microphones, bridges);
         flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, ledgers);
         witness = new Witness(env, mesh.catalog(), airtime, holdover, microphones);
+        mixes = new MixDemand(bridges, microphones);
         stages = new Stages(env, mesh.catalog(), microphones);
         speakers = new Speakers(
                 context,
@@ -85,6 +91,7 @@ public final class Broker implements Machine {
                 witness,
                 bridges.homecoming(),
                 stages,
+                mixes,
                 new Gate());
         census = new CensusTaker(mesh, airtime, microphones);
         admitted = env.counters().get("frames_admitted_total");
@@ -104,6 +111,10 @@ public final class Broker implements Machine {
 
     public Mesh mesh() {
         return mesh;
+    }
+
+    public MixDemand mixDemand() {
+        return mixes;
     }
 
     public Catalog catalog() {
@@ -160,6 +171,7 @@ public final class Broker implements Machine {
         }
         if (voice != null && mixedUnder != 0) {
             stages.toMixers(room, voice, mixedUnder, frame);
+            publishTrack(room, new TrackLabel(voice, mixedUnder), tenure, frame);
             return true;
         }
         witness.onAdmitted(roomId, frame.silentAtNs());
@@ -174,6 +186,17 @@ public final class Broker implements Machine {
             ledger.lastFrames.onAdmitted(speaker, frame);
         }
         return true;
+    }
+
+    /** A track's frame is the stage's, so a hand-off cuts its life and a barrier waits for it as for any holder's. */
+    private void publishTrack(Room room, TrackLabel label, Tenures.Tenure tenure, FrameBuffer spoken) {
+        track.set(spoken).under(label.floorGrant()).setLeeway(spoken.leewayNs());
+        if (airtime.admit(room, tenure.epoch, Names.STAGE, track)) {
+            witness.onAdmitted(room.id(), track.silentAtNs());
+            tenure.onAdmitted(track.silentAtNs());
+            admitted.increment();
+            bridges.publish(room.id(), label.put(track, scratch).via(self.lane(), tenure.epoch), !room.isMain());
+        }
     }
 
     private boolean refuseAsFenced(@Nullable Ledger ledger, String speaker, FrameBuffer frame) {
@@ -235,13 +258,16 @@ public final class Broker implements Machine {
             return Broker.this.admit(room, speaker, frame, forVoice);
         }
 
-        /** Not while admission depends on the time, as under a notice, nor for a voice, which goes to the mixers. A main room's frames go on the link's first session, which is the hub's. */
+        /** Not while admission depends on the time, as under a notice, nor on a stage that is mixed. A main room's frames go on the link's first session, which is the hub's. */
         @Override
         public void offerFlow(Connection connection, FrameBuffer frame) {
             Room room = Objects.requireNonNull(mesh.catalog().room(connection.microphone.room));
             Slot slot = Objects.requireNonNull(mesh.catalog().slot(room.slot(self.lane())));
-            if (holds(slot) && !room.notice().isGiven() && room.stage().isEmpty() && !room.isMain()) {
-                flows.open(connection.flow, room, Objects.requireNonNull(tenures.admit(slot, frame, env.nowNs())));
+            Stage.Voice voice = room.stage().voice(connection.microphone.speaker);
+            boolean isSteady = room.stage().isEmpty() || (voice != null && !mixes.isMixed(room));
+            if (holds(slot) && !room.notice().isGiven() && isSteady && !room.isMain()) {
+                flows.open(
+                        connection.flow, room, voice, Objects.requireNonNull(tenures.admit(slot, frame, env.nowNs())));
             }
         }
     }

@@ -219,7 +219,7 @@ final class Connection {
     void onFrame(FrameHead frame, long nowNs) {
         long ageNs = nowNs - frame.captureNs();
         lastFrameNs = nowNs;
-        expiry.onFrame(microphone.isVoice ? ageNs <= Lateness.IN_TIME_FOR_MIX_NS : !frame.isTooOld(nowNs), nowNs);
+        expiry.onFrame(microphone.isMixed ? ageNs <= Lateness.IN_TIME_FOR_MIX_NS : !frame.isTooOld(nowNs), nowNs);
         if (clock.isKnown() && !microphone.speaker.equals(Names.STAGE)) {
             arrival.set(1, ageNs);
         }

@@ -53,6 +53,7 @@ final class Flow {
     /** Only of a recorded room. */
     private @Nullable FrameBuffer newest;
 
+    private @Nullable TrackLabel label;
     private long grant;
     private long creditNs;
     private long leewayNs;
@@ -92,9 +93,15 @@ final class Flow {
     }
 
     /** For the hub, between {@link #suspend} and {@link #resume}. */
-    void open(long underGrant, Tenures.Tenure inTenure, Link[] subscribers, @Nullable LastFrames ifRecorded) {
+    void open(
+            long underGrant,
+            @Nullable TrackLabel ifVoice,
+            Tenures.Tenure inTenure,
+            Link[] subscribers,
+            @Nullable LastFrames ifRecorded) {
         lastFrames = ifRecorded;
         grant = underGrant;
+        label = ifVoice;
         tenure = inTenure;
         bridges = subscribers;
         isPermitted = true;
@@ -213,6 +220,9 @@ final class Flow {
                 frame.eraseTalking(); // no mixer has a flow
                 Leeway.give(frame, leewayNs, thread.leaseAskedNs());
                 onAdmitted(frame);
+                if (label != null) {
+                    label.put(frame, thread.scratch);
+                }
                 thread.send(room, frame, Objects.requireNonNull(tenure).epoch, bridges, nowNs);
             }
         }

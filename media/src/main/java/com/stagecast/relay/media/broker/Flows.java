@@ -4,6 +4,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Address;
@@ -42,7 +43,7 @@ final class Flows {
     private final Publisher bridges;
     private final Ledgers ledgers;
     private final List<Shard> shards = new ArrayList<>();
-    private final Map<String, Flow> byRoomName = new LinkedHashMap<>();
+    private final Map<String, List<Flow>> byRoomName = new LinkedHashMap<>();
     private final Counter shed;
     private final Counter malformed;
     private final Mesh mesh;
@@ -92,12 +93,15 @@ final class Flows {
             }
         }
         mesh.feed().watch(change -> onChange(change.entry()));
-        bridges.watch(id -> {
-            Room room = catalog.room(id);
-            if (room != null) {
-                close(room.name());
-            }
-        });
+        bridges.watch(this::close);
+    }
+
+    /** The next frame of each of the room's speakers goes to the hub. */
+    void close(long id) {
+        Room room = catalog.room(id);
+        if (room != null) {
+            close(room.name());
+        }
     }
 
     void readWith(MessageReader reader) {
@@ -117,17 +121,22 @@ final class Flows {
         shard.mailbox().send(() -> shard.forwarder().remove(session));
     }
 
-    void open(Flow flow, Room room, Tenures.Tenure tenure) {
-        Flow former = byRoomName.put(room.name(), flow);
-        if (former != null) {
-            former.close();
+    /** @param voice null for a lone holder */
+    void open(Flow flow, Room room, Stage.@Nullable Voice voice, Tenures.Tenure tenure) {
+        List<Flow> open = byRoomName.computeIfAbsent(room.name(), _ -> new ArrayList<>(1));
+        for (int i = open.size() - 1; i >= 0; i--) {
+            if (voice == null || open.get(i).connection.microphone.speaker.equals(voice.participant())) {
+                open.remove(i).close();
+            }
         }
+        open.add(flow);
         Ledger ledger = ledgers.of(room.id());
         flow.open(
-                room.floor().grant(),
+                voice == null ? room.floor().grant() : voice.grant(),
+                voice == null ? null : new TrackLabel(voice, room.floor().grant()),
                 tenure,
                 bridges.subscribers(room.id()),
-                ledger == null ? null : ledger.lastFrames);
+                ledger == null || voice != null ? null : ledger.lastFrames);
     }
 
     /** For the hub's own sockets. */
@@ -154,9 +163,9 @@ final class Flows {
     }
 
     private void close(String room) {
-        Flow flow = byRoomName.remove(room);
-        if (flow != null) {
-            flow.close();
+        List<Flow> open = byRoomName.remove(room);
+        if (open != null) {
+            open.forEach(Flow::close);
         }
     }
 

@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Forwarder implements Machine {
     private static final int HEAD_BYTES = 1 + Long.BYTES;
 
     final FrameBuffer frame = new FrameBuffer();
+    final Writer scratch = new Writer();
     final Hub hub;
     private final Env env;
     private final Lane lane;

@@ -41,8 +41,11 @@ final class Microphone {
 
     boolean hasConnected;
 
-    /** Whether it is on its room's stage, as of its last status. */
-    boolean isVoice;
+    /** Whether it is a voice of a stage that is mixed, as of its last status. */
+    boolean isMixed;
+
+    /** The grant of its track, or 0 if it is no voice, as of its last status. */
+    long trackGrant;
 
     /** Kept only for a voice. */
     final UsualAge usualAge = new UsualAge();
@@ -257,7 +260,7 @@ final class Microphone {
                                         && claimant.arrival.overtakes(
                                                 each.arrival, Lateness.IN_TIME_NS + each.distanceNs())
                                 : each.hello.yields()
-                                        && (isVoice || missedNs > nowNs - SpeakerState.LOST_AFTER_NS)
+                                        && (trackGrant != 0 || missedNs > nowNs - SpeakerState.LOST_AFTER_NS)
                                         && claimant.hasBeenHeardSince(each.overdueAtNs()));
     }
 
@@ -327,12 +330,12 @@ final class Microphone {
     }
 
     private long inTimeUpToNs(Connection from) {
-        return (isVoice ? Lateness.IN_TIME_FOR_MIX_NS : Lateness.IN_TIME_NS) + from.distanceNs();
+        return (isMixed ? Lateness.IN_TIME_FOR_MIX_NS : Lateness.IN_TIME_NS) + from.distanceNs();
     }
 
     /** Whether listeners' marks under this grant count its frames. */
     boolean wasAiredUnder(long grant) {
-        return hasSource && !isVoice && grant == admittedUnder;
+        return hasSource && grant == (trackGrant != 0 ? trackGrant : admittedUnder);
     }
 
     void onMissed(long nowNs) {

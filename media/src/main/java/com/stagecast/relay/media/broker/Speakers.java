@@ -42,6 +42,7 @@ final class Speakers implements Guests {
     private final Homecoming homecoming;
     private final Uplinks uplinks;
     private final Stages stages;
+    private final MixDemand mixes;
     private final LongTokens longTokens;
     private final Statuses statuses;
     private final Authentication authentication;
@@ -61,7 +62,9 @@ final class Speakers implements Guests {
             Witness witness,
             Homecoming homecoming,
             Stages stages,
+            MixDemand mixes,
             Uplinks.Gate gate) {
+        this.mixes = mixes;
         this.stages = stages;
         this.env = context.env();
         this.microphones = microphones;
@@ -72,8 +75,8 @@ final class Speakers implements Guests {
         queue = new AdmissionQueue(env, () -> AdmissionQueue.Passage.OPEN);
         uplinks = new Uplinks(env, gate);
         longTokens = new LongTokens(env);
-        statuses =
-                new Statuses(context, mesh, lease, airtime, microphones, sizes, bySession.values(), this::disconnect);
+        statuses = new Statuses(
+                context, mesh, lease, airtime, microphones, sizes, mixes, bySession.values(), this::disconnect);
         authentication = new Authentication(context, mesh, lease, statuses, longTokens, this::connect);
         flows.readWith(this::onMessage);
     }
@@ -134,7 +137,12 @@ final class Speakers implements Guests {
             case FRAMES -> uplinks.onFrames(connection, in, now);
             case CLOCK -> onClock(connection, from, in, now);
             case PING -> {
+                boolean didHear = connection.hears;
                 connection.onPing(SpeakMessage.Ping.read(in), now);
+                if (connection.hears && !didHear) {
+                    flows.close(connection.microphone.room); // it may be a mixer, to which only the hub passes frames
+                    mixes.onRisen(connection.microphone.room);
+                }
                 statuses.claim(connection, from);
             }
             case VOICE -> uplinks.onMixFor(in.varint(), connection, in, now);

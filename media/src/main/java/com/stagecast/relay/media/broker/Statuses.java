@@ -7,12 +7,15 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.speak.Lateness;
@@ -41,6 +44,7 @@ final class Statuses {
     private final CalledOffCues calledOff;
     private final Microphones microphones;
     private final RoomSizes sizes;
+    private final MixDemand mixes;
     private final Collection<Connection> connections;
     private final Consumer<Connection> disconnect;
     private final Writer out = new Writer();
@@ -56,6 +60,7 @@ final class Statuses {
             Airtime airtime,
             Microphones microphones,
             RoomSizes sizes,
+            MixDemand mixes,
             Collection<Connection> connections,
             Consumer<Connection> disconnect) {
         this.context = context;
@@ -65,6 +70,7 @@ final class Statuses {
         this.airtime = airtime;
         this.microphones = microphones;
         this.sizes = sizes;
+        this.mixes = mixes;
         this.connections = connections;
         this.disconnect = disconnect;
         calledOff = new CalledOffCues(mesh); // it must see each change before the speakers are told
@@ -206,11 +212,17 @@ final class Statuses {
         }
         boolean hasOrGetsTheFloor = airtime.concerns(room, microphone.speaker);
         microphone.wasToldOfFloor |= hasOrGetsTheFloor;
-        microphone.isVoice = room.stageWithFloor().voice(microphone.speaker) != null;
+        Stage.Voice voice = room.stage().voice(microphone.speaker);
+        microphone.trackGrant = voice == null ? 0 : Track.grantOf(voice.id());
+        microphone.isMixed =
+                voice != null && room.stageWithFloor().voice(microphone.speaker) != null && mixes.isMixed(room);
         microphone.patienceNs = hasOrGetsTheFloor ? Triage.patienceNs(room, sizes) : Triage.WITHOUT_FLOOR_NS;
         connection.flow.patienceNs = microphone.patienceNs;
         if (hasOrGetsTheFloor && connection.clock.isKnown()) {
             airtime.onRoundTrip(room.id(), microphone.speaker, connection.clock.bestRttNs());
+            if (voice != null) {
+                airtime.onRoundTrip(room.id(), Names.STAGE, connection.clock.bestRttNs());
+            }
         }
         Airtime.Standing standing = airtime.standing(room, microphone.speaker);
         SpeakMessage.Status status = new SpeakMessage.Status(
@@ -230,11 +242,11 @@ final class Statuses {
                 otherAddressOf(room, Lane.A, to),
                 otherAddressOf(room, Lane.B, to),
                 connections.size() > CROWDED_ABOVE && !room.isMain(),
-                connection.statesLevels && room.stage().voice(microphone.speaker) != null,
+                connection.statesLevels && voice != null,
                 to.equals(connection.session.peer()) ? forecast(room, connection) : null);
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);
-        if (microphone.isVoice && connection.offers && connection.arrival.isLate(Lateness.IN_TIME_FOR_MIX_NS)) {
+        if (microphone.isMixed && connection.offers && connection.arrival.isLate(Lateness.IN_TIME_FOR_MIX_NS)) {
             connection.session.send(env, SpeakMessage.LATE.start(out));
         }
     }

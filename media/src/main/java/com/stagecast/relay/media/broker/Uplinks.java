@@ -84,7 +84,7 @@ final class Uplinks {
                     askAgain(env, connection, microphone.nextDue(), frame.sequence() - 1);
                 }
                 microphone.onAdmitted(frame);
-                if (microphone.isVoice) {
+                if (microphone.isMixed) {
                     microphone.usualAge.add(now - frame.captureNs());
                 }
                 connection.flow.wasShed = false;

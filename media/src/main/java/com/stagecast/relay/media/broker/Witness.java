@@ -7,6 +7,7 @@ import com.stagecast.relay.core.mesh.Batches;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -107,7 +108,9 @@ final class Witness {
         long expiresNs = orStart(lastCaptureByRoom.get(close.room())) + Timing.MAX_AGE_NS;
         Predicate<String> mayTalk = speaker -> now < expiresNs
                 || microphones.in(close.room()).stream()
-                        .anyMatch(each -> each.hasConnected && each.speaker.equals(speaker));
+                        .anyMatch(each -> each.hasConnected
+                                && (each.speaker.equals(speaker)
+                                        || (each.trackGrant != 0 && speaker.equals(Names.STAGE))));
         long cueNs = room == null ? 0 : airtime.untilCueNs(room);
         long silentAtNs = room != null && room.fastHandoff()
                 ? airtime.close(close, now + cueNs, mayTalk)

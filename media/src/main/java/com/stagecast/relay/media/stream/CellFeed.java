@@ -77,6 +77,12 @@ public final class CellFeed {
         laneB.complain(complaint);
     }
 
+    /** See {@link Subscriber#wantOneStream}. */
+    public void wantOneStream(long room) {
+        laneA.wantOneStream(room);
+        laneB.wantOneStream(room);
+    }
+
     public void drop(long room) {
         mesh.feed().floors().drop(room);
         laneA.drop(room);

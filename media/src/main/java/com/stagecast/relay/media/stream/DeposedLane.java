@@ -76,6 +76,16 @@ final class DeposedLane implements FrameSink {
         return sink.listeners(room);
     }
 
+    @Override
+    public boolean wantsOneStream(long room) {
+        return sink.wantsOneStream(room);
+    }
+
+    @Override
+    public boolean takesTracks() {
+        return sink.takesTracks();
+    }
+
     long onTick() {
         long now = env.nowNs();
         if (now >= checkAtNs) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.stream;
 
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 
@@ -19,4 +20,14 @@ public interface FrameSink {
 
     /** About how many listen to the room from here on down, which a broker weighs when it cannot carry all. */
     int listeners(long room);
+
+    /** Whether anybody from here on down needs the room as one stream, and so a stage's mix. */
+    default boolean wantsOneStream(long room) {
+        return true;
+    }
+
+    /** Whether it is to be given the frames of a stage's {@link Track}s too. */
+    default boolean takesTracks() {
+        return false;
+    }
 }

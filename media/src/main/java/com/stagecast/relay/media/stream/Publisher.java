@@ -68,6 +68,7 @@ public final class Publisher {
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
     private LongConsumer onSubscribers = _ -> {};
+    private LongConsumer onOneStreamWanted = _ -> {};
     private Consumer<Complaint> onComplaint = _ -> {};
     private long pulseAtNs;
     private long sweepAtNs;
@@ -97,6 +98,7 @@ public final class Publisher {
         final Outlet outlet;
         long untilNs;
         int listeners;
+        boolean wantsOneStream;
 
         Lease(Outlet outlet) {
             this.outlet = outlet;
@@ -137,6 +139,16 @@ public final class Publisher {
     /** Calls back with each room that has gained or lost a subscriber. */
     public void watch(LongConsumer watcher) {
         onSubscribers = watcher;
+    }
+
+    /** Calls back with each room for which {@link #wantsOneStream} has become true. */
+    public void onOneStreamWanted(LongConsumer watcher) {
+        onOneStreamWanted = watcher;
+    }
+
+    /** See {@link FrameSink#wantsOneStream}. */
+    public boolean wantsOneStream(long room) {
+        return leasesByRoom.getOrDefault(room, List.of()).stream().anyMatch(lease -> lease.wantsOneStream);
     }
 
     public void onComplaints(Consumer<Complaint> hearer) {
@@ -182,6 +194,7 @@ public final class Publisher {
             long room = in.varint();
             int digest = in.u16();
             int listeners = in.count();
+            boolean wantsOneStream = in.bool();
             Room known = catalog.room(room);
             if (known == null) {
                 env.counters().dropped("unknown_room").increment();
@@ -189,6 +202,11 @@ public final class Publisher {
                 Lease lease = lease(room, outlet);
                 lease.untilNs = now + LEASE_NS;
                 lease.listeners = listeners;
+                boolean begins = wantsOneStream && !lease.wantsOneStream && !wantsOneStream(room);
+                lease.wantsOneStream = wantsOneStream;
+                if (begins) {
+                    onOneStreamWanted.accept(room);
+                }
                 demand.onCount(known, listeners(room));
                 if (digest != bookmarks.of(room).digest()) {
                     sendBookmark(from, room);

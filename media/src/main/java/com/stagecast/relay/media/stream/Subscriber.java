@@ -6,6 +6,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -83,6 +84,14 @@ public final class Subscriber {
 
     public void want(long room) {
         if (wanted.add(room)) {
+            unasked.add(room);
+            unconfirmed.add(room);
+        }
+    }
+
+    /** Somebody has begun to need the room as one stream, which cannot wait for the next renewal. */
+    public void wantOneStream(long room) {
+        if (wanted.contains(room)) {
             unasked.add(room);
             unconfirmed.add(room);
         }
@@ -177,13 +186,16 @@ public final class Subscriber {
             long room = in.varint();
             readFrame(from, leaseAskedUs, in, now);
             framesReceived.increment();
+            boolean isTaken = !Track.is(frame.grant()) || sink.takesTracks();
             if (frame.isTooOld(now)) {
                 expired.increment();
-                sink.onLateFrame(room, frame, from.clock().isKnown());
+                if (isTaken) {
+                    sink.onLateFrame(room, frame, from.clock().isKnown());
+                }
                 continue;
             }
             health.onTimelyFrame();
-            if (wanted.contains(room)) {
+            if (isTaken && wanted.contains(room)) {
                 early.offer(room, frame, lastRemoval);
             }
         }
@@ -249,7 +261,10 @@ public final class Subscriber {
         rooms.forEach((long id) -> {
             Link source = sourceOf(id);
             if (source != null) {
-                requests.add(source, id).u16(bookmarks.of(id).digest()).varint(sink.listeners(id));
+                requests.add(source, id)
+                        .u16(bookmarks.of(id).digest())
+                        .varint(sink.listeners(id))
+                        .bool(sink.wantsOneStream(id));
             }
         });
         requests.flush();

@@ -112,6 +112,16 @@ public final class FrameBuffer implements FrameHead {
         out.raw(payload, 0, payloadBytes);
     }
 
+    /** Points the reader at the payload, which it is only lent. */
+    public void readPayload(Reader in) {
+        in.wrap(payload, payloadBytes);
+    }
+
+    /** Says that nothing before it is missing. */
+    public void startTake() {
+        startsTake = true;
+    }
+
     public Frame toFrame() {
         return withPayload(Arrays.copyOf(payload, payloadBytes));
     }
@@ -221,7 +231,7 @@ public final class FrameBuffer implements FrameHead {
         return via(head.lane(), head.brokerEpoch());
     }
 
-    private FrameBuffer setPayload(byte[] source, int offset, int length) {
+    public FrameBuffer setPayload(byte[] source, int offset, int length) {
         if (length > payload.length) {
             payload = new byte[Math.max(length, 2 * payload.length)];
         }

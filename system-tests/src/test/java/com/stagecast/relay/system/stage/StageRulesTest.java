@@ -8,13 +8,14 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.registry.calls.Decisions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ class StageRulesTest {
     void badInputIsRefusedWithItsCauseAndChangesNothing() {
         Map.of(
                         new Write.SetStage(ROOM, voices()), "revoke the floor",
-                        new Write.SetStage(ROOM, voices("a", "b", "c", "d", "e")), "too many; a stage has at most 4",
+                        new Write.SetStage(ROOM, voices("abcdefghijklm".split(""))), "too many; a stage has at most 12",
                         new Write.SetStage(ROOM, voices("Zoë", "Zoe\u0308")), "twice",
                         new Write.SetStage(ROOM, voices("")), "name",
                         new Write.SetStage(ROOM, voices(Names.STAGE)), "reserved",
@@ -64,25 +65,15 @@ class StageRulesTest {
     }
 
     @Test
-    void aSlotTakesSoManyStagesAndEachWayOfEndingOneMakesRoom() {
-        for (int i = 1; i < Decisions.MOST_STAGES_PER_SLOT; i++) {
+    void aSlotTakesAnyNumberOfStagesOfTwelveVoicesWithTheLengthOfUuids() {
+        List<StageVoice> twelve = IntStream.range(0, 12)
+                .mapToObj(number -> new StageVoice(new UUID(0, number).toString()))
+                .toList();
+        for (int i = 0; i < 100; i++) {
             cluster.ok(new Write.CreateRoom("room-" + i));
-            cluster.ok(new Write.SetStage("room-" + i, ANN));
+            assertThat(cluster.ok(new Write.SetStage("room-" + i, twelve)).stage())
+                    .isEqualTo(twelve);
         }
-        for (Write.OfRoom ending : List.of(
-                new Write.EndRoom("room-1"),
-                new Write.RevokeFloor("room-2"),
-                new Write.GrantFloor("room-3", "bo"),
-                new Write.RemoveParticipant("after room-1", "ann"))) {
-            String next = "after " + ending.room();
-            cluster.ok(new Write.CreateRoom(next));
-            assertThat(cluster.call(new Write.SetStage(next, ANN))).asString().contains("LIMIT_REACHED");
-
-            cluster.ok(ending);
-            cluster.ok(new Write.SetStage(next, ANN));
-        }
-
-        assertThat(cluster.ok(new Write.SetStage(ROOM, voices("bo"))).stage()).isEqualTo(voices("bo"));
     }
 
     @Test

@@ -318,7 +318,9 @@ public final class Calls {
             case Write.CreateRoom _ when state.fences().holdUp(room, room.id()) -> awaitFences(call, room, room.id());
             case Write.GrantFloor cued when cued.cueMs() > 0 -> answerOnceSpread(call, room);
             case Write.GrantFloor _, Write.RevokeFloor _, Write.SetStage _
-            when floor.pending() || state.restoreBarrier().isUp() -> awaitFences(call, room, floor.grant());
+            when floor.pending()
+                    || state.restoreBarrier().isUp()
+                    || state.fences().holdUp(room, floor.grant()) -> awaitFences(call, room, floor.grant());
             default -> answerOnceSpread(call, room);
         }
     }

@@ -52,7 +52,7 @@ public final class Decisions implements Proposer.Decider {
     /** The keys, and who votes in the registry, are no part of its state. So the leader says in the command what follows from them, and where a new room goes. */
     private Command completed(Command command) {
         if (command instanceof Command.Announce(Command.Call grant)) {
-            return new Command.Revise(grant, MOST_STAGES_PER_SLOT);
+            return new Command.Revise(grant, MOST_STAGES_PER_SLOT, true);
         }
         if (!(command instanceof Command.Call call)) {
             return command;
@@ -60,7 +60,7 @@ public final class Decisions implements Proposer.Decider {
         return switch (call.write()) {
             case Write.CreateRoom create -> placer.place(call, create);
             case Write.RevokeFloor _, Write.SetStage _, Write.StartRecording _, Write.StopRecording _ ->
-                new Command.Revise(call, MOST_STAGES_PER_SLOT);
+                new Command.Revise(call, MOST_STAGES_PER_SLOT, true);
             case Write.EndRoom end -> {
                 Room room = catalog.room(end.room());
                 yield room == null
@@ -80,6 +80,7 @@ public final class Decisions implements Proposer.Decider {
                                 call,
                                 new RemovedParticipant(room.id(), participant, call.atMs())
                                         .sealUnder(context.coreKey()),
+                                true,
                                 true);
             }
             default -> command;

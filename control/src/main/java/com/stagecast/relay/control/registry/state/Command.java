@@ -107,8 +107,8 @@ public sealed interface Command {
     /** A room has grown large. It becomes a main room, unless there are this many already. */
     record Promote(long room, int mostMainRooms) implements Command {}
 
-    /** A call about a floor, a stage or a recording, which {@link RoomRevisions} counts. A grant is announced, and the limit is that of {@link Staged}. */
-    record Revise(Call call, int mostStagesPerSlot) implements Command {}
+    /** A call about a floor, a stage or a recording, which {@link RoomRevisions} counts. A grant is announced, and the limit is that of {@link Staged}. Older logs knew no tracks: see {@link RoomRules#setStage}. */
+    record Revise(Call call, int mostStagesPerSlot, boolean hasTracks) implements Command {}
 
     /** In older logs, a call that sets a stage. A new one is refused if a slot of its room has this many already. */
     record Staged(Call call, int mostPerSlot) implements Command {}
@@ -185,7 +185,7 @@ public sealed interface Command {
     record Obsolete(Consumer<RegistryState> effect) implements Command {}
 
     /** A call that removes a participant, with {@link RemovedParticipant#seal()}. Members' keys may differ, so the leader makes it. Older logs took a cued voice off the stage with no event. */
-    record Expel(Call call, long seal, boolean announcesStage) implements Command {}
+    record Expel(Call call, long seal, boolean announcesStage, boolean hasTracks) implements Command {}
 
     /** The same in older logs, where it took no heed of a hand-off that was under way. */
     record Sealed(Call call, long seal) implements Command {}
@@ -261,8 +261,8 @@ public sealed interface Command {
             case AddMainSlot(int slot, String broker) ->
                 out.u8(123).varint(slot).text(broker);
             case Promote(long room, int most) -> out.u8(124).varint(room).varint(most);
-            case Revise(Call call, int most) -> {
-                write(out.u8(180), call);
+            case Revise(Call call, int most, boolean hasTracks) -> {
+                write(out.u8(hasTracks ? 164 : 180), call);
                 out.varint(most);
             }
             case Staged(Call call, int most) -> {
@@ -307,8 +307,8 @@ public sealed interface Command {
             case PassRestore(long version) -> out.u8(92).varint(version);
             case AgeKeys(long tick) -> out.u8(93).varint(tick);
             case Obsolete _ -> throw new IllegalArgumentException("an obsolete command is only read");
-            case Expel(Call call, long seal, boolean announcesStage) -> {
-                write(out.u8(announcesStage ? 183 : 181), call);
+            case Expel(Call call, long seal, boolean announcesStage, boolean hasTracks) -> {
+                write(out.u8(hasTracks ? 165 : announcesStage ? 183 : 181), call);
                 out.u64(seal);
             }
             case Sealed(Call call, long seal) -> {
@@ -349,7 +349,7 @@ public sealed interface Command {
             case 40 -> new Reinstate(WriteFormat.entry(in, RemovedParticipant.class));
             case 41 -> new CarryOver(in.text(), WriteFormat.entry(in, RemovedParticipant.class));
             case 42 -> new Dismiss(readInnerCall(in));
-            case 181, 183 -> new Expel(readInnerCall(in), in.u64(), tag == 183);
+            case 165, 181, 183 -> new Expel(readInnerCall(in), in.u64(), tag != 181, tag == 165);
             case 44 -> new Sealed(readInnerCall(in), in.u64());
             case 50 -> new Attend(ConnectedSpeakers.Speaker.read(in), in.bool(), in.varint());
             case 161 -> new TakeOver(ConnectedSpeakers.Speaker.read(in), in.u64(), in.varint());
@@ -377,7 +377,7 @@ public sealed interface Command {
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
             case 123 -> new AddMainSlot(in.count(), in.text());
-            case 180 -> new Revise(readInnerCall(in), in.count());
+            case 164, 180 -> new Revise(readInnerCall(in), in.count(), tag == 164);
             case 160 -> new Staged(readInnerCall(in), in.count());
             case 124 -> new Promote(in.varint(), in.count());
             case 100 -> new ChangeNodes(readInnerCall(in), in.bool());

@@ -242,9 +242,9 @@ final class CommandRules {
                 state.revisions.stage.revise(
                         write.room(),
                         write.expectedRevision(),
-                        () -> state.rooms.setStage(write, revise.mostStagesPerSlot(), true, atMs));
-            case Command.Staged staged -> state.rooms.setStage(write, staged.mostPerSlot(), false, atMs);
-            default -> state.rooms.setStage(write, Integer.MAX_VALUE, false, atMs);
+                        () -> state.rooms.setStage(write, revise.mostStagesPerSlot(), true, revise.hasTracks(), atMs));
+            case Command.Staged staged -> state.rooms.setStage(write, staged.mostPerSlot(), false, false, atMs);
+            default -> state.rooms.setStage(write, Integer.MAX_VALUE, false, false, atMs);
         };
     }
 

@@ -193,10 +193,11 @@ public final class RoomRules {
         return giveNotice(room, write.speaker(), atMs + write.cueMs(), atMs);
     }
 
-    /** Taking a voice off is a hand-off from the old stage to the new, so it is fenced as any speaker is.
+    /** Taking a voice off gives the stage a new grant, behind a fence.
      *
-     * @param keepsScheduled false only for the commands of 0.4.0, which gave voices new stays once a hand-off had its deadline */
-    Room setStage(Write.SetStage write, int mostPerSlot, boolean keepsScheduled, long atMs) {
+     * @param keepsScheduled false only for the commands of 0.4.0, which gave voices new stays once a hand-off had its deadline
+     * @param hasTracks false for the commands of older logs, in which every stage was mixed, and taking a voice off was a hand-off */
+    Room setStage(Write.SetStage write, int mostPerSlot, boolean keepsScheduled, boolean hasTracks, long atMs) {
         Room old = require(write.room(), write.expectedGrant());
         boolean keepsGrant = StageRules.keepsGrant(old.stageWithFloor(), write.voices());
         // Until a hand-off is over, as during a cue, the stage that it would end is still on air.
@@ -204,16 +205,19 @@ public final class RoomRules {
                 ? old.stage().withoutLeavers()
                 : old.stageWithFloor();
         long grant = keepsGrant ? old.floor().grant() : nextVersion();
-        Stage stage = StageRules.next(onAir, write.voices(), grant, nextVersion());
+        Stage stage = StageRules.next(onAir, write.voices(), grant, nextVersion(), hasTracks);
         if (keepsGrant && stage.equals(onAir)) {
             return old;
         }
         StageRules.requireFit(stage, old.cells());
-        if (old.stage().isEmpty() && placement.stagesBeside(old) >= mostPerSlot) {
+        if (!hasTracks && old.stage().isEmpty() && placement.stagesBeside(old) >= mostPerSlot) {
             throw new RefusedException(
                     Problem.LIMIT_REACHED,
                     "a broker of this room mixes " + mostPerSlot
                             + " stages already. End one by revoking its floor, or add brokers and create the room again");
+        }
+        if (!keepsGrant && hasTracks && old.floor().isHeldBy(Names.STAGE)) {
+            return announce(Event.Type.STAGE_CHANGED, takeOff(counted(old, stage), atMs), "", atMs);
         }
         Room room = counted(old, StageRules.withLeavers(stage, old, grant));
         if (keepsGrant) {
@@ -222,6 +226,18 @@ public final class RoomRules {
             room = moveFloor(room, Names.STAGE, true, atMs);
         }
         return announce(Event.Type.STAGE_CHANGED, room, "", atMs);
+    }
+
+    /**
+     * Publishes a stage that holds the floor, and has lost a voice. The floor is not pending meanwhile, so the other voices talk on with no
+     * gap. The new grant shuts out any mix that has the voice in it, and the fence holds back only the answer, also in a fast room.
+     * tools/model/stage.pml checks this.
+     */
+    private Room takeOff(Room rest, long atMs) {
+        fences.add(new Fence(nextVersion(), rest.id(), rest.name(), List.of(rest.slotA(), rest.slotB()), false));
+        Room room = rest.with(new Floor(nextVersion(), Names.STAGE, false));
+        feed.publish(room);
+        return announce(Event.Type.FLOOR_GRANTED, room, Names.STAGE, atMs);
     }
 
     /** The room with another stage, which the caller publishes. */
@@ -268,6 +284,16 @@ public final class RoomRules {
             return setFloor(name, room.floor().speaker(), Write.ANY_GRANT, true, atMs);
         }
         Stage stage = room.stageWithFloor();
+        if (form.hasTracks()
+                && room.floor().isHeldBy(Names.STAGE)
+                && stage.voices().size() > 1
+                && stage.voice(participant) != null) {
+            return announce(
+                    Event.Type.STAGE_CHANGED,
+                    takeOff(counted(room, StageRules.without(stage, participant)), atMs),
+                    "",
+                    atMs);
+        }
         return stage.voices().size() == 1 && stage.voice(participant) != null
                 ? grant(counted(room, Stage.NONE), "", true, atMs)
                 : takeFloorFrom(participant, room, atMs);

@@ -16,6 +16,9 @@ final class StageRules {
     /** What a voice takes in a catalog entry, beside its name. */
     private static final int VOICE_BYTES = 32;
 
+    /** Older logs hold stages of up to this many voices, with as many leavers. */
+    private static final int FORMER_MAX_VOICES = 4;
+
     private StageRules() {}
 
     /** Whether every voice that has the floor stays, so that nobody needs to be fenced. */
@@ -28,12 +31,14 @@ final class StageRules {
     }
 
     /** Newcomers begin under this grant, and take their ids from this catalog version. */
-    static Stage next(Stage old, List<StageVoice> wanted, long grant, long version) {
+    static Stage next(Stage old, List<StageVoice> wanted, long grant, long version, boolean hasTracks) {
         List<Stage.Voice> voices = new ArrayList<>();
         for (StageVoice voice : wanted) {
             Stage.Voice stays = old.voice(voice.participant());
             voices.add(new Stage.Voice(
-                    stays != null ? stays.id() : version * Stage.MAX_VOICES + voices.size(),
+                    stays != null
+                            ? stays.id()
+                            : version * (hasTracks ? Stage.MAX_VOICES : FORMER_MAX_VOICES) + voices.size(),
                     stays != null ? stays.grant() : grant,
                     Stage.Voice.STAYS,
                     voice.participant(),
@@ -64,12 +69,15 @@ final class StageRules {
                 .toList());
     }
 
-    /** A room's entry must fit one datagram, so its voices share the space of its cells. */
+    /** A room's entry must fit one datagram, so its voices share the space of its cells. A stage that older logs can hold is counted as they did. */
     private static boolean fits(Stage stage, List<String> cells) {
-        int bytes = stage.voices().stream()
+        int ofVoices = stage.voices().size() > 2 * FORMER_MAX_VOICES
+                ? stage.bytes()
+                : stage.voices().stream()
                         .mapToInt(voice -> VOICE_BYTES + voice.participant().getBytes(StandardCharsets.UTF_8).length)
-                        .sum()
-                + cells.stream().mapToInt(cell -> cell.length() + 1).sum();
+                        .sum();
+        int bytes =
+                ofVoices + cells.stream().mapToInt(cell -> cell.length() + 1).sum();
         return stage.isEmpty() || bytes <= RequestChecks.MAX_CELL_LIST_BYTES;
     }
 

@@ -172,9 +172,13 @@ public final class Attendance {
         return oversees(room) && !sightedByRoom.containsKey(room.id()) && sightings.size() < ConnectedSpeakers.MAX;
     }
 
-    /** A stage whose mixer is connected is as good as the best of its voices that are not muted. */
+    /** A stage is as good as the best of its voices that are not muted. One that is always mixed is also no better than its mixer. */
     public Read.Air air(Room room) {
-        Read.Air holder = air(room, room.floor().speaker());
+        Read.Air ofHolder = air(room, room.floor().speaker());
+        boolean needsNoMixer = room.floor().isHeldBy(Names.STAGE)
+                && !room.isMain()
+                && room.options().recording() == 0;
+        Read.Air holder = needsNoMixer && ofHolder.compareTo(Read.Air.SILENT) > 0 ? Read.Air.ON_AIR : ofHolder;
         return room.stageWithFloor().isEmpty() || holder.compareTo(Read.Air.SILENT) > 0
                 ? holder
                 : room.stage().voices().stream()

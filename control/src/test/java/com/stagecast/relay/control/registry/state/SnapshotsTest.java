@@ -224,8 +224,8 @@ class SnapshotsTest {
             case 3 -> Command.forLog(call(key, new Write.GrantFloor(name, who)));
             case 4 -> call(key, new Write.RevokeFloor(name));
             case 5 -> call(key, new Write.RemoveParticipant(name, who));
-            case 6 -> new Command.Revise(call(key, new Write.SetStage(name, List.of(new StageVoice(who)))), 2);
-            case 7 -> new Command.Revise(call(key, new Write.StartRecording(name)), 2);
+            case 6 -> new Command.Revise(call(key, new Write.SetStage(name, List.of(new StageVoice(who)))), 2, true);
+            case 7 -> new Command.Revise(call(key, new Write.StartRecording(name)), 2, true);
             case 8 -> call(key, new Write.StopRecording(name));
             case 9 -> call(key, new Write.AssignCells(name, List.of("east")));
             case 10 ->

@@ -2,10 +2,12 @@ package com.stagecast.relay.media.voice.delivery;
 
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A room's merged frames that are still in time. Each has an index, which counts up without holes. */
 public final class Backlog {
@@ -64,11 +66,31 @@ public final class Backlog {
 
     /** The index of the first frame after a mark. */
     long after(Mark mark) {
+        if (Track.is(mark.grant())) {
+            return afterTrack(mark);
+        }
         long index = end;
         while (index > start && get(index - 1).isAfter(mark.grant(), mark.sequence())) {
             index--;
         }
         return index;
+    }
+
+    /** A track's mark has its place only among the frames of that track. If none is kept up to it, all that is kept came later. */
+    private long afterTrack(Mark mark) {
+        long index = end;
+        while (index > start
+                && (get(index - 1).grant() != mark.grant() || get(index - 1).sequence() > mark.sequence())) {
+            index--;
+        }
+        return index;
+    }
+
+    /** The newest frame under a grant, or null. */
+    @Nullable
+    FrameBuffer newestUnder(long grant) {
+        long index = afterTrack(new Mark(grant, Long.MAX_VALUE));
+        return index > start ? get(index - 1) : null;
     }
 
     long addedNs(long index) {

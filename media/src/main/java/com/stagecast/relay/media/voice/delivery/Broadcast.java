@@ -176,7 +176,8 @@ public final class Broadcast implements DatagramWave.Author {
 
     /** Whether a listener with this mark drops all that is being sent. */
     public boolean isKeptOutBy(Mark mark) {
-        return backlog.end() > backlog.start() && mark.isFarAbove(backlog.get(backlog.end() - 1));
+        FrameBuffer newest = backlog.newestUnder(mark.grant());
+        return newest != null && mark.isFarAbove(newest);
     }
 
     /**

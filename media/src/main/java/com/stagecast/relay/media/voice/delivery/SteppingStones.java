@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice.delivery;
 
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -26,7 +27,8 @@ final class SteppingStones {
     /** Takes each of a room's frames, in order. */
     boolean isOne(FrameBuffer frame, long nowNs) {
         boolean ends = frame.lifeUs() < Frame.FULL_LIFE_US && frame.expiresNs() - nowNs < LAST_PLAYABLE_NS;
-        boolean isOne = (ends && !ending) || (grant != 0 && frame.grant() != grant);
+        boolean isOne = (ends && !ending)
+                || (grant != 0 && frame.grant() != grant && !(Track.is(grant) && Track.is(frame.grant())));
         grant = frame.grant();
         ending = ends;
         return isOne;

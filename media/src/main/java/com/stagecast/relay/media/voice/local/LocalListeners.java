@@ -9,6 +9,7 @@ import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.load.OwnLink;
 import com.stagecast.relay.media.voice.room.Audience;
 import com.stagecast.relay.media.voice.room.Audiences;
+import com.stagecast.relay.media.voice.room.Outlet;
 import com.stagecast.relay.media.voice.seat.Rules;
 import com.stagecast.relay.media.voice.seat.Seat;
 import com.stagecast.relay.media.voice.seat.Seats;
@@ -18,6 +19,8 @@ import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -123,18 +126,25 @@ public final class LocalListeners {
 
     /** Keeps a room subscribed until the handle is closed. The edge adds its waves to the schedule. */
     public Subscription subscribe(long room) {
-        return new Subscription(audiences.acquire(room));
+        return subscribe(room, Takes.ONE_STREAM);
+    }
+
+    public Subscription subscribe(long room, Takes takes) {
+        return new Subscription(audiences.acquire(room), takes);
     }
 
     /** Keeps a room subscribed, and passes on its merged frames in order. */
     public Handle watch(long room, Consumer<Frame> watcher) {
-        Audience audience = audiences.acquire(room);
-        Audience.Watcher own = watcher::accept; // an object of its own, even if the consumer watches twice
-        audience.watchers.add(own);
+        return watch(room, Takes.ONE_STREAM, watcher);
+    }
+
+    public Handle watch(long room, Takes takes, Consumer<Frame> watcher) {
+        Subscription subscription = subscribe(room, takes);
+        Outlet.Watcher own = watcher::accept; // an object of its own, even if the consumer watches twice
+        subscription.outlet.watchers.add(own);
         return () -> {
-            if (audience.watchers.remove(own)) {
-                audiences.release(audience);
-            }
+            subscription.outlet.watchers.remove(own);
+            subscription.close();
         };
     }
 
@@ -157,7 +167,8 @@ public final class LocalListeners {
     /** Takes a listener's mark that may keep the room's frames out. The brokers are told of it if it does. */
     public void onStuck(long room, Mark mark) {
         Audience audience = audiences.find(room);
-        if (audience != null && audience.broadcast.isKeptOutBy(mark)) {
+        if (audience != null
+                && audience.outlet(Track.is(mark.grant())).broadcast().isKeptOutBy(mark)) {
             audience.onListenersMark(mark);
         }
     }
@@ -180,20 +191,23 @@ public final class LocalListeners {
     /** One user's hold on a room's audio. */
     public final class Subscription implements Handle {
         private final Audience audience;
+        private final Outlet outlet;
         private boolean closed;
 
-        private Subscription(Audience audience) {
+        private Subscription(Audience audience, Takes takes) {
             this.audience = audience;
+            outlet = audiences.take(audience, takes);
         }
 
         public Schedule schedule() {
-            return audience.broadcast.schedule;
+            return outlet.broadcast().schedule;
         }
 
         @Override
         public void close() {
             if (!closed) {
                 closed = true;
+                audiences.leave(outlet);
                 audiences.release(audience);
             }
         }

@@ -84,8 +84,9 @@ public final class RemoteListeners implements Hub {
 
         @Override
         public Seat seatFor(Pass pass) {
-            RemoteSeat seat = new RemoteSeat(shared, pass, applicant.connection(), applicant.address());
-            RoomAudio audio = seat.audience.acquireAudio(
+            RemoteSeat seat =
+                    new RemoteSeat(shared, pass, applicant.connection(), applicant.address(), applicant.takes());
+            RoomAudio audio = seat.outlet.acquireAudio(
                     shared.way().mirrors(), shared.env().random());
             answer(true, connection -> connection.onReserved(seat, audio));
             return seat;

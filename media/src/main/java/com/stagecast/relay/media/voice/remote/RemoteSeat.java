@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.media.roster.Claim;
 import com.stagecast.relay.media.voice.credential.Pass;
+import com.stagecast.relay.media.voice.room.Outlet;
 import com.stagecast.relay.media.voice.seat.Seat;
 import com.stagecast.relay.media.voice.shard.Connection;
 import com.stagecast.relay.media.voice.shard.SeatAtHub;
@@ -15,6 +16,7 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.Objects;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** The seat of a listener who speaks the native protocol. Its {@link Connection} may be on another thread. */
 final class RemoteSeat extends Seat implements SeatAtHub {
     private static final int NAMES_PER_MS = 20;
+
+    final Outlet outlet;
 
     private final Shared server;
     private final Connection connection;
@@ -34,8 +38,9 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     private byte reportSerial;
     private byte keyTurn; // of its newest ticket
 
-    RemoteSeat(Shared server, Pass pass, Connection connection, Address address) {
+    RemoteSeat(Shared server, Pass pass, Connection connection, Address address, Takes takes) {
         super(server.seats(), pass);
+        outlet = server.seats().audiences.take(audience, takes);
         this.server = server;
         this.connection = connection;
         this.address = address;
@@ -62,7 +67,8 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     @Override
     protected void onClosed(@Nullable Reason reason) {
         mail(() -> connection.close(reason));
-        audience.releaseAudio(server.way().mirrors());
+        outlet.releaseAudio(server.way().mirrors());
+        server.seats().audiences.leave(outlet);
     }
 
     @Override

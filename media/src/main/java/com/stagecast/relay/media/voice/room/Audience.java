@@ -1,33 +1,35 @@
 package com.stagecast.relay.media.voice.room;
 
 import com.stagecast.relay.core.catalog.Floor;
-import com.stagecast.relay.media.stream.FeedStart;
-import com.stagecast.relay.media.stream.LaneMerge;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
-import com.stagecast.relay.media.voice.delivery.Mirror;
-import com.stagecast.relay.media.voice.delivery.RoomAudio;
+import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.name.Names;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /** One room on this server: its merged stream, and everybody who needs it. */
-public final class Audience extends Timetable.Entry implements RoomAudio {
+public final class Audience extends Timetable.Entry {
     public final long room;
-    final LaneMerge merge;
-    private final FeedStart start = new FeedStart();
+
+    /** That of {@link #oneStream}. */
     public final Broadcast broadcast;
-    final Mirrors mirrors = new Mirrors();
+
+    final Outlet oneStream;
+    private final MergedStream stream;
+    private final Env env;
+    private final Sender sender;
+
+    /** Null until somebody has asked for tracks. */
+    private @Nullable Tracks tracks;
+
     private final Timetable<Audience> timetable;
     final Attendance attendance = new Attendance();
-
-    public final List<Watcher> watchers = new ArrayList<>();
 
     /** How many seats, joins and watchers keep the room subscribed. */
     int users;
@@ -45,9 +47,7 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
     /** How often in a row its speaker has been found connected and quiet. */
     int quietLooks;
 
-    /** The audio that has come since its bitrate was last measured, and when that was. */
-    long audioBytes;
-
+    /** When its bitrate was last measured. */
     long weighedNs;
 
     /** The voices of its stage that its frames named last, and the grant of those frames. */
@@ -69,113 +69,113 @@ public final class Audience extends Timetable.Entry implements RoomAudio {
     /** The highest mark that a listener has shown far above its frames, until the brokers have been told. */
     Mark listenersMark = Mark.NONE;
 
-    public interface Watcher {
-        void onFrame(Frame frame);
-    }
-
-    Audience(long room, LaneMerge merge, Broadcast broadcast, Timetable<Audience> timetable) {
+    Audience(long room, Env env, Sender sender, Timetable<Audience> timetable) {
         this.timetable = timetable;
         this.room = room;
-        this.merge = merge;
-        this.broadcast = broadcast;
+        this.env = env;
+        this.sender = sender;
+        stream = new MergedStream(env.counters(), this::passOn);
+        broadcast = new Broadcast(sender, env.random());
+        oneStream = new Outlet(this, broadcast);
     }
 
-    /** The room's audio for one more listener, in a shard or else on the hub's thread, until {@link #releaseAudio}. */
-    public RoomAudio acquireAudio(Mirror.@Nullable Home shard, Random random) {
-        return shard == null ? this : mirrors.acquire(shard, broadcast, random);
-    }
-
-    public void releaseAudio(Mirror.@Nullable Home shard) {
-        if (shard != null) {
-            mirrors.release(shard);
+    /** The room's audio in the form that a listener takes. */
+    public Outlet outlet(boolean takesTracks) {
+        if (takesTracks && tracks == null) {
+            tracks = new Tracks(new Outlet(this, new Broadcast(sender, env.random())), env.counters());
+            tracks.outlet.tick(broadcast.isFeedAlive(), broadcast.speaker, env.nowNs());
         }
+        return takesTracks && tracks != null ? tracks.outlet : oneStream;
     }
 
     public void onListenersMark(Mark mark) {
-        listenersMark = mark.isAfter(listenersMark) ? mark : listenersMark;
+        listenersMark = mark.grant() != listenersMark.grant() || mark.isAfter(listenersMark) ? mark : listenersMark;
     }
 
     /** Who is heard in its newest frames. A lone holder's frames name nobody, and may still come when a stage has been set. */
     public List<String> talking() {
-        return heardFloor == null || heardFloor.speaker().equals(Names.STAGE) ? talking : List.of(heardFloor.speaker());
+        if (heardFloor != null && !heardFloor.speaker().equals(Names.STAGE)) {
+            return List.of(heardFloor.speaker());
+        }
+        return tracks != null && oneStream.takers == 0 ? tracks.talking(env.nowNs()) : talking;
     }
 
     public int users() {
         return users;
     }
 
-    @Override
-    public Broadcast broadcast() {
-        return broadcast;
+    /** How much audio has come since the last call, in its dearer form. */
+    long takeAudioBytes() {
+        long bytes = oneStream.audioBytes;
+        oneStream.audioBytes = 0;
+        if (tracks != null) {
+            bytes = Math.max(bytes, tracks.outlet.audioBytes);
+            tracks.outlet.audioBytes = 0;
+        }
+        return bytes;
     }
 
-    @Override
-    public void wake(long byNs) {
+    void wake(long byNs) {
         timetable.wake(this, byNs);
     }
 
-    /** Returns when the broadcast is next due. */
+    /** The stream that a frame belongs to, or null for a track that nobody here takes. */
+    @Nullable
+    MergedStream streamOf(FrameBuffer frame, long nowNs) {
+        if (!Track.is(frame.grant())) {
+            return stream;
+        }
+        return tracks == null ? null : tracks.streamOf(frame.grant(), nowNs);
+    }
+
+    void offer(MergedStream to, FrameBuffer frame, long nowNs) {
+        to.offer(frame, nowNs);
+        noteHeld(nowNs);
+    }
+
+    /** Passes on the frames whose turn has come, and returns when the next is due. */
+    long release(boolean isOutage, long nowNs) {
+        stream.release(nowNs);
+        noteHeld(nowNs);
+        if (isOutage) {
+            stream.merge.onOutage();
+        } else {
+            stream.merge.onFed(nowNs);
+        }
+        return Math.min(stream.merge.dueNs(), tracks == null ? Long.MAX_VALUE : tracks.release(isOutage, nowNs));
+    }
+
+    /** Returns when a broadcast is next due. */
     long tick(boolean isFeedAlive, SpeakerState speaker, long nowNs) {
-        if (isFeedAlive != broadcast.isFeedAlive() || speaker != broadcast.speaker) {
-            mirrors.onStatus(isFeedAlive, speaker);
-        }
-        broadcast.speaker = speaker;
-        return broadcast.onTick(isFeedAlive, nowNs);
+        long dueNs = oneStream.tick(isFeedAlive, speaker, nowNs);
+        return tracks == null ? dueNs : Math.min(dueNs, tracks.outlet.tick(isFeedAlive, speaker, nowNs));
     }
 
-    void offer(FrameBuffer frame, long nowNs) {
-        if (!start.holds(frame, nowNs)) {
-            mergeFirst(nowNs);
-            merge(frame, nowNs);
+    private void noteHeld(long nowNs) {
+        if (stream.holdsFrames()) {
+            oneStream.onFramesHeld(nowNs);
+            if (tracks != null) {
+                tracks.outlet.onFramesHeld(nowNs);
+            }
         }
-    }
-
-    /** Passes on the frames whose turn has come. */
-    void release(long nowNs) {
-        mergeFirst(nowNs);
-        passOnMerged(nowNs);
-    }
-
-    private void passOnMerged(long nowNs) {
-        for (Frame frame = merge.poll(nowNs); frame != null; frame = merge.poll(nowNs)) {
-            passOn(new FrameBuffer().set(frame), nowNs);
-        }
-        if (merge.dueNs() != Long.MAX_VALUE) {
-            broadcast.onFramesHeld(nowNs);
-            mirrors.onFramesHeld(nowNs);
-        }
-    }
-
-    private void mergeFirst(long nowNs) {
-        Frame first = start.poll(nowNs);
-        if (first != null) {
-            merge(new FrameBuffer().set(first), nowNs);
-        }
-    }
-
-    private void merge(FrameBuffer frame, long nowNs) {
-        if (merge.offer(frame, nowNs)) {
-            passOn(frame, nowNs);
-        }
-        passOnMerged(nowNs);
     }
 
     private void passOn(FrameBuffer frame, long nowNs) {
 
-        audioBytes += frame.payloadBytes();
         List<String> named = frame.talking();
         if (named != null || frame.grant() != talkingGrant) {
             talking = named != null ? named : List.of();
             talkingGrant = frame.grant();
         }
-        mirrors.onFrame(frame, nowNs);
-        broadcast.onFrame(frame, nowNs);
-        if (!watchers.isEmpty()) {
-            Frame lasting = frame.toFrame();
-            // Backwards, since a watcher may close itself.
-            for (int i = watchers.size() - 1; i >= 0; i = Math.min(i, watchers.size()) - 1) {
-                watchers.get(i).onFrame(lasting);
-            }
+        oneStream.onFrame(frame, nowNs);
+        if (tracks != null && !isMix(frame)) {
+            tracks.onLoneFrame(frame, nowNs);
         }
+    }
+
+    private boolean isMix(FrameBuffer frame) {
+        return heardFloor != null
+                && heardFloor.grant() == frame.grant()
+                && heardFloor.speaker().equals(Names.STAGE);
     }
 }

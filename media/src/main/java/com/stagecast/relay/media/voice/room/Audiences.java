@@ -8,7 +8,6 @@ import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.LaneMerge;
-import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
@@ -16,8 +15,11 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -43,6 +45,7 @@ public final class Audiences implements FrameSink {
     private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
     private final Timetable<Audience> timetable = new Timetable<>(this::tend);
 
+    private final Reader payload = new Reader(new byte[0]);
     private final Counter rooms;
     private final Counter frameAgeMs;
 
@@ -63,8 +66,7 @@ public final class Audiences implements FrameSink {
     public Audience acquire(long room) {
         Audience audience = byRoom.get(room);
         if (audience == null) {
-            audience =
-                    new Audience(room, new LaneMerge(env.counters()), new Broadcast(sender, env.random()), timetable);
+            audience = new Audience(room, env, sender, timetable);
             byRoom.put(room, audience);
             timetable.add(audience);
             rooms.set(byRoom.size());
@@ -78,6 +80,24 @@ public final class Audiences implements FrameSink {
     public void release(Audience audience) {
         audience.users--;
         audience.usedNs = env.nowNs();
+    }
+
+    /** Counts one more who takes an acquired room's audio, until {@link #leave}. That decides whether a stage is mixed. */
+    public Outlet take(Audience audience, Takes takes) {
+        Outlet outlet = audience.outlet(takesTracks(audience.room, takes));
+        if (outlet.takers++ == 0 && outlet.equals(audience.oneStream)) {
+            feed.wantOneStream(audience.room);
+        }
+        return outlet;
+    }
+
+    public void leave(Outlet outlet) {
+        outlet.takers--;
+    }
+
+    private boolean takesTracks(long id, Takes takes) {
+        Room room = takes == Takes.TRACKS_UNLESS_MAIN ? mesh.catalog().room(id) : null;
+        return takes == Takes.TRACKS || (room != null && !room.isMain());
     }
 
     /** Frames are proof enough, and come sooner after a subscription than the bridges' word does. */
@@ -127,6 +147,17 @@ public final class Audiences implements FrameSink {
     }
 
     @Override
+    public boolean wantsOneStream(long room) {
+        Audience audience = byRoom.get(room);
+        return audience != null && audience.oneStream.takers > 0;
+    }
+
+    @Override
+    public boolean takesTracks() {
+        return true;
+    }
+
+    @Override
     public void onFrame(long room, FrameBuffer frame) {
         frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);
@@ -134,22 +165,32 @@ public final class Audiences implements FrameSink {
             long nowNs = env.nowNs();
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
-            noteFloor(audience, frame.grant());
-            complainOfMarks(audience, frame, nowNs);
-            audience.offer(frame, nowNs);
-            audience.wake(Math.min(audience.merge.dueNs(), nowNs + Schedule.GRACE_NS));
+            noteFloor(audience, Track.is(frame.grant()) ? floorGrantOf(frame) : frame.grant());
+            MergedStream stream = audience.streamOf(frame, nowNs);
+            if (stream != null) {
+                complainOfMarks(audience, stream, frame, nowNs);
+                audience.offer(stream, frame, nowNs);
+                audience.wake(Math.min(stream.merge.dueNs(), nowNs + Schedule.GRACE_NS));
+            }
         }
     }
 
-    private void complainOfMarks(Audience audience, FrameBuffer frame, long nowNs) {
-        Mark own = audience.merge.stuckAbove(frame, nowNs);
+    private long floorGrantOf(FrameBuffer track) {
+        track.readPayload(payload);
+        return payload.varint();
+    }
+
+    private void complainOfMarks(Audience audience, MergedStream stream, FrameBuffer frame, long nowNs) {
+        Mark own = stream.merge.stuckAbove(frame, nowNs);
         if (own != null) {
             feed.complain(new Complaint(audience.room, own, false));
         }
         if (audience.listenersMark.isFarAbove(frame)) {
             feed.complain(new Complaint(audience.room, audience.listenersMark, true));
         }
-        audience.listenersMark = Mark.NONE;
+        if (audience.listenersMark.grant() == frame.grant()) {
+            audience.listenersMark = Mark.NONE;
+        }
     }
 
     /** Returns when the room is next due. */
@@ -160,22 +201,18 @@ public final class Audiences implements FrameSink {
         }
         Room room = mesh.catalog().room(audience.room);
         audience.ended = room == null;
-        audience.release(nowNs);
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
         boolean alive = audience.ended || isFeedAlive(audience.room);
         audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;
-        if (!alive || (wasDueNs > 0 && nowNs - wasDueNs > LaneMerge.HOLD_NS)) { // or the process has stood still
-            audience.merge.onOutage();
-        } else {
-            audience.merge.onFed(nowNs);
-        }
+        boolean hasStoodStill = wasDueNs > 0 && nowNs - wasDueNs > LaneMerge.HOLD_NS;
+        long heldUntilNs = audience.release(!alive || hasStoodStill, nowNs);
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
         }
         SpeakerState speaker = audience.attendance.look(
                 room, alive && mesh.feed().floors().isKnown(audience.room), audience.fedNs, nowNs);
         complainOfSilence(audience, speaker, nowNs);
-        return Math.min(audience.merge.dueNs(), audience.tick(alive, speaker, nowNs));
+        return Math.min(heldUntilNs, audience.tick(alive, speaker, nowNs));
     }
 
     /** With one lane out, a silence may mean that the other lane's broker does not hear the live source. */

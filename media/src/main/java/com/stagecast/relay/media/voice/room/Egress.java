@@ -61,11 +61,12 @@ public final class Egress {
             if (audience == null) {
                 continue;
             }
-            if (audience.weighedNs != 0 && audience.audioBytes > 0) {
-                double kbitPerS = 8.0 * audience.audioBytes * Timing.MS / (nowNs - audience.weighedNs);
+            long audioBytes = audience.takeAudioBytes();
+            if (audience.weighedNs != 0 && audioBytes > 0) {
+                double kbitPerS = 8.0 * audioBytes * Timing.MS / (nowNs - audience.weighedNs);
                 costs.add(new Cost(audience.room, kbitPerS, room.getIntValue()));
             }
-            audience.audioBytes = 0;
+
             audience.weighedNs = nowNs;
         }
         return costs;

@@ -12,6 +12,8 @@ import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.listen.TicketRequest;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Aead;
 import com.stagecast.relay.protocol.secure.Caller;
@@ -120,20 +122,21 @@ public final class Connections implements Guests {
         }
         if (hello.caller() == Caller.TOKEN) {
             JoinRequest request = JoinRequest.read(new Reader(hello.body()));
-            Hub.Applicant applicant = connect(hello, onChecked);
+            Hub.Applicant applicant = connect(hello, request.takes(), onChecked);
             gate.onJoin();
             toHub.send(() -> hub.join(applicant, request, hello.offeredNs()));
         } else {
-            Reader body = new Reader(hello.body());
-            String behind = body.remaining() == 0 ? Playback.NOBODY : body.text();
-            boolean isRestored = body.remaining() > 0 && body.bool();
-            Hub.Applicant applicant = connect(hello, onChecked);
-            if (isRestored) {
+            TicketRequest request = hello.body().length == 0
+                    ? new TicketRequest(Playback.NOBODY, false, Takes.ONE_STREAM)
+                    : TicketRequest.read(new Reader(hello.body()));
+            Hub.Applicant applicant = connect(hello, request.takes(), onChecked);
+            if (request.restored()) {
                 shared.links().onRejoin(env.nowNs());
-                gate.restores.add(applicant.address(), false, new Restore(applicant.connection(), hello));
+                gate.restores.add(
+                        applicant.address(), false, new Restore(applicant.connection(), hello, request.takes()));
             } else {
                 gate.onStandby();
-                toHub.send(() -> hub.standBy(applicant, hello.ticket(), behind));
+                toHub.send(() -> hub.standBy(applicant, hello.ticket(), request.itsServer()));
             }
         }
     }
@@ -200,20 +203,22 @@ public final class Connections implements Guests {
         replies.step(nowNs);
     }
 
-    private Hub.Applicant connect(Acceptor.Hello hello, Consumer<Boolean> onChecked) {
+    private Hub.Applicant connect(Acceptor.Hello hello, Takes takes, Consumer<Boolean> onChecked) {
         Session session = hello.session();
         Connection connection = new Connection(shared, session, hello.arrivedNs());
         bySession.put(session.id(), connection);
         round.add(connection);
-        return new Hub.Applicant(connection, session.peer(), onChecked);
+        return new Hub.Applicant(connection, session.peer(), takes, onChecked);
     }
 
     /** An app that waits for its turn to restore a ticket. Only its opened hello tells it from a standby. */
     private final class Restore implements AdmissionQueue.Join {
         private final Connection connection;
         private final Acceptor.Hello hello;
+        private final Takes takes;
 
-        Restore(Connection connection, Acceptor.Hello hello) {
+        Restore(Connection connection, Acceptor.Hello hello, Takes takes) {
+            this.takes = takes;
             this.connection = connection;
             this.hello = hello;
         }
@@ -221,7 +226,7 @@ public final class Connections implements Guests {
         @Override
         public void start(AdmissionQueue.Turn turn) {
             Hub.Applicant applicant =
-                    new Hub.Applicant(connection, hello.session().peer(), _ -> turn.end(true));
+                    new Hub.Applicant(connection, hello.session().peer(), takes, _ -> turn.end(true));
             gate.onJoin();
             toHub.send(() -> hub.restore(applicant, hello.ticket(), hello.offeredNs()));
             turn.onWorked();

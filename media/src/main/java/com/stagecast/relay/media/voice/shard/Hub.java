@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.shard;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.JoinRequest;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.Reader;
 import java.util.function.Consumer;
 
@@ -12,7 +13,7 @@ public interface Hub {
      *
      * @param onChecked for the connection's thread: takes whether the token was genuine
      */
-    record Applicant(Connection connection, Address address, Consumer<Boolean> onChecked) {}
+    record Applicant(Connection connection, Address address, Takes takes, Consumer<Boolean> onChecked) {}
 
     void join(Applicant applicant, JoinRequest request, long begunNs);
 

@@ -1,0 +1,47 @@
+package com.stagecast.relay.media.broker;
+
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.protocol.name.Names;
+import java.util.function.LongConsumer;
+
+/** Which stages need a mix beside their tracks, as far as one broker knows. For the broker's thread. */
+public final class MixDemand {
+    private final Publisher bridges;
+    private final Microphones microphones;
+    private LongConsumer watcher = _ -> {};
+
+    MixDemand(Publisher bridges, Microphones microphones) {
+        this.bridges = bridges;
+        this.microphones = microphones;
+        bridges.onOneStreamWanted(this::onRisen);
+    }
+
+    /** Calls back with a room in which somebody has begun to need one stream. It need not have a stage. Nobody is told when a need ends. */
+    public void watch(LongConsumer hearer) {
+        watcher = hearer;
+    }
+
+    /** A main room's mix and a recording's are ready before anybody asks, and a voice that takes no tracks needs the mix of the others. */
+    public boolean needsMix(Room room) {
+        return !room.stage().isEmpty()
+                && (room.isMain()
+                        || room.options().recording() != 0
+                        || bridges.wantsOneStream(room.id())
+                        || room.stage().voices().stream().anyMatch(voice -> hears(room, voice.participant())));
+    }
+
+    /** Whether a mixer is connected, and so must be passed each voice's frames. */
+    boolean isMixed(Room room) {
+        return hears(room, Names.STAGE);
+    }
+
+    void onRisen(long room) {
+        watcher.accept(room);
+    }
+
+    private boolean hears(Room room, String participant) {
+        Microphone microphone = microphones.find(room.id(), participant);
+        return microphone != null && microphone.connections.stream().anyMatch(each -> each.hears);
+    }
+}
