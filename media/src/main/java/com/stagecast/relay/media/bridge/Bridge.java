@@ -84,7 +84,7 @@ public final class Bridge implements Machine, FrameSink {
                 () -> Publisher.NO_LEASE,
                 this::onDemand);
         voiceServers.onComplaints(brokers::complain);
-        voiceServers.onOneStreamWanted(brokers::wantOneStream);
+        voiceServers.onNewForm(brokers::onNewForm);
         recorders = new Testifier(env, voiceServers::subscribers);
         lulls = new Lulls(env);
         teller = new Teller(env, mesh, self);
@@ -145,8 +145,8 @@ public final class Bridge implements Machine, FrameSink {
     }
 
     @Override
-    public boolean wantsOneStream(long room) {
-        return voiceServers.wantsOneStream(room);
+    public int forms(long room) {
+        return voiceServers.forms(room);
     }
 
     @Override

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.door.DeadCells;
+import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -171,7 +172,9 @@ public final class Broker implements Machine {
         }
         if (voice != null && mixedUnder != 0) {
             stages.toMixers(room, voice, mixedUnder, frame);
-            publishTrack(room, new TrackLabel(voice, mixedUnder), tenure, frame);
+            if ((bridges.forms(roomId) & Forms.TRACKS) != 0 || !mixes.isMixed(room)) {
+                publishTrack(room, new TrackLabel(voice, mixedUnder), tenure, frame);
+            }
             return true;
         }
         witness.onAdmitted(roomId, frame.silentAtNs());

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.name.Names;
 import java.util.function.LongConsumer;
@@ -14,10 +15,10 @@ public final class MixDemand {
     MixDemand(Publisher bridges, Microphones microphones) {
         this.bridges = bridges;
         this.microphones = microphones;
-        bridges.onOneStreamWanted(this::onRisen);
+        bridges.onNewForm(this::onRisen);
     }
 
-    /** Calls back with a room in which somebody has begun to need one stream. It need not have a stage. Nobody is told when a need ends. */
+    /** Calls back with a room in which somebody may have begun to need one stream. It need not have a stage. Nobody is told when a need ends. */
     public void watch(LongConsumer hearer) {
         watcher = hearer;
     }
@@ -27,7 +28,7 @@ public final class MixDemand {
         return !room.stage().isEmpty()
                 && (room.isMain()
                         || room.options().recording() != 0
-                        || bridges.wantsOneStream(room.id())
+                        || (bridges.forms(room.id()) & Forms.MIX) != 0
                         || room.stage().voices().stream().anyMatch(voice -> hears(room, voice.participant())));
     }
 

@@ -77,10 +77,10 @@ public final class CellFeed {
         laneB.complain(complaint);
     }
 
-    /** See {@link Subscriber#wantOneStream}. */
-    public void wantOneStream(long room) {
-        laneA.wantOneStream(room);
-        laneB.wantOneStream(room);
+    /** See {@link Subscriber#onNewForm}. */
+    public void onNewForm(long room) {
+        laneA.onNewForm(room);
+        laneB.onNewForm(room);
     }
 
     public void drop(long room) {

@@ -77,8 +77,8 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
-    public boolean wantsOneStream(long room) {
-        return sink.wantsOneStream(room);
+    public int forms(long room) {
+        return sink.forms(room);
     }
 
     @Override

@@ -21,9 +21,9 @@ public interface FrameSink {
     /** About how many listen to the room from here on down, which a broker weighs when it cannot carry all. */
     int listeners(long room);
 
-    /** Whether anybody from here on down needs the room as one stream, and so a stage's mix. */
-    default boolean wantsOneStream(long room) {
-        return true;
+    /** The {@link Forms} that are needed from here on down. */
+    default int forms(long room) {
+        return Forms.MIX;
     }
 
     /** Whether it is to be given the frames of a stage's {@link Track}s too. */

@@ -68,7 +68,7 @@ public final class Publisher {
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
     private LongConsumer onSubscribers = _ -> {};
-    private LongConsumer onOneStreamWanted = _ -> {};
+    private LongConsumer onNewForm = _ -> {};
     private Consumer<Complaint> onComplaint = _ -> {};
     private long pulseAtNs;
     private long sweepAtNs;
@@ -98,7 +98,7 @@ public final class Publisher {
         final Outlet outlet;
         long untilNs;
         int listeners;
-        boolean wantsOneStream;
+        int forms;
 
         Lease(Outlet outlet) {
             this.outlet = outlet;
@@ -141,14 +141,19 @@ public final class Publisher {
         onSubscribers = watcher;
     }
 
-    /** Calls back with each room for which {@link #wantsOneStream} has become true. */
-    public void onOneStreamWanted(LongConsumer watcher) {
-        onOneStreamWanted = watcher;
+    /** Calls back with each room that has gained one of its {@link #forms}. */
+    public void onNewForm(LongConsumer watcher) {
+        onNewForm = watcher;
     }
 
-    /** See {@link FrameSink#wantsOneStream}. */
-    public boolean wantsOneStream(long room) {
-        return leasesByRoom.getOrDefault(room, List.of()).stream().anyMatch(lease -> lease.wantsOneStream);
+    /** See {@link FrameSink#forms}. */
+    public int forms(long room) {
+        List<Lease> leases = leasesByRoom.getOrDefault(room, List.of());
+        int forms = 0;
+        for (int i = 0; i < leases.size(); i++) {
+            forms |= leases.get(i).forms;
+        }
+        return forms;
     }
 
     public void onComplaints(Consumer<Complaint> hearer) {
@@ -194,7 +199,7 @@ public final class Publisher {
             long room = in.varint();
             int digest = in.u16();
             int listeners = in.count();
-            boolean wantsOneStream = in.bool();
+            int forms = in.u8();
             Room known = catalog.room(room);
             if (known == null) {
                 env.counters().dropped("unknown_room").increment();
@@ -202,10 +207,10 @@ public final class Publisher {
                 Lease lease = lease(room, outlet);
                 lease.untilNs = now + LEASE_NS;
                 lease.listeners = listeners;
-                boolean begins = wantsOneStream && !lease.wantsOneStream && !wantsOneStream(room);
-                lease.wantsOneStream = wantsOneStream;
-                if (begins) {
-                    onOneStreamWanted.accept(room);
+                boolean isNewForm = (forms & ~lease.forms) != 0 && (forms & ~forms(room)) != 0;
+                lease.forms = forms;
+                if (isNewForm) {
+                    onNewForm.accept(room);
                 }
                 demand.onCount(known, listeners(room));
                 if (digest != bookmarks.of(room).digest()) {

@@ -89,8 +89,8 @@ public final class Subscriber {
         }
     }
 
-    /** Somebody has begun to need the room as one stream, which cannot wait for the next renewal. */
-    public void wantOneStream(long room) {
+    /** Somebody has begun to need the room in another form, which cannot wait for the next renewal. */
+    public void onNewForm(long room) {
         if (wanted.contains(room)) {
             unasked.add(room);
             unconfirmed.add(room);
@@ -264,7 +264,7 @@ public final class Subscriber {
                 requests.add(source, id)
                         .u16(bookmarks.of(id).digest())
                         .varint(sink.listeners(id))
-                        .bool(sink.wantsOneStream(id));
+                        .u8(sink.forms(id));
             }
         });
         requests.flush();

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice.room;
 
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
@@ -113,6 +114,10 @@ public final class Audience extends Timetable.Entry {
             tracks.outlet.audioBytes = 0;
         }
         return bytes;
+    }
+
+    int forms() {
+        return (oneStream.takers > 0 ? Forms.MIX : 0) | (tracks != null && tracks.outlet.takers > 0 ? Forms.TRACKS : 0);
     }
 
     void wake(long byNs) {

@@ -85,8 +85,8 @@ public final class Audiences implements FrameSink {
     /** Counts one more who takes an acquired room's audio, until {@link #leave}. That decides whether a stage is mixed. */
     public Outlet take(Audience audience, Takes takes) {
         Outlet outlet = audience.outlet(takesTracks(audience.room, takes));
-        if (outlet.takers++ == 0 && outlet.equals(audience.oneStream)) {
-            feed.wantOneStream(audience.room);
+        if (outlet.takers++ == 0) {
+            feed.onNewForm(audience.room);
         }
         return outlet;
     }
@@ -147,9 +147,9 @@ public final class Audiences implements FrameSink {
     }
 
     @Override
-    public boolean wantsOneStream(long room) {
+    public int forms(long room) {
         Audience audience = byRoom.get(room);
-        return audience != null && audience.oneStream.takers > 0;
+        return audience == null ? 0 : audience.forms();
     }
 
     @Override
