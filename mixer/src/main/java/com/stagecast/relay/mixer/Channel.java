@@ -30,7 +30,7 @@ final class Channel {
     private final StuckMark stuck = new StuckMark();
     private final LateRivals lateRivals = new LateRivals();
     private final Pcm pcm = new Pcm();
-    private final Decoder decoder = new Decoder(pcm);
+    private final Decoder decoder = new Decoder(pcm, LibOpus.CODEC);
     private final short[] stereo = new short[Mix.BLOCK * Pcm.CHANNELS];
 
     /** Null in a silence. */

@@ -1,18 +1,17 @@
 package com.stagecast.relay.mixer;
 
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -41,7 +40,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private static final long HEAD_START_NS = 150 * Timing.MS;
 
     private final Env env;
-    private final Node self;
+    private final Job job;
     private final Relay relay;
     private final Supplier<String> tokens;
     private final Mix mix = new Mix();
@@ -57,10 +56,10 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private long handedGrant;
     private long handedUntilNs;
 
-    Mixer(Env env, Node self, Relay relay, Supplier<String> tokens) {
+    public Mixer(Env env, Job job, Trust trust, Supplier<String> tokens) {
         this.env = env;
-        this.self = self;
-        this.relay = relay;
+        this.job = job;
+        relay = new Relay(job.doors(), trust);
         this.tokens = tokens;
         mixed = env.counters().get("frames_mixed_total");
         startedNs = env.nowNs();
@@ -99,8 +98,8 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     public void onCast(int lane, Cast cast) {
         casts.add(lane, cast, env.nowNs());
         mix.setVoices(casts.voices());
-        mix.setDetours(voice -> casts.detourNs(self.lane().ordinal(), voice));
-        speaker().giveWay(casts.isFarther(self.lane().ordinal()));
+        mix.setDetours(voice -> casts.detourNs(job.lane().ordinal(), voice));
+        speaker().giveWay(casts.isFarther(job.lane().ordinal()));
     }
 
     @Override
@@ -144,7 +143,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
         }
         // Listeners take a source that goes on with the same timeline for the same source, so the lanes' timelines
         // never meet.
-        long mediaUs = (dueNs - startedNs) / 1000 + self.lane().ordinal();
+        long mediaUs = (dueNs - startedNs) / 1000 + job.lane().ordinal();
         Frame sent = speaker().send(++count, mediaUs, block.packet(), Encoder.PACKET_US, block.captureNs());
         if (sent != null) {
             mixed.increment();
@@ -156,9 +155,9 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private SpeakerMachine speaker() {
         if (speaker == null) {
             SpeakerOptions options =
-                    new SpeakerOptions(0, true, 0, new Origin(self.name(), 0, false), SpeakerOptions.ANY_GRANT);
+                    new SpeakerOptions(0, true, 0, new Origin(job.node(), 0, false), SpeakerOptions.ANY_GRANT);
             speaker = new SpeakerMachine(env, relay, tokens.get(), options, this);
-            speaker.mixBeside(self.lane(), self.addressOf(Role.BROKER), this);
+            speaker.mixBeside(job.lane(), job.broker(), this);
         }
         return speaker;
     }

@@ -7,19 +7,15 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.core.token.MixerTokens;
 import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.sdk.Relay;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 
 /**
  * Keeps a mixer running for each stage whose room this node's broker carries. A room's two brokers are on different
@@ -32,12 +28,12 @@ public final class Mixers {
     private final Catalog catalog;
     private final Host host;
     private final Set<Long> staged = new TreeSet<>();
-    private final Map<Long, Runnable> stops = new HashMap<>();
+    private final Map<Long, Job> jobs = new LinkedHashMap<>();
 
-    /** Lends threads and sockets. */
+    /** Lends processes, threads and sockets. */
     public interface Host {
-        /** Runs a mixer on a port of its own, without waiting. Returns what {@linkplain Mixer#close closes} and ends it. */
-        Runnable run(Function<Env, Mixer> constructor);
+        /** From now on keeps a {@link Mixer} running for each of these, and closes those of any others. It does not wait. */
+        void mix(List<Job> jobs);
     }
 
     private Mixers(NodeContext context, Catalog catalog, Host host) {
@@ -72,12 +68,14 @@ public final class Mixers {
         if (room == null || room.stage().isEmpty()) {
             staged.remove(id);
         }
-        if (room != null && staged.contains(id) && carries(room)) {
-            stops.computeIfAbsent(id, _ -> start(room.name()));
-        } else if (stops.containsKey(id)) {
-            stops.remove(id).run();
+        Job before = jobs.get(id);
+        Job job = room == null || !staged.contains(id) || !carries(room)
+                ? null
+                : before == null ? newJob(room) : before.withMain(room.isMain());
+        if (!Objects.equals(jobs.compute(id, (_, _) -> job), before)) {
+            host.mix(List.copyOf(jobs.values()));
         }
-        context.env().counters().get("stages").set(stops.size());
+        context.env().counters().get("stages").set(jobs.size());
     }
 
     /** A successor starts its mixer during the barrier, so that it is ready if the other lane fails meanwhile. */
@@ -86,13 +84,12 @@ public final class Mixers {
         return slot != null && slot.broker().equals(context.self().name());
     }
 
-    private Runnable start(String room) {
+    private Job newJob(Room room) {
         Node self = Objects.requireNonNullElse(catalog.node(context.self().name()), context.self());
-        Relay relay = new Relay(doorsNear(self), context.identity().trust());
-        return host.run(env -> new Mixer(env, self, relay, () -> MixerTokens.mint(context.coreKey(), room)));
+        return new Job(
+                room.id(), room.name(), room.isMain(), self.name(), self.lane(), self.addressOf(Role.BROKER), doorsNear(self));
     }
 
-    /** They tell a mixer the time, which a far broker needs in order to date its frames closely. */
     private List<Address> doorsNear(Node self) {
         List<Address> doors = catalog.nodes(Role.VOICE).stream()
                 .sorted(Comparator.comparing(node -> !node.region().equals(self.region())))

@@ -1,15 +1,16 @@
 package com.stagecast.relay.mixer;
 
-import com.stagecast.relay.player.sound.Concentus;
 import com.stagecast.relay.player.sound.Encoder;
-import io.github.jaredmdobson.concentus.OpusApplication;
-import io.github.jaredmdobson.concentus.OpusEncoder;
-import io.github.jaredmdobson.concentus.OpusException;
 import java.util.function.Function;
 
 /** Makes Opus packets of one sum of voices. */
 final class Output {
+    private static final int BIT_RATE = 32_000;
     private static final int VOICE_BIT_RATE = 64_000;
+    private static final int EXPECTED_LOSS_PERCENT = 6;
+
+    /** Below this, libopus can lose a steady voice for a frame as another sets in. See journal/decisions/mixers-in-processes.md. */
+    private static final int COMPLEXITY = 6;
 
     private final Limiter limiter = new Limiter();
     private final short[] block = Encoder.newBlock();
@@ -21,19 +22,12 @@ final class Output {
 
     /** As a microphone's: at the bit rate that a cluster is sized by, and with a copy of each frame in the next. */
     static Output forListeners() {
-        return new Output(new Encoder()::encode);
+        return new Output(LibOpus.CODEC.newEncoding(BIT_RATE, EXPECTED_LOSS_PERCENT, COMPLEXITY)::encode);
     }
 
     /** It has one receiver, so it spends bits and not time. That takes an eighth of the CPU. */
     static Output forVoice() {
-        try {
-            OpusEncoder opus = new OpusEncoder(48_000, 1, OpusApplication.OPUS_APPLICATION_RESTRICTED_LOWDELAY);
-            opus.setBitrate(VOICE_BIT_RATE);
-            opus.setComplexity(0);
-            return new Output(Concentus.encodingBy(opus)::encode);
-        } catch (OpusException e) {
-            throw new IllegalStateException(e);
-        }
+        return new Output(LibOpus.CODEC.newQuickEncoding(VOICE_BIT_RATE)::encode);
     }
 
     byte[] encode(float[] sum) {

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A stage of four made-up voices that all talk at once, with no network and no clock. It warms the codec up, and measures it. */
+/** A stage of four made-up voices that all talk at once, with no network and no clock. It warms a process up. */
 public final class TrialStage {
     private static final int PACKETS = 50;
 
@@ -27,7 +27,7 @@ public final class TrialStage {
 
     /** Packets of a buzz that changes its pitch and level as a voice does. */
     public static List<byte[]> speech(int count) {
-        Encoder encoder = new Encoder();
+        Encoder encoder = new Encoder(LibOpus.CODEC);
         short[] block = Encoder.newBlock();
         List<byte[]> packets = new ArrayList<>();
         double phase = 0;

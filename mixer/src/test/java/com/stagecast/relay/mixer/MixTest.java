@@ -85,7 +85,7 @@ class MixTest {
 
     private static int decodedPeak(int hz) {
         Limiter limiter = new Limiter();
-        Encoder encoder = new Encoder();
+        Encoder encoder = new Encoder(LibOpus.CODEC);
         Pcm pcm = new Pcm();
         Decoder decoder = new Decoder(pcm);
         float[] sum = new float[Mix.BLOCK];
@@ -108,7 +108,7 @@ class MixTest {
         return peak;
     }
 
-    /** After 3 s, this noise overflows a sum in the encoder. */
+    /** After 3 s, this noise overflows a sum in an encoder that has fixed-point arithmetic. */
     @Test
     void theMixGoesOnThroughAVoiceOfRandomBytesAtFullGain() {
         Mix mix = new Mix();

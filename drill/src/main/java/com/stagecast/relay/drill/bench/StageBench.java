@@ -56,6 +56,7 @@ public final class StageBench {
     private static final String PLAIN = "plain";
     private static final List<String> VOICES = List.of("ann", "bo", "cy", "game");
     private static final List<String> BROKERS = List.of("broker-1", "broker-2");
+    private static final Duration RESTART = Duration.ofSeconds(8);
     private static final Duration SETTLE = Duration.ofSeconds(3);
 
     private final List<byte[]> speech = TrialStage.speech(500);
@@ -74,7 +75,7 @@ public final class StageBench {
         relay = Relay.resolve(dir.relayUrl());
     }
 
-    /** Warms up for the plan's length, measures for as long again, and then kills a broker. Returns one line of figures. */
+    /** Warms up for the plan's length, measures for as long again, kills the live mixers' processes, and then the other broker. Returns one line of figures. */
     public static String run(Plan plan) throws IOException, InterruptedException {
         InetAddress host = InetAddress.getLoopbackAddress();
         Layout layout = new Layout(FreePorts.forNodes(4), 1000)
@@ -101,12 +102,12 @@ public final class StageBench {
                 }
                 nodes.found();
                 nodes.awaitReady(Duration.ofMinutes(2));
-                return new StageBench(dir, api, clients).measure(plan, nodes, processes);
+                return new StageBench(dir, api, clients).measure(plan, processes);
             }
         }
     }
 
-    private String measure(Plan plan, LocalCluster nodes, Map<String, Process> processes)
+    private String measure(Plan plan, Map<String, Process> processes)
             throws IOException, InterruptedException {
         call(new Write.CreateRoom(PLAIN));
         call(new Write.GrantFloor(PLAIN, "ann"));
@@ -124,29 +125,40 @@ public final class StageBench {
         }
         plain.take();
         fans.forEach(Fan::take);
-        long cpuNs = -brokersCpuNs(nodes);
+        List<ProcessHandle> brokers = BROKERS.stream()
+                .map(name -> Objects.requireNonNull(processes.get(name)).toHandle())
+                .toList();
+        List<ProcessHandle> mixers = brokers.stream().flatMap(ProcessHandle::children).toList();
+        long brokersNs = -cpuNs(brokers);
+        long mixersNs = -cpuNs(mixers);
         Thread.sleep(plan.length());
-        cpuNs += brokersCpuNs(nodes);
+        brokersNs += cpuNs(brokers);
+        mixersNs += cpuNs(mixers);
         Heard direct = plain.take();
         Heard mixed = takeAll(fans);
         ClusterFile file = dir.read();
         String busier = Collections.max(
                 BROKERS,
                 Comparator.comparingDouble(name -> Scrape.of(file.node(name)).sum("frames_mixed_total")));
-        Objects.requireNonNull(processes.get(busier)).destroyForcibly();
+        Objects.requireNonNull(processes.get(busier)).children().forEach(ProcessHandle::destroyForcibly);
+        Thread.sleep(RESTART);
+        long crashGapMs = takeAll(fans).gapMs;
+        Objects.requireNonNull(processes.get(BROKERS.get(1 - BROKERS.indexOf(busier)))).destroyForcibly();
         Thread.sleep(SETTLE);
         return String.format(
                 Locale.ROOT,
-                "stages=%d hearing=%d delivered=%.4f added_p50_ms=%d added_p99_ms=%d plain_p99_ms=%d stages_per_core=%.1f gain_call_ms=%d gap_ms=%d failover_gap_ms=%d",
+                "stages=%d hearing=%d delivered=%.4f added_p50_ms=%d added_p99_ms=%d plain_p99_ms=%d stages_per_core=%.1f mixers_share=%.2f gain_call_ms=%d gap_ms=%d crash_gap_ms=%d failover_gap_ms=%d",
                 plan.stages(),
                 plan.hearing(),
                 mixed.agesMs.size() * (double) Mix.BLOCK_NS / plan.length().toNanos() / plan.stages(),
                 mixed.ageMs(50) - direct.ageMs(50),
                 mixed.ageMs(99) - direct.ageMs(50),
                 direct.ageMs(99),
-                plan.stages() * (double) plan.length().toNanos() / cpuNs,
+                plan.stages() * (double) plan.length().toNanos() / (brokersNs + mixersNs),
+ mixersNs / (double) (brokersNs + mixersNs),
                 callsMs.stream().sorted().toList().get(callsMs.size() / 2),
                 mixed.gapMs,
+crashGapMs,
                 takeAll(fans).gapMs);
     }
 
@@ -197,8 +209,10 @@ public final class StageBench {
         return dir.minter().mint(FreshClaims.of(name, room, access, Duration.ofDays(1)));
     }
 
-    private static long brokersCpuNs(LocalCluster nodes) {
-        return BROKERS.stream().mapToLong(name -> nodes.cpuTime(name).toNanos()).sum();
+    private static long cpuNs(List<ProcessHandle> processes) {
+        return processes.stream()
+                .mapToLong(each -> each.info().totalCpuDuration().orElseThrow().toNanos())
+                .sum();
     }
 
     private static Heard takeAll(List<Fan> fans) {

@@ -5,7 +5,9 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimMixers;
 import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
@@ -23,6 +25,10 @@ public final class RandomSources {
     private static final String ROOM = "final";
     private static final int LISTENERS = 3;
     private static final int FAULTS = 4;
+
+    /** After each, the other mixer is live. So the second is survived only if the first was repaired. */
+    private static final int MIXER_FAULTS = 2;
+
     private static final long MOST_GAP_MS = 500;
 
     /** Time for a lane with no spare to get its broker back. */
@@ -34,6 +40,8 @@ public final class RandomSources {
     private final Hosts hosts;
     private final Sources.Holder holder;
     private final List<Ear> ears = new ArrayList<>();
+    private final List<String> violations = new ArrayList<>();
+    private final Map<Key, Double> values = new EnumMap<>(Key.class);
 
     private RandomSources(long seed) {
         this.seed = seed;
@@ -49,32 +57,59 @@ public final class RandomSources {
 
     private SeedRun play() {
         openRoom();
-        List<String> violations = new ArrayList<>();
-        Map<Key, Double> values = new EnumMap<>(Key.class);
         for (int i = 0; i < FAULTS; i++) {
             HostFault fault = HostFault.draw(dice);
-            String when = "%s, at %d ms, %s: ".formatted(holder, cluster.world().nowNs() / Timing.MS, fault);
-            fault.begin(hosts, cluster);
-            runFor(fault.forS());
-            fault.end(hosts, cluster);
-            runFor(SETTLE_S);
-            for (Ear ear : ears) {
-                Ear.Tally tally = ear.tally();
-                values.merge(Key.DELIVERIES, (double) tally.frames(), Double::sum);
-                values.merge(Key.GAP_MS, (double) tally.gapMs(), Math::max);
-                if (tally.gapMs() > MOST_GAP_MS) {
-                    violations.add(when + "a voice was missing for " + tally.gapMs() + " ms");
-                }
-                if (tally.repeats() > 0) {
-                    violations.add(when + "sound was played twice");
-                }
+            suffer(fault.toString(), () -> fault.begin(hosts, cluster), fault.forS(), () -> fault.end(hosts, cluster));
+        }
+        int mixerFaults = holder.isStage() ? MIXER_FAULTS : 0;
+        for (int i = 0; i < mixerFaults; i++) {
+            harmLiveMixer();
+        }
+        return new SeedRun(seed, violations.stream().distinct().toList(), values, FAULTS + mixerFaults, 0);
+    }
+
+    private void harmLiveMixer() {
+        String node = speakers().speakers().stream()
+                .filter(speaker -> speaker.participant().equals(Names.STAGE))
+                .findFirst()
+                .orElseThrow()
+                .sources()
+                .getFirst()
+                .node();
+        SimMixers workers = cluster.node(node).mixerWorkers();
+        boolean crashes = dice.whole(0, 1) == 0;
+        suffer(
+                "the mixers' process of %s %s".formatted(node, crashes ? "crashes" : "stalls"),
+                crashes ? workers::crash : () -> workers.setStalled(true),
+                dice.anySize(0.2, 8),
+                () -> workers.setStalled(false));
+    }
+
+    private void suffer(String fault, Runnable begin, double forS, Runnable end) {
+        String when = "%s, at %d ms, %s: ".formatted(holder, cluster.world().nowNs() / Timing.MS, fault);
+        begin.run();
+        runFor(forS);
+        end.run();
+        runFor(SETTLE_S);
+        for (Ear ear : ears) {
+            Ear.Tally tally = ear.tally();
+            values.merge(Key.DELIVERIES, (double) tally.frames(), Double::sum);
+            values.merge(Key.GAP_MS, (double) tally.gapMs(), Math::max);
+            if (tally.gapMs() > MOST_GAP_MS) {
+                violations.add(when + "a voice was missing for " + tally.gapMs() + " ms");
             }
-            Read.SpeakerPage speakers = cluster.ok(new Read.ListSpeakers(ROOM, "", 10));
-            if (speakers.air() != Read.Air.ON_AIR) {
-                violations.add(when + "afterwards the room's air was " + speakers.air());
+            if (tally.repeats() > 0) {
+                violations.add(when + "sound was played twice");
             }
         }
-        return new SeedRun(seed, violations.stream().distinct().toList(), values, FAULTS, 0);
+        Read.Air air = speakers().air();
+        if (air != Read.Air.ON_AIR) {
+            violations.add(when + "afterwards the room's air was " + air);
+        }
+    }
+
+    private Read.SpeakerPage speakers() {
+        return cluster.ok(new Read.ListSpeakers(ROOM, "", 10));
     }
 
     private void openRoom() {

@@ -25,7 +25,7 @@ public final class Decoder {
         this(pcm, new Concentus());
     }
 
-    Decoder(Pcm pcm, Opus library) {
+    public Decoder(Pcm pcm, Opus library) {
         this.pcm = pcm;
         opus = library.newDecoding();
     }

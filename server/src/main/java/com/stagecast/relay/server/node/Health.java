@@ -33,11 +33,6 @@ final class Health {
         return counters.computeIfAbsent(name, _ -> new Counters());
     }
 
-    /** The same for a thread that has made its own. */
-    void count(String name, Counters its) {
-        counters.put(name, its);
-    }
-
     Counters keyCounters() {
         return counters("keys");
     }

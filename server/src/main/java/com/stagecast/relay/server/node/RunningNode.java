@@ -57,6 +57,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -243,7 +244,8 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void startRoles() throws IOException {
-        Housemates.reachDirectlyIfNeeded(config, clusterFile);
+        Optional<Housemates> housemates = Housemates.ifUnreachable(config, clusterFile);
+        housemates.ifPresent(Housemates::reachDirectly);
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
             Sending sending = role == Role.VOICE
@@ -257,8 +259,7 @@ public final class RunningNode implements AutoCloseable {
             switch (role) {
                 case BROKER -> {
                     warmUp(role, loop.counters().get("speakers"));
-                    MixerThreads mixers = keep(
-                            new MixerThreads(config.bindOf(role), health, failure::complete, hooks.putsAudioFirst()));
+                    Mixers.Host mixers = mixers(housemates);
                     Mesh mesh = run(role, loop, context -> broker(context, mixers))
                             .machine()
                             .mesh();
@@ -412,6 +413,13 @@ public final class RunningNode implements AutoCloseable {
     private int brokerThreads() {
         int cores = config.node().roles().size() == 1 ? Runtime.getRuntime().availableProcessors() : 1;
         return Math.min(cores, Broker.MOST_THREADS);
+    }
+
+    private Mixers.Host mixers(Optional<Housemates> housemates) {
+        var site = new MixOrder.Site(config.bindOf(Role.BROKER).withPort(0), hooks.putsAudioFirst(), housemates);
+        return keep(new MixerProcesses(dir.data(config.name()), site, credentials.keyring(),
+                health.counters("mixer"),
+                Rehearsal.isWanted(System.getenv(Rehearsal.VARIABLE), config.advertisedIp())));
     }
 
     private Broker broker(NodeContext context, Mixers.Host mixers) {

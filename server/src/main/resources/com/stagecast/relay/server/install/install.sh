@@ -8,6 +8,10 @@ PATH=$PATH:/sbin ldconfig -p | grep -q 'libssl\.so\.3 ' || {
   echo "install.sh: WebRTC needs OpenSSL 3. Install libssl3 (Debian, Ubuntu) or openssl-libs (Red Hat, Amazon Linux)" >&2
   exit 1
 }
+PATH=$PATH:/sbin ldconfig -p | grep -q 'libopus\.so\.0 ' || {
+  echo "install.sh: mixing needs libopus. Install libopus0 (Debian, Ubuntu) or opus (Red Hat, Amazon Linux)" >&2
+  exit 1
+}
 
 id stagecast >/dev/null 2>&1 || useradd --system --home-dir "$home" --shell /usr/sbin/nologin stagecast
 # Nodes may read their keys and write their data, but not change what root runs from here.

@@ -113,6 +113,11 @@ public final class SimNode {
         return life == null ? List.of() : life.mixers.processes();
     }
 
+    /** The processes that those threads are in. */
+    public SimMixers mixerWorkers() {
+        return Objects.requireNonNull(life, () -> node.name() + " is down").mixers;
+    }
+
     /** What a further machine on its thread is started with. */
     public NodeContext context() {
         return context(process());
@@ -160,7 +165,7 @@ public final class SimNode {
             process.setDatagramCostNs(servers.datagramCostNs());
             process.setWorkNs(DATAGRAMS_A_KEY_EXCHANGE * servers.datagramCostNs());
         }
-        SimMixers mixers = new SimMixers(beside, harness);
+        SimMixers mixers = new SimMixers(context(process), beside, harness);
         life = new Life(process, harness, mixers);
         harness.impose(conditions);
         if (conditions.readNs() > 0) {
@@ -170,7 +175,8 @@ public final class SimNode {
         if (machine instanceof Broker broker) {
             Mixers.follow(context(process), broker.mesh(), mixers);
         }
-        process.run(harness.machine(role(), machine));
+        Machine harnessed = harness.machine(role(), machine);
+        process.run(role() == Role.BROKER ? mixers.beside(harnessed) : harnessed);
         setStalls(stallsOfThread);
     }
 
