@@ -25,12 +25,10 @@ public final class LibOpus implements Opus {
     // From opus_defines.h.
     private static final int APPLICATION_VOIP = 2048;
     private static final int APPLICATION_RESTRICTED_LOWDELAY = 2051;
-    private static final int SIGNAL_VOICE = 3001;
     private static final int SET_BITRATE = 4002;
     private static final int SET_COMPLEXITY = 4010;
     private static final int SET_INBAND_FEC = 4012;
     private static final int SET_PACKET_LOSS_PERC = 4014;
-    private static final int SET_SIGNAL = 4024;
 
     private static final int RATE = 48_000;
     private static final int MALLOC_ALIGNMENT = 16;
@@ -57,7 +55,6 @@ public final class LibOpus implements Opus {
     @Override
     public Encoding newEncoding(int bitRate, int expectedLossPercent, int complexity) {
         return new Encoder(APPLICATION_VOIP, bitRate, complexity)
-                .set(SET_SIGNAL, SIGNAL_VOICE)
                 .set(SET_INBAND_FEC, 1)
                 .set(SET_PACKET_LOSS_PERC, expectedLossPercent);
     }

@@ -9,8 +9,11 @@ final class Output {
     private static final int VOICE_BIT_RATE = 64_000;
     private static final int EXPECTED_LOSS_PERCENT = 6;
 
-    /** Below this, libopus can lose a steady voice for a frame as another sets in. See journal/decisions/mixers-in-processes.md. */
-    private static final int COMPLEXITY = 6;
+    /**
+     * From here up libopus tells speech from other sound, and codes that in CELT. SILK can overshoot on a steady note, or lose
+     * it for a frame. See journal/decisions/mixers-in-processes.md.
+     */
+    private static final int COMPLEXITY = 7;
 
     private final Limiter limiter = new Limiter();
     private final short[] block = Encoder.newBlock();
@@ -20,7 +23,7 @@ final class Output {
         this.encoder = encoder;
     }
 
-    /** As a microphone's: at the bit rate that a cluster is sized by, and with a copy of each frame in the next. */
+    /** At the bit rate that a cluster is sized by, and with a copy of each frame of speech in the next. */
     static Output forListeners() {
         return new Output(LibOpus.CODEC.newEncoding(BIT_RATE, EXPECTED_LOSS_PERCENT, COMPLEXITY)::encode);
     }

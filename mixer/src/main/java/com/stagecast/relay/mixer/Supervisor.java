@@ -104,10 +104,8 @@ public final class Supervisor implements Mixers.Host {
 
     public void look() {
         looks++;
+        groups.stream().filter(group -> !group.hasFailed).forEach(this::watch);
         for (Group group : List.copyOf(groups)) {
-            if (!group.hasFailed) {
-                watch(group);
-            }
             if (group.hasFailed && (group.ids.size() > 1 || looks >= group.retryAtLook)) {
                 replace(group);
             }

@@ -3,7 +3,6 @@ package com.stagecast.relay.mixer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.player.sound.Decoder;
-import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.Pcm;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -84,12 +83,10 @@ class MixTest {
     }
 
     private static int decodedPeak(int hz) {
-        Limiter limiter = new Limiter();
-        Encoder encoder = new Encoder(LibOpus.CODEC);
+        Output output = Output.forListeners();
         Pcm pcm = new Pcm();
         Decoder decoder = new Decoder(pcm);
         float[] sum = new float[Mix.BLOCK];
-        short[] limited = Encoder.newBlock();
         short[] heard = new short[Mix.BLOCK * Pcm.CHANNELS];
         int peak = 0;
         for (int block = 0; block < 100; block++) {
@@ -97,8 +94,7 @@ class MixTest {
                 double wave = Math.signum(Math.sin(2 * Math.PI * hz * (block * Mix.BLOCK + i) / 48_000));
                 sum[i] = block % 25 < 20 ? (float) (100_000 * wave) : 0;
             }
-            limiter.limit(sum, limited);
-            decoder.decode(encoder.encode(limited));
+            decoder.decode(output.encode(sum));
             pcm.takeInto(heard);
             for (short sample : heard) {
                 peak = Math.max(peak, Math.abs(sample));

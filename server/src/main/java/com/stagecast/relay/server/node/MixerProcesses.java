@@ -167,7 +167,7 @@ final class MixerProcesses implements Mixers.Host, AutoCloseable {
                         report = answer.get();
                         answers.incrementAndGet();
                         orders.println(MixOrder.of(site, keyring, next.take()).toLine());
-                    } else {
+                    } else if (!line.equals("#")) {
                         LOG.warn("the mixers' process {} says: {}", process.pid(), line);
                     }
                 }
