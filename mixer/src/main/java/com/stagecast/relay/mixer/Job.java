@@ -19,10 +19,23 @@ public record Job(long id, String room, boolean isMain, String node, Lane lane, 
     }
 
     public Writer write(Writer out) {
-        return out.varint(id).text(room).bool(isMain).text(node).choice(lane).address(broker).list(doors, Writer::address);
+        return out.varint(id)
+                .text(room)
+                .bool(isMain)
+                .text(node)
+                .choice(lane)
+                .address(broker)
+                .list(doors, Writer::address);
     }
 
     public static Job read(Reader in) {
-        return new Job(in.varint(), in.text(), in.bool(), in.text(), in.choice(Lane.values()), in.address(), in.list(Reader::address));
+        return new Job(
+                in.varint(),
+                in.text(),
+                in.bool(),
+                in.text(),
+                in.choice(Lane.values()),
+                in.address(),
+                in.list(Reader::address));
     }
 }

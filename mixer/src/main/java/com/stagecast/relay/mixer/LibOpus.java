@@ -127,8 +127,8 @@ public final class LibOpus implements Opus {
             MemorySegment sound = MemorySegment.ofArray(into)
                     .asSlice((long) at * Short.BYTES, (long) mostSamples * Pcm.CHANNELS * Short.BYTES);
             int fec = copy ? 1 : 0;
-            int samples = call(() ->
-                    (int) C.DECODE.invokeExact(state, MemorySegment.ofArray(packet), packet.length, sound, mostSamples, fec));
+            int samples = call(() -> (int)
+                    C.DECODE.invokeExact(state, MemorySegment.ofArray(packet), packet.length, sound, mostSamples, fec));
             return samples < 0 ? NOT_OPUS : samples;
         }
 

@@ -87,7 +87,13 @@ public final class Mixers {
     private Job newJob(Room room) {
         Node self = Objects.requireNonNullElse(catalog.node(context.self().name()), context.self());
         return new Job(
-                room.id(), room.name(), room.isMain(), self.name(), self.lane(), self.addressOf(Role.BROKER), doorsNear(self));
+                room.id(),
+                room.name(),
+                room.isMain(),
+                self.name(),
+                self.lane(),
+                self.addressOf(Role.BROKER),
+                doorsNear(self));
     }
 
     private List<Address> doorsNear(Node self) {

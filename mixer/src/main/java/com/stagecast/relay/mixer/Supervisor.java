@@ -64,7 +64,8 @@ public final class Supervisor implements Mixers.Host {
         boolean hasFailed;
 
         void tell() {
-            worker.mix(ids.stream().map(id -> Objects.requireNonNull(jobs.get(id))).toList());
+            worker.mix(
+                    ids.stream().map(id -> Objects.requireNonNull(jobs.get(id))).toList());
         }
 
         boolean isSpare() {
@@ -83,7 +84,8 @@ public final class Supervisor implements Mixers.Host {
 
     @Override
     public void mix(List<Job> wanted) {
-        List<Job> added = wanted.stream().filter(job -> !jobs.containsKey(job.id())).toList();
+        List<Job> added =
+                wanted.stream().filter(job -> !jobs.containsKey(job.id())).toList();
         jobs.clear();
         wanted.forEach(job -> jobs.put(job.id(), job));
         for (Group group : groups) {
@@ -94,7 +96,8 @@ public final class Supervisor implements Mixers.Host {
         }
         for (Job job : added) {
             Group group = groups.stream()
-                    .filter(each -> each.takesMore && each.isMain == job.isMain() && !each.ids.isEmpty() && !each.hasFailed)
+                    .filter(each ->
+                            each.takesMore && each.isMain == job.isMain() && !each.ids.isEmpty() && !each.hasFailed)
                     .findFirst()
                     .orElseGet(() -> open(job.isMain(), true));
             group.ids.add(job.id());
@@ -125,7 +128,8 @@ public final class Supervisor implements Mixers.Host {
             group.answeredAtLook = looks;
         }
         boolean isAlive = group.worker.isAlive();
-        if (isAlive && looks - group.answeredAtLook < (group.answers == 0 ? STARTS_WITHIN_LOOKS : STALLED_AFTER_LOOKS)) {
+        if (isAlive
+                && looks - group.answeredAtLook < (group.answers == 0 ? STARTS_WITHIN_LOOKS : STALLED_AFTER_LOOKS)) {
             group.tell();
         } else {
             (isAlive ? stalls : deaths).increment();
@@ -137,10 +141,13 @@ public final class Supervisor implements Mixers.Host {
     private void replace(Group failed) {
         groups.remove(failed);
         List<Long> ids = failed.ids;
-        List<Long> main = ids.stream().filter(id -> Objects.requireNonNull(jobs.get(id)).isMain()).toList();
+        List<Long> main = ids.stream()
+                .filter(id -> Objects.requireNonNull(jobs.get(id)).isMain())
+                .toList();
         // A room that was promoted has stayed in its worker until now, since a move costs a gap.
         List<Long> first = main.isEmpty() || main.size() == ids.size() ? ids.subList(0, ids.size() / 2) : main;
-        for (List<Long> part : List.of(first, ids.stream().filter(id -> !first.contains(id)).toList())) {
+        for (List<Long> part :
+                List.of(first, ids.stream().filter(id -> !first.contains(id)).toList())) {
             if (!part.isEmpty()) {
                 Group group = open(main.containsAll(part), false);
                 group.retryAtLook = looks + RETRY_EVERY_LOOKS;

@@ -104,12 +104,13 @@ class MixTest {
         return peak;
     }
 
-    /** After 3 s, this noise overflows a sum in an encoder that has fixed-point arithmetic. */
+    /** Some of those bytes decode to silence, so a second voice gives every block a sound. */
     @Test
     void theMixGoesOnThroughAVoiceOfRandomBytesAtFullGain() {
         Mix mix = new Mix();
         mix.setVoices(List.of(new Cast.Voice(1, "ann", 20, false, 0), new Cast.Voice(2, "bo", 0, true, 0)));
         Random random = new Random(7919);
+        byte[] speech = TrialStage.speech(1).getFirst();
         int sounding = 0;
         for (int i = 0; i < 300; i++) {
             long nowNs = Timing.SECOND + i * Mix.BLOCK_NS;
@@ -117,10 +118,11 @@ class MixTest {
             random.nextBytes(packet);
             boolean startsTake = random.nextInt(50) == 0;
             mix.offer(1, new Frame(1, i + 1, startsTake, i * 20_000L, 20_000, nowNs, Lane.A, 1, packet), nowNs);
+            mix.offer(2, frame(i, speech), nowNs);
             Mix.Block block = mix.next(1, nowNs);
             sounding += block != null && block.packet().length > 20 ? 1 : 0;
         }
 
-        assertThat(sounding).isGreaterThan(290);
+        assertThat(sounding).isEqualTo(299);
     }
 }

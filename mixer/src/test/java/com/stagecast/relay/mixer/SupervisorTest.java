@@ -66,7 +66,8 @@ class SupervisorTest {
 
         assertThat(mixed()).hasSize(16).doesNotContain(poison);
         assertThat(workerOf(FINAL)).isSameAs(ofFinal);
-        List<Fake> innocent = alive().stream().filter(each -> !each.ids.isEmpty()).toList();
+        List<Fake> innocent =
+                alive().stream().filter(each -> !each.ids.isEmpty()).toList();
         int starts = started.size();
         run(60);
         assertThat(alive()).containsAll(innocent);
@@ -158,6 +159,9 @@ class SupervisorTest {
     }
 
     private Fake workerOf(long id) {
-        return alive().stream().filter(each -> each.ids.contains(id)).findFirst().orElseThrow();
+        return alive().stream()
+                .filter(each -> each.ids.contains(id))
+                .findFirst()
+                .orElseThrow();
     }
 }

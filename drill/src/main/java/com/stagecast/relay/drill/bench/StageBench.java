@@ -107,8 +107,7 @@ public final class StageBench {
         }
     }
 
-    private String measure(Plan plan, Map<String, Process> processes)
-            throws IOException, InterruptedException {
+    private String measure(Plan plan, Map<String, Process> processes) throws IOException, InterruptedException {
         call(new Write.CreateRoom(PLAIN));
         call(new Write.GrantFloor(PLAIN, "ann"));
         String caster = token(dir, "ann", PLAIN, Claims.Access.SPEAKER);
@@ -128,7 +127,8 @@ public final class StageBench {
         List<ProcessHandle> brokers = BROKERS.stream()
                 .map(name -> Objects.requireNonNull(processes.get(name)).toHandle())
                 .toList();
-        List<ProcessHandle> mixers = brokers.stream().flatMap(ProcessHandle::children).toList();
+        List<ProcessHandle> mixers =
+                brokers.stream().flatMap(ProcessHandle::children).toList();
         long brokersNs = -cpuNs(brokers);
         long mixersNs = -cpuNs(mixers);
         Thread.sleep(plan.length());
@@ -143,7 +143,8 @@ public final class StageBench {
         Objects.requireNonNull(processes.get(busier)).children().forEach(ProcessHandle::destroyForcibly);
         Thread.sleep(RESTART);
         long crashGapMs = takeAll(fans).gapMs;
-        Objects.requireNonNull(processes.get(BROKERS.get(1 - BROKERS.indexOf(busier)))).destroyForcibly();
+        Objects.requireNonNull(processes.get(BROKERS.get(1 - BROKERS.indexOf(busier))))
+                .destroyForcibly();
         Thread.sleep(SETTLE);
         return String.format(
                 Locale.ROOT,
@@ -155,10 +156,10 @@ public final class StageBench {
                 mixed.ageMs(99) - direct.ageMs(50),
                 direct.ageMs(99),
                 plan.stages() * (double) plan.length().toNanos() / (brokersNs + mixersNs),
- mixersNs / (double) (brokersNs + mixersNs),
+                mixersNs / (double) (brokersNs + mixersNs),
                 callsMs.stream().sorted().toList().get(callsMs.size() / 2),
                 mixed.gapMs,
-crashGapMs,
+                crashGapMs,
                 takeAll(fans).gapMs);
     }
 

@@ -44,9 +44,7 @@ record Housemates(Address publicIp, Address own, List<Address> bound) {
         List<Address> bound = new ArrayList<>();
         for (NodeConfig other : file.nodes()) {
             if (other.advertisedIp().equals(ip) && !other.bind().isAnyLocalAddress()) {
-                other.node()
-                        .roles()
-                        .forEach(each -> bound.add(other.bindOf(each)));
+                other.node().roles().forEach(each -> bound.add(other.bindOf(each)));
             }
         }
         return Optional.of(new Housemates(self.node().address(), own, bound));

@@ -17,7 +17,8 @@ import java.util.Optional;
  * All that a mixers' process is told, as one line of its input. Each order is whole, so a change of keys needs no message of its
  * own. It holds no secret but the tokens, each of which is for one room.
  */
-record MixOrder(Site site, List<byte[]> clusterKeys, List<byte[]> revokedKeys, List<String> removedNodes, List<Item> items) {
+record MixOrder(
+        Site site, List<byte[]> clusterKeys, List<byte[]> revokedKeys, List<String> removedNodes, List<Item> items) {
     /** What stays the same for as long as the node runs. */
     record Site(Address anyPort, boolean putsAudioFirst, Optional<Housemates> housemates) {}
 
@@ -44,7 +45,9 @@ record MixOrder(Site site, List<byte[]> clusterKeys, List<byte[]> revokedKeys, L
                 .bool(site.putsAudioFirst)
                 .list(
                         site.housemates.stream().toList(),
-                        (to, mates) -> to.address(mates.publicIp()).address(mates.own()).list(mates.bound(), Writer::address))
+                        (to, mates) -> to.address(mates.publicIp())
+                                .address(mates.own())
+                                .list(mates.bound(), Writer::address))
                 .list(clusterKeys, Writer::bytes)
                 .list(revokedKeys, Writer::bytes)
                 .list(removedNodes, Writer::text)
@@ -58,7 +61,10 @@ record MixOrder(Site site, List<byte[]> clusterKeys, List<byte[]> revokedKeys, L
                 new Site(
                         in.address(),
                         in.bool(),
-                        in.list(from -> new Housemates(from.address(), from.address(), from.list(Reader::address))).stream()
+                        in
+                                .list(from ->
+                                        new Housemates(from.address(), from.address(), from.list(Reader::address)))
+                                .stream()
                                 .findFirst()),
                 in.list(Reader::bytes),
                 in.list(Reader::bytes),

@@ -60,12 +60,17 @@ public final class MixerMain {
     private void follow(MixOrder order) throws IOException {
         trust.replace(order.clusterKeys(), order.revokedKeys());
         removedNodes = Set.copyOf(order.removedNodes());
-        Map<Long, String> wanted =
-                order.items().stream().collect(Collectors.toMap(item -> item.job().id(), MixOrder.Item::token));
+        Map<Long, String> wanted = order.items().stream()
+                .collect(Collectors.toMap(item -> item.job().id(), MixOrder.Item::token));
         for (long id : List.copyOf(running.keySet())) {
             if (!wanted.containsKey(id)) {
                 Running ended = Objects.requireNonNull(running.remove(id));
-                ended.loop.ask(() -> { ended.stop.run(); return id; }).join();
+                ended.loop
+                        .ask(() -> {
+                            ended.stop.run();
+                            return id;
+                        })
+                        .join();
             }
         }
         tokens = wanted;

@@ -417,7 +417,10 @@ public final class RunningNode implements AutoCloseable {
 
     private Mixers.Host mixers(Optional<Housemates> housemates) {
         var site = new MixOrder.Site(config.bindOf(Role.BROKER).withPort(0), hooks.putsAudioFirst(), housemates);
-        return keep(new MixerProcesses(dir.data(config.name()), site, credentials.keyring(),
+        return keep(new MixerProcesses(
+                dir.data(config.name()),
+                site,
+                credentials.keyring(),
                 health.counters("mixer"),
                 Rehearsal.isWanted(System.getenv(Rehearsal.VARIABLE), config.advertisedIp())));
     }

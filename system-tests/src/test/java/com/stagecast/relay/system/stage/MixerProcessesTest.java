@@ -88,9 +88,12 @@ class MixerProcessesTest implements ListenerEvents {
     private void harmAll(String signal, String counter) throws IOException, InterruptedException {
         List<ProcessHandle> victims = processes();
         for (ProcessHandle victim : victims) {
-            new ProcessBuilder("sh", "-c", "kill " + signal + " " + victim.pid()).start().waitFor();
+            new ProcessBuilder("sh", "-c", "kill " + signal + " " + victim.pid())
+                    .start()
+                    .waitFor();
         }
-        await(() -> sumOf(counter) >= 2 && victims.stream().filter(each -> !each.isAlive()).count() >= 2);
+        await(() -> sumOf(counter) >= 2
+                && victims.stream().filter(each -> !each.isAlive()).count() >= 2);
         awaitSound();
     }
 

@@ -135,7 +135,9 @@ public final class SimMixers implements Mixers.Host {
 
         void setStalled(boolean stalled) {
             if (stalled != isStalled) {
-                running.values().stream().map(Running::process).forEach(stalled ? SimProcess::pause : SimProcess::resume);
+                running.values().stream()
+                        .map(Running::process)
+                        .forEach(stalled ? SimProcess::pause : SimProcess::resume);
             }
             isStalled = stalled;
         }
@@ -146,7 +148,8 @@ public final class SimMixers implements Mixers.Host {
             Mixer mixer = harness.runBeside(
                     Role.BROKER,
                     new Env.Branch(process, process::run),
-                    env -> new Mixer(env, job, broker.identity().trust(), () -> MixerTokens.mint(broker.coreKey(), job.room())));
+                    env -> new Mixer(
+                            env, job, broker.identity().trust(), () -> MixerTokens.mint(broker.coreKey(), job.room())));
             return new Running(process, mixer);
         }
 
