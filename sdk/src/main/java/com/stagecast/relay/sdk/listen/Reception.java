@@ -183,10 +183,10 @@ final class Reception {
         return holdNs;
     }
 
-    /** How long its audio waits on the way. A shallow queue shows mostly as loss, so with loss the wait counts double. */
+    /** How long its audio waits on the way. A shallow queue shows only as loss, so that counts as a short wait. */
     int strainMs() {
         long queueMs = queueNs / Timing.MS;
-        long ms = isLosing() ? Math.max(2 * queueMs, Request.MOST_STRAIN_FROM_LOSS_MS) : queueMs;
+        long ms = isLosing() ? Math.max(queueMs, Request.MOST_STRAIN_FROM_LOSS_MS) : queueMs;
         return (int) Math.min(Short.MAX_VALUE, ms);
     }
 

@@ -15,6 +15,13 @@ import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import com.stagecast.relay.sim.Stall;
+import com.stagecast.relay.drill.scenario.StolenTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +96,35 @@ class SharedLinkTest {
         show.run(2000);
         assertThat(inside).allMatch(phone -> phone.missed == 0 && phone.played >= 95);
         assertThat(outside).allMatch(phone -> phone.missed == 0 && phone.moves == 0);
+    }
+
+    /** Five times, it all but stops for 300 ms, and then catches up. At first that looks just like a link that is full. */
+    @Test
+    @Slow
+    void aListenersHostThatIsHeldUpLosesNoFrame() {
+        assertAHostLosesNoFrame(LongStream.range(0, 50)
+                .mapToObj(n -> new Stall(0, 30 * Timing.MS).laterBy(n / 10 * 4 * Timing.SECOND + n % 10 * 34 * Timing.MS)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {17, 21})
+    @Slow
+    void norDoesOneWhoseTimeIsStolen(int hostOfTrace) {
+        assertAHostLosesNoFrame(new StolenTime(hostOfTrace, 0, 1, 20 * Timing.SECOND).stalls(0));
+    }
+
+    private static void assertAHostLosesNoFrame(Stream<Stall> stalls) {
+        Show show = new Show(1, 4, 1);
+        show.fixBundle(3);
+        List<Phone> all = show.seat(200, 12);
+        Set<Phone> onHost = IntStream.range(0, 50).mapToObj(n -> all.get(4 * n)).collect(Collectors.toSet());
+        show.run(8000);
+
+        SlowHost host = new SlowHost(show.world, 360_000, stalls);
+        show.accessNs = (_, to) -> onHost.contains(show.byAddress.get(to)) ? host.admit() : 0;
+        show.run(22_000);
+
+        assertThat(show.mostMissed()).isZero();
     }
 
     /** As a cloud's allowance does, the limiter drops at once what is beyond it, after a short burst. */

@@ -1,15 +1,17 @@
 package com.stagecast.relay.media.voice.load;
 
 import com.stagecast.relay.core.Allowance;
+import com.stagecast.relay.protocol.listen.Experience;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
  * The congestion control of one listener: whether the way to it is <i>slow</i>, and how many frames it then has room for.
  *
- * <p>A link is slow once its listener reports a queue that keeps growing, or one in which frames expire. A delay that merely varies or
- * stays is no reason, since sending less would not shorten it. The queue's growth gives a first measure of what the link carries. Less than
- * that is sent while there is a queue, and more is tried in each round without one. See journal/decisions/a-slow-link-gets-less.md.
+ * <p>At first a full link looks just like a host that is held up for a moment, and whose queue will drain by itself. So there are two
+ * steps. A link with a queue is slow at once, which costs it no frame. Frames are left out only when that queue has lasted, and is so long
+ * that they are about to expire in it. Less than the link carries is then sent while there is a queue, and more is tried in each round
+ * without one. A queue that drains by itself ends all this at once. See journal/decisions/a-queue-may-drain-by-itself.md.
  */
 public final class Downlink {
     /** The change at which a listener reports, if it is asked to. */
@@ -21,11 +23,14 @@ public final class Downlink {
     /** With the way itself and a bundle, frames expire in such a queue. */
     private static final int EXPIRING_MS = 300;
 
+    /** A queue that is this long, beyond the link's jitter, will be so by the time that sending less can show. */
+    private static final int HARMFUL_MS = 230;
+
+    /** How long a queue is given to drain by itself. */
+    private static final long PATIENCE_NS = 400 * Timing.MS;
+
     private static final int FIRST_JITTER_MS = 50;
     private static final int MOST_JITTER_MS = 150;
-
-    /** A delay that is this much longer all at once is more likely a new route than a queue. */
-    private static final int JUMP_MS = 90;
 
     /** A queue grows at most this many times while its report is on the way. */
     private static final int MOST_HELD_UP = 4;
@@ -39,9 +44,7 @@ public final class Downlink {
     /** A crowd that rejoins is sent everything twice for about this long. */
     private static final long NEW_FOR_NS = 2 * Timing.SECOND;
 
-    private static final float ROUND_MS = 500;
-
-    /** A queue is given this long to drain. */
+    /** Thinning drains a queue in about this long. */
     private static final float DRAIN_MS = 450;
 
     /** Sizes are in frames for each {@link Thinning#CYCLE}. These are a datagram's headers, and the least and the most that is sent. */
@@ -50,51 +53,68 @@ public final class Downlink {
     private static final float LEAST = 1 + HEADERS;
     private static final float WHOLE = Thinning.CYCLE + HEADERS;
 
+    /** Reports are noisy, so the queue's growth takes at least and at most this share off. */
+    private static final float LEAST_CUT = 0.15f;
+
+    private static final float MOST_CUT = 0.45f;
+
+    /** A link that carries this much more than all frames has room for repairs too. */
+    private static final float LEAST_DRAIN = 0.25f;
+
     /** A queue in which frames expire says little of what the link will carry once it has drained. At least this is tried then. */
-    private static final float LEAST_GUESS = 0.55f * WHOLE;
-
-    /** Reports are noisy, so their growth takes at most this share off at first, and this later. */
-    private static final float MOST_FIRST_CUT = 0.5f;
-
-    private static final float MOST_LATER_CUT = 0.15f;
+    private static final float LEAST_GUESS = (1 - MOST_CUT) * WHOLE;
 
     /** What is left after a round in which the queue has not drained. */
-    private static final float BACK_OFF = 0.92f;
+    private static final float BACK_OFF = 0.9f;
 
-    /** The first calm round adds this much, and each further one so many times more. Behind a server's own link, reports come later. */
+    /** The first calm round adds this much, and each further one so many times more. */
     private static final float FIRST_PROBE = 0.1f;
 
-    private static final double PROBE_GROWTH = 1.7;
-    private static final double GENTLE_PROBE_GROWTH = 1.45;
+    private static final double PROBE_GROWTH = 1.6;
 
     /** A link that gets every frame is slow no longer after so many calm rounds, or in a crowd so many with loss. */
     private static final int CALM_ROUNDS = 2;
 
     private static final int LOSSY_ROUNDS = 8;
 
-    /** A delay that so many cuts have not shortened is somebody else's queue, or a longer way. */
+    /** A delay that so many rounds have not shortened is somebody else's queue, or a longer way. */
     private static final int STUCK_ROUNDS = 4;
 
     /** A steady link reports a few changes at once. One with jitter would never stop. */
     private static final Allowance.Rate NEWS = new Allowance.Rate(5 * Timing.SECOND, 20 * Timing.SECOND);
 
     private final float lot;
-    private float carries; // as far as is known. 0 unless it is slow
+    private State state = State.CLEAR;
+    private float carries = WHOLE; // as far as is known
     private long newsUntilNs;
     private long cutNs;
     private long roseNs = Long.MIN_VALUE / 2;
     private long usualTransitNs = Long.MAX_VALUE; // of a ping, offset by the two clocks' difference
     private long lastAskedNs;
-    private long fromAskedNs;
-    private short fromMs = -1; // the report from which growth is measured
+    private long fromNs; // when the present queue was first reported
+    private long peakNs;
+    private short fromMs; // 0 if there is none
+    private short peakMs;
     private short lastMs;
     private short roundMs; // the last report before this round
     private short leastMs; // in this round
     private short jitterMs = FIRST_JITTER_MS;
-    private short baseMs; // the part of the delay that thinning has not shortened
+    private short baseMs; // the part of the delay that being sent less has not shortened
     private boolean isNew;
+    private boolean isLosing;
+    private boolean hasRelapsed;
     private byte calmRounds;
     private byte stuckRounds;
+
+    private enum State {
+        CLEAR,
+        /** It is sent every frame, and nothing else. */
+        SLOW,
+        /** Frames are left out, or have been until now. */
+        THINNED,
+        /** Its first queue has drained, perhaps by itself, so it gets every frame again. Another queue is given no time. */
+        ON_TRIAL
+    }
 
     /** The lot is from 0 to 1. It rounds the frames that are kept, so that a crowd's total changes smoothly. */
     public Downlink(float lot) {
@@ -106,14 +126,14 @@ public final class Downlink {
     }
 
     public boolean isSlow() {
-        return carries > 0;
+        return state != State.CLEAR;
     }
 
     /** Of each {@link Thinning#CYCLE} frames. */
     public int kept() {
         int queueMs = lastMs == LOSS_MS ? 0 : Math.max(0, lastMs - baseMs - Math.clamp(jitterMs, NEWS_MS, LOSS_MS));
         float sent = carries * (1 - queueMs / DRAIN_MS);
-        return isSlow() ? Math.clamp((int) (sent - HEADERS + lot), 1, Thinning.CYCLE) : Thinning.CYCLE;
+        return state == State.THINNED ? Math.clamp((int) (sent - HEADERS + lot), 1, Thinning.CYCLE) : Thinning.CYCLE;
     }
 
     int lastMs() {
@@ -165,11 +185,10 @@ public final class Downlink {
      * Takes a ping's {@code strainMs}.
      *
      * @param askedNs when it was sent, by the listener's clock
-     * @param bundle the frames in each datagram for a link that is not slow
-     * @param areMostLosing see {@link Links#areMostLosing}. A sudden delay is then no new route
+     * @param areMostLosing see {@link Links#areMostLosing}. No one host holds them all up, so their queue is given no time
      * @return whether it differs from the last by enough to have been the ping's reason
      */
-    public boolean onReport(int reportedMs, long askedNs, int bundle, boolean areMostLosing, long nowNs) {
+    public boolean onReport(int reportedMs, long askedNs, boolean areMostLosing, long nowNs) {
         if (askedNs < lastAskedNs) {
             return false; // It was overtaken.
         }
@@ -178,17 +197,28 @@ public final class Downlink {
         boolean isNews = Math.abs(ms - lastMs) >= NEWS_MS;
         if (isNews && !isSlow()) {
             newsUntilNs = NEWS.spend(Math.min(newsUntilNs, nowNs + 2 * NEWS.burstNs()), nowNs);
-            int swingMs = ms < lastMs
-                    ? lastMs - ms
-                    : fromMs < 0 && ms - lastMs > JUMP_MS && !areMostLosing ? (ms - lastMs) / 2 : 0;
-            jitterMs = (short) Math.clamp(swingMs, jitterMs, MOST_JITTER_MS);
+            jitterMs = (short) Math.clamp(lastMs - ms, jitterMs, MOST_JITTER_MS);
         }
         roseNs = isNews && ms > Math.max(lastMs, jitterMs) ? nowNs : roseNs;
         lastMs = ms;
         leastMs = (short) Math.min(leastMs, ms);
         baseMs = (short) Math.min(baseMs, ms);
-        measureGrowth(askedNs, bundle, areMostLosing, nowNs);
+        if (ms - baseMs <= Math.max(jitterMs, 2 * NEWS_MS)) {
+            onDrained(askedNs, nowNs);
+        } else {
+            onQueue(askedNs, areMostLosing, nowNs);
+        }
         return isNews;
+    }
+
+    /** A queue that is too short for frames to expire in shows its harm as loss. */
+    public void onExperience(Experience heard) {
+        isLosing = isSlow() && heard.lost() > LEAST_CUT * (heard.played() + heard.lost());
+    }
+
+    /** Its listener has only now been asked for news, so its last report says nothing of the time since. */
+    public void onAskedForNews() {
+        fromMs = 0;
     }
 
     /** Takes what others on the same link report, for a whole round. */
@@ -201,7 +231,7 @@ public final class Downlink {
     /** Its loss is that of a full link, although no queue shows. */
     public void onFull(long nowNs) {
         if (!isSlow() && !isNew) {
-            cut(WHOLE, nowNs);
+            cut(State.THINNED, WHOLE, nowNs);
         }
     }
 
@@ -210,16 +240,11 @@ public final class Downlink {
      *
      * @param areMostLosing see {@link Links#areMostLosing}
      * @param isCrowdSlow see {@link Links#isCrowdSlow}. Their queue drains only once all of them are sent less
-     * @param isOwnLinkFull see {@link OwnLink#isFull}
      */
-    public void endRound(boolean areMostLosing, boolean isCrowdSlow, boolean isOwnLinkFull, long nowNs) {
+    public void endRound(boolean areMostLosing, boolean isCrowdSlow, long nowNs) {
         isNew &= nowNs < cutNs;
         int standingMs = leastMs - baseMs;
         int drainedMs = roundMs - lastMs;
-        if (isSlow() && roundMs >= EXPIRING_MS) {
-            // By the listener's clock, a queue shrinks by as many times what is sent as the link carries besides.
-            carries = Math.clamp(LEAST * (1 + drainedMs / ROUND_MS), carries, WHOLE);
-        }
         roundMs = lastMs;
         leastMs = lastMs;
         boolean isCalm = lastMs == LOSS_MS || lastMs - baseMs <= Math.max(jitterMs, 2 * NEWS_MS);
@@ -229,18 +254,19 @@ public final class Downlink {
         } else if (!showsLastCut(nowNs)) {
             return;
         } else if (standingMs <= LOSS_MS && isCalm) {
-            boolean isOver = carries >= WHOLE
+            boolean isOver = (carries >= WHOLE || state == State.ON_TRIAL)
                     && calmRounds >= (standingMs < LOSS_MS || !isCrowdSlow ? CALM_ROUNDS : LOSSY_ROUNDS);
-            float probe =
-                    FIRST_PROBE * (float) Math.pow(isOwnLinkFull ? GENTLE_PROBE_GROWTH : PROBE_GROWTH, calmRounds);
-            carries = isOver && !areMostLosing ? 0 : Math.min(WHOLE, carries + probe);
+            carries = Math.min(WHOLE, carries + FIRST_PROBE * (float) Math.pow(PROBE_GROWTH, calmRounds));
+            state = isOver && !areMostLosing ? State.CLEAR : state;
             calmRounds = (byte) Math.min(calmRounds + 1, 2 * LOSSY_ROUNDS);
             stuckRounds = 0;
         } else if (drainedMs >= NEWS_MS || standingMs <= 2 * NEWS_MS) {
             stuckRounds = 0;
         } else if (lastMs >= (areMostLosing ? EXPIRING_MS : Timing.MAX_AGE_NS / Timing.MS)
                 || ++stuckRounds < (isCrowdSlow ? 3 : 1) * STUCK_ROUNDS) {
-            cut(carries * BACK_OFF, nowNs);
+            if (state != State.SLOW || isHarmful()) {
+                cut(State.THINNED, carries * BACK_OFF, nowNs);
+            }
         } else {
             baseMs = lastMs;
             calmRounds = STUCK_ROUNDS - 1;
@@ -248,44 +274,62 @@ public final class Downlink {
         }
     }
 
-    private void measureGrowth(long askedNs, int bundle, boolean areMostLosing, long nowNs) {
-        long elapsedNs = askedNs - fromAskedNs;
-        int grownMs = lastMs - fromMs;
-        // A listener doubles the queue that it reports while it loses datagrams.
-        boolean mayBeDoubled = !isSlow() && Math.abs(grownMs - fromMs) <= 4;
-        if (lastMs <= Math.max(jitterMs, NEWS_MS - 1) || !showsLastCut(nowNs)) {
-            fromMs = -1;
-        } else if (!isSlow()
-                && !areMostLosing
-                && fromMs > JUMP_MS
-                && 3 * jitterMs > fromMs
-                && Math.abs(grownMs - fromMs) <= jitterMs) {
-            fromAskedNs = askedNs; // The same, on a way that has suddenly got longer and jitters.
-        } else if (fromMs < 0 || lastMs < Math.min(fromMs, EXPIRING_MS) || elapsedNs > Timing.SECOND || mayBeDoubled) {
+    private void onQueue(long askedNs, boolean areMostLosing, long nowNs) {
+        if (fromMs == 0 || (!isSlow() && askedNs - fromNs > Timing.SECOND)) {
             fromMs = lastMs;
-            fromAskedNs = askedNs;
-        } else if (elapsedNs >= STANDING_NS
-                && lastMs > LOSS_MS + (isSlow() ? 0 : jitterMs * 3 / 2)
-                && (fromMs - baseMs >= EXPIRING_MS || grownMs >= Math.max(NEWS_MS, jitterMs))) {
-            // By the listener's clock, a queue grows by the share of what is sent that the link does not carry.
-            float excess = Math.clamp(
-                    (float) grownMs * Timing.MS / elapsedNs,
-                    lastMs < EXPIRING_MS ? 0 : MOST_LATER_CUT,
-                    isSlow() ? MOST_LATER_CUT : MOST_FIRST_CUT);
-            cut((isSlow() ? carries : Thinning.CYCLE * (1 + HEADERS / bundle)) * (1 - excess), nowNs);
+            fromNs = askedNs;
+            peakMs = 0;
         }
+        if (lastMs + NEWS_MS > peakMs) {
+            peakMs = (short) Math.max(peakMs, lastMs);
+            peakNs = askedNs;
+        }
+        long lastedNs = askedNs - fromNs;
+        if (lastedNs < STANDING_NS || (isNew && !showsLastCut(nowNs))) {
+            return;
+        } else if (!isSlow() && lastMs - baseMs > LOSS_MS + jitterMs * 3 / 2) {
+            isLosing = false;
+            cut(State.SLOW, WHOLE, nowNs);
+        }
+        if (state == State.ON_TRIAL && lastMs - baseMs > LOSS_MS + jitterMs) {
+            cut(State.THINNED, carries, nowNs);
+        } else if (state == State.SLOW && lastMs == peakMs && (areMostLosing || (lastedNs >= PATIENCE_NS && isHarmful()))) {
+            // By the listener's clock, a queue grows by the share of what is sent that the link does not carry.
+            float excess = (float) (lastMs - fromMs) * Timing.MS / lastedNs;
+            cut(State.THINNED, WHOLE * (1 - Math.clamp(excess, LEAST_CUT, MOST_CUT)), nowNs);
+        }
+    }
+
+    /** By the listener's clock, a queue shrinks by as many times what is sent as the link carries besides. */
+    private void onDrained(long askedNs, long nowNs) {
+        if (isSlow() && lastMs - baseMs < LOSS_MS && peakMs - lastMs > LOSS_MS) {
+            float drain = (float) (peakMs - lastMs) * Timing.MS / Math.max(1, askedNs - peakNs);
+            carries = Math.clamp(LEAST * (1 + drain), carries, WHOLE);
+            if (state == State.SLOW && drain > LEAST_DRAIN) {
+                state = State.CLEAR;
+            } else if (state == State.THINNED && !hasRelapsed) {
+                state = State.ON_TRIAL;
+                calmRounds = 0;
+            }
+            peakMs = 0;
+        }
+        fromMs = 0;
+    }
+
+    private boolean isHarmful() {
+        return isLosing || lastMs - baseMs >= Math.min(HARMFUL_MS + jitterMs, EXPIRING_MS);
     }
 
     private boolean showsLastCut(long nowNs) {
         return nowNs - lastMs * Timing.MS - ANSWER_NS >= cutNs;
     }
 
-    private void cut(float to, long nowNs) {
-        float least = lastMs < EXPIRING_MS ? LEAST : Math.min(isSlow() ? carries : WHOLE, LEAST_GUESS);
+    private void cut(State next, float to, long nowNs) {
+        hasRelapsed = isSlow() && (hasRelapsed || state == State.ON_TRIAL);
+        state = next;
         isNew = false;
-        carries = Math.clamp(to, least, WHOLE);
+        carries = Math.max(to, lastMs < EXPIRING_MS ? LEAST : Math.min(carries, LEAST_GUESS));
         cutNs = nowNs;
-        fromMs = -1;
         calmRounds = 0;
     }
 }

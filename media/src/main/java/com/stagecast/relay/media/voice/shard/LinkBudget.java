@@ -48,6 +48,7 @@ final class LinkBudget {
     private byte covered; // the frames of each cycle that it is sent because it has asked for cover
     private boolean isCounted;
     private boolean isSampled;
+    private boolean isAskedForNews; // by the last pong
 
     /**
      * @param frameNs after how long one frame is forgiven
@@ -104,7 +105,10 @@ final class LinkBudget {
         // The reports that fall after a stall may pass through the figure that stands for loss.
         boolean sharesLoss = ms == Request.MOST_STRAIN_FROM_LOSS_MS && !link.showsQueue() && areMostLosing;
         setCounted(false);
-        boolean isNews = link.onReport(ms, ping.askedNs(), pace.framesPerDatagram(), areMostLosing, nowNs);
+        if (ping.experience() != null) {
+            link.onExperience(ping.experience());
+        }
+        boolean isNews = link.onReport(ms, ping.askedNs(), areMostLosing, nowNs);
         if (sharesLoss) {
             link.onFull(nowNs);
         }
@@ -121,7 +125,10 @@ final class LinkBudget {
 
     /** Whether a ping is to be answered. A listener repeats one that is not, with its strain by then. */
     boolean tryAnswer(boolean isNews, long nowNs) {
-        if (isNews && link.isFilling(nowNs) && wantsNews(nowNs)) {
+        boolean wantsNews = wantsNews(nowNs);
+        if (wantsNews && !isAskedForNews) {
+            link.onAskedForNews();
+        } else if (isNews && link.isFilling(nowNs) && wantsNews) {
             return false;
         } else if (isInRejoiningCrowd(nowNs) && link.showsQueue() && nowNs - answeredNs < 2 * PONG_EVERY_NS) {
             return false;
@@ -129,6 +136,7 @@ final class LinkBudget {
             return false;
         }
         answeredNs = nowNs;
+        isAskedForNews = wantsNews;
         return true;
     }
 
@@ -176,7 +184,7 @@ final class LinkBudget {
         if (followsSample()) {
             link.follow(links().sampleMs());
         }
-        link.endRound(areMostLosing, isCrowdSlow, server.pace().isCongested(), nowNs);
+        link.endRound(areMostLosing, isCrowdSlow, nowNs);
         setCounted(counts);
         return wasSlow;
     }

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.listen.Experience;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,13 +13,46 @@ class DownlinkTest {
     private long nowNs = 100 * Timing.SECOND;
 
     @Test
-    void aQueueThatGrowsIsThinnedUntilItHasDrained() {
+    void aQueueThatGrowsIsThinnedBeforeFramesExpireUntilItHasDrained() {
         report(link, 80, 30, 60, 90, 120);
-        assertThat(link.kept()).isBetween(2, 4);
+        assertThat(link.isSlow()).isTrue();
+        assertThat(link.kept()).isEqualTo(Thinning.CYCLE);
+
+        report(link, 80, 150, 180, 210, 240, 270);
+        assertThat(link.kept()).isBetween(1, 4);
 
         report(link, 80, 0);
-        rounds(10);
+        assertThat(link.kept()).isEqualTo(Thinning.CYCLE);
+        rounds(4);
         assertThat(link.isSlow()).isFalse();
+    }
+
+    @Test
+    void aQueueThatComesBackIsThinnedAtOnce() {
+        report(link, 80, 60, 90, 120, 150, 180, 210, 240, 270, 0);
+        report(link, 80, 60, 90, 120);
+        assertThat(link.kept()).isLessThan(Thinning.CYCLE);
+    }
+
+    @Test
+    void aQueueThatDrainsByItselfCostsNoFrame() {
+        for (int ms : new int[] {60, 120, 180, 240, 300, 150, 0}) {
+            report(link, 70, ms);
+            assertThat(link.kept()).isEqualTo(Thinning.CYCLE);
+        }
+        assertThat(link.isSlow()).isFalse();
+    }
+
+    @Test
+    void aShortQueueIsThinnedOnlyIfFramesAreLostInIt() {
+        report(link, 200, 60, 90, 130, 130);
+        link.onExperience(new Experience(1, 97, 3, 0, 0));
+        report(link, 200, 130);
+        assertThat(link.kept()).isEqualTo(Thinning.CYCLE);
+
+        link.onExperience(new Experience(2, 75, 25, 0, 0));
+        report(link, 200, 130);
+        assertThat(link.kept()).isLessThan(Thinning.CYCLE);
     }
 
     @Test
@@ -29,8 +63,12 @@ class DownlinkTest {
     }
 
     @Test
-    void norIsALongerWayOrTheLossThatDoublesIt() {
-        report(link, 200, 80, 80, 160, 80);
+    void aLongerWayCostsNoFrameEvenIfAReleasedAppDoublesIt() {
+        for (int ms : new int[] {80, 80, 160, 80}) {
+            report(link, 200, ms);
+            assertThat(link.kept()).isEqualTo(Thinning.CYCLE);
+        }
+        rounds(10);
         assertThat(link.isSlow()).isFalse();
     }
 
@@ -53,7 +91,7 @@ class DownlinkTest {
     @Test
     void aReportThatWasOvertakenIsIgnored() {
         report(link, 80, 0);
-        link.onReport(900, nowNs - Timing.SECOND, 3, false, nowNs);
+        link.onReport(900, nowNs - Timing.SECOND, false, nowNs);
         assertThat(link.showsQueue()).isFalse();
     }
 
@@ -90,7 +128,7 @@ class DownlinkTest {
     private static Downlink settled() {
         Downlink steady = new Downlink(0.5f);
         for (int round = 0; round < 60; round++) {
-            steady.endRound(false, false, false, Timing.SECOND);
+            steady.endRound(false, false, Timing.SECOND);
         }
         return steady;
     }
@@ -98,14 +136,14 @@ class DownlinkTest {
     private void report(Downlink to, int apartMs, int... strainsMs) {
         for (int ms : strainsMs) {
             nowNs += apartMs * Timing.MS;
-            to.onReport(ms, nowNs, 3, false, nowNs);
+            to.onReport(ms, nowNs, false, nowNs);
         }
     }
 
     private void rounds(int count) {
         for (int round = 0; round < count; round++) {
             nowNs += 500 * Timing.MS;
-            link.endRound(false, false, false, nowNs);
+            link.endRound(false, false, nowNs);
         }
     }
 }
