@@ -185,10 +185,10 @@ public final class Downlink {
      * Takes a ping's {@code strainMs}.
      *
      * @param askedNs when it was sent, by the listener's clock
-     * @param areMostLosing see {@link Links#areMostLosing}. No one host holds them all up, so their queue is given no time
+     * @param isCellQueued whether most listeners have a queue, and no standby can help. No one host explains that, so it is given no time
      * @return whether it differs from the last by enough to have been the ping's reason
      */
-    public boolean onReport(int reportedMs, long askedNs, boolean areMostLosing, long nowNs) {
+    public boolean onReport(int reportedMs, long askedNs, boolean isCellQueued, long nowNs) {
         if (askedNs < lastAskedNs) {
             return false; // It was overtaken.
         }
@@ -206,7 +206,7 @@ public final class Downlink {
         if (ms - baseMs <= Math.max(jitterMs, 2 * NEWS_MS)) {
             onDrained(askedNs, nowNs);
         } else {
-            onQueue(askedNs, areMostLosing, nowNs);
+            onQueue(askedNs, isCellQueued, nowNs);
         }
         return isNews;
     }
@@ -274,7 +274,7 @@ public final class Downlink {
         }
     }
 
-    private void onQueue(long askedNs, boolean areMostLosing, long nowNs) {
+    private void onQueue(long askedNs, boolean isCellQueued, long nowNs) {
         if (fromMs == 0 || (!isSlow() && askedNs - fromNs > Timing.SECOND)) {
             fromMs = lastMs;
             fromNs = askedNs;
@@ -293,7 +293,7 @@ public final class Downlink {
         }
         if (state == State.ON_TRIAL && lastMs - baseMs > LOSS_MS + jitterMs) {
             cut(State.THINNED, carries, nowNs);
-        } else if (state == State.SLOW && lastMs == peakMs && (areMostLosing || (lastedNs >= PATIENCE_NS && isHarmful()))) {
+        } else if (state == State.SLOW && lastMs == peakMs && (isCellQueued || (lastedNs >= PATIENCE_NS && isHarmful()))) {
             // By the listener's clock, a queue grows by the share of what is sent that the link does not carry.
             float excess = (float) (lastMs - fromMs) * Timing.MS / lastedNs;
             cut(State.THINNED, WHOLE * (1 - Math.clamp(excess, LEAST_CUT, MOST_CUT)), nowNs);

@@ -180,6 +180,10 @@ public final class Pace {
                 : Strain.Delivery.ON_TIME;
     }
 
+    public boolean mayShed() {
+        return mayShed;
+    }
+
     /** See {@link Outlook#mayShed}. */
     public void setMayShed(boolean may) {
         mayShed = may;

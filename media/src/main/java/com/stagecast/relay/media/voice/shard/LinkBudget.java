@@ -108,7 +108,7 @@ final class LinkBudget {
         if (ping.experience() != null) {
             link.onExperience(ping.experience());
         }
-        boolean isNews = link.onReport(ms, ping.askedNs(), areMostLosing, nowNs);
+        boolean isNews = link.onReport(ms, ping.askedNs(), areMostLosing && pace.mayShed(), nowNs);
         if (sharesLoss) {
             link.onFull(nowNs);
         }
