@@ -7,7 +7,6 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.Bottleneck;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,7 +81,6 @@ class GrayServerTest {
     }
 
     @Test
-    @KnownIssue("frames missed")
     void slowRequestsAfterAShortStallThinNothing() {
         assertSlowRequestsCostNoFrameAfterStallsOf(80);
         for (int seed = 2; seed <= 12; seed++) { // Only some seeds show it.

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.Bottleneck;
+import com.stagecast.relay.sim.Stall;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,8 +22,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import com.stagecast.relay.sim.Stall;
-import com.stagecast.relay.drill.scenario.StolenTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,7 +103,8 @@ class SharedLinkTest {
     @Slow
     void aListenersHostThatIsHeldUpLosesNoFrame() {
         assertAHostLosesNoFrame(LongStream.range(0, 50)
-                .mapToObj(n -> new Stall(0, 30 * Timing.MS).laterBy(n / 10 * 4 * Timing.SECOND + n % 10 * 34 * Timing.MS)));
+                .mapToObj(n ->
+                        new Stall(0, 30 * Timing.MS).laterBy(n / 10 * 4 * Timing.SECOND + n % 10 * 34 * Timing.MS)));
     }
 
     @ParameterizedTest

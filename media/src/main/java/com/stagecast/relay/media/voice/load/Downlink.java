@@ -293,7 +293,9 @@ public final class Downlink {
         }
         if (state == State.ON_TRIAL && lastMs - baseMs > LOSS_MS + jitterMs) {
             cut(State.THINNED, carries, nowNs);
-        } else if (state == State.SLOW && lastMs == peakMs && (isCellQueued || (lastedNs >= PATIENCE_NS && isHarmful()))) {
+        } else if (state == State.SLOW
+                && lastMs == peakMs
+                && (isCellQueued || (lastedNs >= PATIENCE_NS && isHarmful()))) {
             // By the listener's clock, a queue grows by the share of what is sent that the link does not carry.
             float excess = (float) (lastMs - fromMs) * Timing.MS / lastedNs;
             cut(State.THINNED, WHOLE * (1 - Math.clamp(excess, LEAST_CUT, MOST_CUT)), nowNs);

@@ -223,9 +223,9 @@ final class Playback extends Recipient {
             audio.wake(nowNs);
         }
         if (thinning != null && !isThinned) {
-            catchUp(
-                    Mark.NONE, Mark.LAST,
-                    nowNs); // A beacon, since its next datagram comes later than the last has promised.
+            server.env().counters().get("slow_links_total").increment();
+            // A beacon, since its next datagram comes later than the last has promised.
+            catchUp(Mark.NONE, Mark.LAST, nowNs);
         }
         isThinned = thinning != null;
     }
