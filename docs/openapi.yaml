@@ -575,12 +575,15 @@ paths:
               properties:
                 within_ms: { $ref: "#/components/schemas/DrainWithin" }
                 force: { $ref: "#/components/schemas/DrainForce" }
+                expected_revision: { $ref: "#/components/schemas/ExpectedRevision" }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: UndrainCell
       summary: Let a cell take listeners again
+      parameters:
+        - { name: expected_revision, in: query, schema: { $ref: "#/components/schemas/ExpectedRevision" } }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
@@ -711,12 +714,15 @@ paths:
               properties:
                 within_ms: { $ref: "#/components/schemas/DrainWithin" }
                 force: { $ref: "#/components/schemas/DrainForce" }
+                expected_revision: { $ref: "#/components/schemas/ExpectedRevision" }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: UndrainNode
       summary: Let a node take work again
+      parameters:
+        - { name: expected_revision, in: query, schema: { $ref: "#/components/schemas/ExpectedRevision" } }
       responses:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
@@ -783,7 +789,7 @@ components:
     Complete: { type: boolean, description: "False if `silent_cells` names a cell. Listeners may then be missing, and a seat that is shown may be one that its listener has left. Do not act on such an answer: ask again." }
     SilentCells: { type: array, items: { type: string }, description: "Cells that did not answer and are left out, or whose part may be out of date." }
     ExpectedGrant: { type: integer, default: -1, description: Applies only if this is the room's grant. -1 means any. }
-    ExpectedRevision: { type: integer, default: -1, description: "Applies only if this is the room's `stage_revision`, or for a recording call its `recording_revision`. -1 means any." }
+    ExpectedRevision: { type: integer, default: -1, description: "Applies only if this is the room's `stage_revision`, for a recording call its `recording_revision`, or for a drain the cluster's `drain_revision`. -1 means any." }
     Health: { type: string, enum: [up, down, unknown], description: "A voice server that runs but is cut from its directory is unknown, and so is its cell." }
     Lane: { type: string, enum: [a, b] }
     DatedFile:
@@ -927,6 +933,7 @@ components:
         leader: { type: string }
         rooms: { type: integer }
         barriers: { type: integer, description: Fences that have yet to pass. }
+        drain_revision: { type: integer, description: Changes with every drain and undrain of any cell or node. }
         cells:
           type: array
           items:

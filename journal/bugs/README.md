@@ -311,6 +311,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A server that was cut from its directory was judged by its last heartbeat](operations/stale-heartbeat-believed.md)
 - [A member of a Raft group could never finish closing](operations/stop-hangs.md)
 - [A failed transfer of leadership stopped all writes](operations/stuck-transfer.md)
+- [A drain that arrived late undid an undrain](operations/late-drain.md)
 - [An ordinary stop logged a bug](operations/stop-logs-a-bug.md)
 - [While a cell's directory was down, its last fed bridge could be removed](operations/unfed-bridge-counts.md)
 - [The unit allowed fewer descriptors than the node allows connections](operations/unit-has-too-few-descriptors.md)

@@ -35,6 +35,7 @@ export interface Cluster {
   leader: string;
   rooms: number;
   barriers: number;
+  drain_revision: number;
   cells: Cell[];
   slots: Slot[];
   nodes: Node[];

@@ -84,10 +84,12 @@ function askToDrain(part: Cell | Node): void {
       const drain = { within_ms: 1000 * Number(field("seconds")), force: field("force") !== "" };
       const [now, cluster] = await lookAgain(part);
       if (now.drain_by_ms !== 0) throw new ApiError(409, `${part.name} is already ${progress(now, cluster)}.`);
-      await call("PUT", drainOf(part), drain).catch((error: Error) => {
-        error.message = error.message.replace(/force the drain \(.*?\)/, "tick the box to drain all the same");
-        throw error;
-      });
+      await call("PUT", drainOf(part), { ...drain, expected_revision: cluster.drain_revision }).catch(
+        (error: Error) => {
+          error.message = error.message.replace(/force the drain \(.*?\)/, "tick the box to drain all the same");
+          throw error;
+        },
+      );
     },
     isDone: async () => (await lookAgain(part))[0].drain_by_ms !== 0,
   });
@@ -101,9 +103,10 @@ function askToUndrain(part: Cell | Node, cluster: Cluster): void {
     explanation: afterUndrain(part, cluster),
     async change() {
       const shown = this.explanation;
-      this.explanation = afterUndrain(...(await lookAgain(part)));
+      const [now, latest] = await lookAgain(part);
+      this.explanation = afterUndrain(now, latest);
       if (this.explanation !== shown) throw new ApiError(409, "That is new. Press again to undrain it all the same.");
-      await call("DELETE", drainOf(part));
+      await call("DELETE", `${drainOf(part)}?expected_revision=${latest.drain_revision}`);
     },
     isDone: async () => (await lookAgain(part))[0].drain_by_ms === 0,
   });

@@ -35,7 +35,7 @@ async function roomInConsole(t: TestContext): Promise<[string, Page]> {
 function pressLate(page: Page, button: string, meanwhile: () => Promise<unknown>): Promise<number> {
   return new Promise((resolve, reject) => {
     page
-      .route("**/v1/rooms/**", async (route) => {
+      .route("**/v1/{rooms,cells}/**", async (route) => {
         const request = route.request();
         if (request.method() === "GET") return route.continue();
         await meanwhile();
@@ -60,6 +60,17 @@ test("a change of gain that arrives late does not undo a mute", async (t) => {
   );
 
   assert.deepEqual([status, (await show(room)).stage[0]?.muted], [409, true]);
+});
+
+test("a drain that arrives late does not follow an undrain", async (t) => {
+  const page = await openConsole(t, studio, admin);
+  await press(page, "Drain cell-1");
+  await page.locator("#drain").getByRole("checkbox").check();
+
+  const status = await pressLate(page, "Start the drain", () => cluster.run("cluster", "undrain", "--cell=cell-1"));
+
+  const { cells } = JSON.parse(await cluster.run("cluster", "status", "--json"));
+  assert.deepEqual([status, cells[0].drain_by_ms], [409, 0]);
 });
 
 test("a start that arrives late does not record a room whose recording was stopped", async (t) => {

@@ -88,9 +88,10 @@ public final class Endpoints {
                     .withDefaults(Map.of("weight", Cell.DEFAULT_WEIGHT)),
             Endpoint.of("DELETE /v1/cells/{name}", Write.RemoveCell.class, Write.Change.class),
             Endpoint.of("PUT /v1/cells/{name}/drain", Write.Drain.class, Write.Change.class)
-                    .withDefaults(Map.of("force", false))
+                    .withDefaults(Map.of("force", false, "expected_revision", Write.ANY_REVISION))
                     .withFixed("target", "cell"),
             Endpoint.of("DELETE /v1/cells/{name}/drain", Write.CancelDrain.class, Write.Change.class)
+                    .withDefaults(ANY_REVISION)
                     .withFixed("target", "cell"),
             Endpoint.of("PUT /v1/nodes/{name}", Write.PutNode.class, Write.Change.class)
                     .withDefaults(Map.of(
@@ -113,9 +114,10 @@ public final class Endpoints {
             Endpoint.of("DELETE /v1/nodes/{name}", Write.RemoveNode.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/fence", Write.FenceBroker.class, Write.Change.class),
             Endpoint.of("PUT /v1/nodes/{name}/drain", Write.Drain.class, Write.Change.class)
-                    .withDefaults(Map.of("force", false))
+                    .withDefaults(Map.of("force", false, "expected_revision", Write.ANY_REVISION))
                     .withFixed("target", "node"),
             Endpoint.of("DELETE /v1/nodes/{name}/drain", Write.CancelDrain.class, Write.Change.class)
+                    .withDefaults(ANY_REVISION)
                     .withFixed("target", "node"));
 
     private Endpoints() {}

@@ -165,7 +165,7 @@ class CellCheckTest {
     }
 
     private static CellCheck check(CellInfo west, CellInfo east, NodeInfo... nodes) {
-        return new CellCheck(new ClusterInfo(1, "", 1, 0, List.of(west, east), List.of(), List.of(nodes)), "west");
+        return new CellCheck(new ClusterInfo(1, "", 1, 0, 0, List.of(west, east), List.of(), List.of(nodes)), "west");
     }
 
     private static CellInfo west() {

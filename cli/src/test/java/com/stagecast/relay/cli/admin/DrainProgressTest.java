@@ -30,6 +30,7 @@ class DrainProgressTest {
                 "",
                 0,
                 0,
+                0,
                 List.of(new ClusterInfo.CellInfo("west", cell, CanaryState.NONE, 100, 0, 0, 20, List.of())),
                 List.of(),
                 List.of(server("first", first), server("second", Health.UP)));

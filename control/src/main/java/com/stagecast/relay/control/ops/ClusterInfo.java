@@ -11,12 +11,14 @@ import java.util.List;
  * The cluster's records, with how each part is doing as one member of the registry sees it.
  *
  * @param barriers how many fences have yet to pass
+ * @param drainRevision changes with every drain and undrain
  */
 public record ClusterInfo(
         long version,
         String leader,
         int rooms,
         int barriers,
+        long drainRevision,
         List<CellInfo> cells,
         List<SlotInfo> slots,
         List<NodeInfo> nodes) {

@@ -21,7 +21,7 @@ public enum Problem {
     BARRIER_PENDING,
     /** A write under this request id was applied or refused, but its answer is no longer kept. Only a read tells which. */
     ANSWER_FORGOTTEN,
-    /** The revision of the stage or the recording is not the expected one. */
+    /** The revision of the stage, the recording or the drains is not the expected one. */
     REVISION_CHANGED;
 
     /** Whether the outcome is open, so that the caller should send the same request id again. */

@@ -135,9 +135,15 @@ public final class RequestChecks {
             case Write.RemoveCell w -> new Write.RemoveCell(Names.cell(w.name()));
             case Write.Drain w -> {
                 require(w.withinMs() >= 0 && w.withinMs() <= MAX_DRAIN_MS, "a drain takes from 0 to 24 hours");
-                yield new Write.Drain(w.target(), target(w.target(), w.name()), w.withinMs(), w.force());
+                yield new Write.Drain(
+                        w.target(),
+                        target(w.target(), w.name()),
+                        w.withinMs(),
+                        w.force(),
+                        revision(w.expectedRevision()));
             }
-            case Write.CancelDrain w -> new Write.CancelDrain(w.target(), target(w.target(), w.name()));
+            case Write.CancelDrain w ->
+                new Write.CancelDrain(w.target(), target(w.target(), w.name()), revision(w.expectedRevision()));
             case Write.PutWebhook w -> new Write.PutWebhook(webhook(w.name()), url(w.url()));
             case Write.FoundCluster w -> w;
             case Write.FenceBroker w -> new Write.FenceBroker(Names.node(w.name()));

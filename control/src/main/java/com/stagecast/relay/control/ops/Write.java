@@ -157,13 +157,22 @@ public sealed interface Write<A> extends Request<A> {
      *
      * @param force whether to go ahead even if listeners have nowhere to go, or a speaker comes in there
      */
-    record Drain(Target target, String name, long withinMs, boolean force) implements Write<Change> {
+    record Drain(Target target, String name, long withinMs, boolean force, long expectedRevision)
+            implements Write<Change> {
+        public Drain(Target target, String name, long withinMs, boolean force) {
+            this(target, name, withinMs, force, ANY_REVISION);
+        }
+
         public Drain(Target target, String name, long withinMs) {
             this(target, name, withinMs, false);
         }
     }
 
-    record CancelDrain(Target target, String name) implements Write<Change> {}
+    record CancelDrain(Target target, String name, long expectedRevision) implements Write<Change> {
+        public CancelDrain(Target target, String name) {
+            this(target, name, ANY_REVISION);
+        }
+    }
 
     /** Has room and floor events posted to a URL, from now on. */
     record PutWebhook(String name, String url) implements Write<Change> {}

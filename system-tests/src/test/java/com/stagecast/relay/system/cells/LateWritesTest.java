@@ -2,6 +2,7 @@ package com.stagecast.relay.system.cells;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
@@ -69,6 +70,20 @@ class LateWritesTest {
         cluster.ok(new Write.StopRecording(ROOM, created.recordingRevision()));
 
         assertRefused(new Write.StartRecording(ROOM, created.recordingRevision()));
+    }
+
+    @Test
+    void aLateDrainDoesNotFollowAnUndrain() {
+        String cell = cluster.ok(new Read.GetCluster()).cells().getFirst().name();
+        long read = cluster.ok(new Read.GetCluster()).drainRevision();
+
+        cluster.ok(new Write.CancelDrain(Write.Target.CELL, cell, read));
+
+        assertRefused(new Write.Drain(Write.Target.CELL, cell, 1000, true, read));
+        ClusterInfo after = cluster.ok(new Read.GetCluster());
+        assertThat(after.cells().getFirst().drainByMs()).isZero();
+        cluster.ok(new Write.Drain(Write.Target.CELL, cell, 1000, true, after.drainRevision()));
+        assertRefused(new Write.CancelDrain(Write.Target.CELL, cell, after.drainRevision()));
     }
 
     @Test

@@ -59,8 +59,12 @@ public final class Decisions implements Proposer.Decider {
         }
         return switch (call.write()) {
             case Write.CreateRoom create -> placer.place(call, create);
-            case Write.RevokeFloor _, Write.SetStage _, Write.StartRecording _, Write.StopRecording _ ->
-                new Command.Revise(call, MOST_STAGES_PER_SLOT, true);
+            case Write.RevokeFloor _,
+                    Write.SetStage _,
+                    Write.StartRecording _,
+                    Write.StopRecording _,
+                    Write.Drain _,
+                    Write.CancelDrain _ -> new Command.Revise(call, MOST_STAGES_PER_SLOT, true);
             case Write.EndRoom end -> {
                 Room room = catalog.room(end.room());
                 yield room == null

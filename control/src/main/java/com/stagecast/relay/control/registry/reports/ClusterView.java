@@ -80,6 +80,7 @@ public final class ClusterView {
                 leader,
                 catalog.rooms().size(),
                 state.fences().all().size(),
+                state.drainRevision(),
                 catalog.cells().stream()
                         .map(cell -> describe(cell, servers.getOrDefault(cell.name(), List.of()), replies))
                         .toList(),

@@ -9,9 +9,12 @@ import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,6 +35,9 @@ final class ClusterRules {
 
     /** Removed, and not added again. {@link OldLog} needs them to replay a restore of records 2. */
     final Set<String> removedCells = new TreeSet<>();
+
+    /** The catalog version of the last drain or undrain, of any cell or node. */
+    long drainRevision;
 
     ClusterRules(Catalog catalog, CatalogFeed feed, SlotRules slots, RoomRules rooms, List<FormerVoters> formerVoters) {
         this.catalog = catalog;
@@ -114,6 +120,25 @@ final class ClusterRules {
         nodes.forEach(node -> removeNode(node.name(), false));
         feed.publish(new Entry.Removal(Entry.Removal.Kind.CELL, name));
         removedCells.add(name);
+    }
+
+    /** Makes a change and counts it, unless the caller has not seen the last. */
+    void reviseDrains(long expected, Runnable change) {
+        if (expected != Write.ANY_REVISION && expected != drainRevision) {
+            throw new RefusedException(
+                    Problem.REVISION_CHANGED, "the cluster's drain_revision is " + drainRevision + ", not " + expected);
+        }
+        change.run();
+        drainRevision = catalog.version();
+    }
+
+    /** It has no row before the first drain. */
+    Table<Long> drainRevisionTable() {
+        return new Table<>(
+                () -> drainRevision == 0 ? List.of() : List.of(drainRevision),
+                Writer::varint,
+                Reader::varint,
+                stored -> drainRevision = stored.isEmpty() ? 0 : stored.getFirst());
     }
 
     /** A deadline of 0 ends the drain. */

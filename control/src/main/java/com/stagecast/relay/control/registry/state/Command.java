@@ -107,7 +107,7 @@ public sealed interface Command {
     /** A room has grown large. It becomes a main room, unless there are this many already. */
     record Promote(long room, int mostMainRooms) implements Command {}
 
-    /** A call about a floor, a stage or a recording, which {@link RoomRevisions} counts. A grant is announced, and the limit is that of {@link Staged}. Older logs knew no tracks: see {@link RoomRules#setStage}. */
+    /** A call about a floor, a stage, a recording or a drain, which takes a revision. A grant is announced, and the limit is that of {@link Staged}. Older logs knew no tracks: see {@link RoomRules#setStage}. */
     record Revise(Call call, int mostStagesPerSlot, boolean hasTracks) implements Command {}
 
     /** In older logs, a call that sets a stage. A new one is refused if a slot of its room has this many already. */

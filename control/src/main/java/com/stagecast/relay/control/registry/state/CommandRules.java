@@ -194,8 +194,8 @@ final class CommandRules {
                         state.cluster.removeCell(w.name(), atMs);
                         state.foundedCells.onRemoved(w.name());
                     });
-                case Write.Drain w -> change(() -> state.cluster.drain(w.target(), w.name(), atMs + w.withinMs()));
-                case Write.CancelDrain w -> change(() -> state.cluster.drain(w.target(), w.name(), 0));
+                case Write.Drain w -> drain(w.target(), w.name(), atMs + w.withinMs(), w.expectedRevision(), form);
+                case Write.CancelDrain w -> drain(w.target(), w.name(), 0, w.expectedRevision(), form);
                 case Write.PutWebhook w ->
                     change(() -> state.webhooks.put(
                             w.name(), w.url(), call.nonce(), state.events.lastId(state.catalog.version())));
@@ -227,6 +227,12 @@ final class CommandRules {
     private static Room revise(
             RoomRevisions.Part part, String room, long expected, Command form, Supplier<Room> change) {
         return form instanceof Command.Revise ? part.revise(room, expected, change) : change.get();
+    }
+
+    private Result drain(Write.Target target, String name, long byMs, long expectedRevision, Command form) {
+        Runnable drain = () -> state.cluster.drain(target, name, byMs);
+        return change(
+                form instanceof Command.Revise ? () -> state.cluster.reviseDrains(expectedRevision, drain) : drain);
     }
 
     private Room grant(Write.GrantFloor write, Command form, long atMs) {

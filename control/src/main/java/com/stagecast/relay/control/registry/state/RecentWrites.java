@@ -91,7 +91,9 @@ final class RecentWrites {
     /** Force changes only the answer of a drain that was in conflict. The second release's records do not say which had it. */
     private static boolean forcesInVain(Write<?> write, long firstChecksum, Result first) {
         return write instanceof Write.Drain drain
-                && firstChecksum == checksumOf(new Write.Drain(drain.target(), drain.name(), drain.withinMs()))
+                && firstChecksum
+                        == checksumOf(new Write.Drain(
+                                drain.target(), drain.name(), drain.withinMs(), false, drain.expectedRevision()))
                 && !(first instanceof Result.Refused refused && refused.problem() == Problem.CONFLICT);
     }
 

@@ -160,6 +160,10 @@ public final class RegistryState implements ReplicatedState {
         return recentWrites.spent;
     }
 
+    public long drainRevision() {
+        return cluster.drainRevision;
+    }
+
     /** A node that has this version of the catalog lacks nothing. Later ones have only raised rooms' revisions. */
     public long lastChange() {
         return revisions.lastChange();

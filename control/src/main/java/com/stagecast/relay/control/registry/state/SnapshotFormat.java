@@ -50,6 +50,7 @@ final class SnapshotFormat {
     static final int SPENT_KEYS_TICK = 23;
     static final int STAGE_REVISIONS = 180;
     static final int RECORDING_REVISIONS = 181;
+    static final int DRAIN_REVISION = 182;
 
     private SnapshotFormat() {}
 
@@ -94,6 +95,7 @@ final class SnapshotFormat {
                 .with(REMOVED_CELLS, Table.of(state.cluster.removedCells, Writer::text, Reader::text))
                 .with(STAGE_REVISIONS, state.revisions.stage.table())
                 .with(RECORDING_REVISIONS, state.revisions.recording.table())
+                .with(DRAIN_REVISION, state.cluster.drainRevisionTable())
                 .with(RESTORE_VERSION, state.restoreBarrier.versionTable())
                 .with(AWAITED_BROKERS, state.restoreBarrier.awaitedTable());
     }

@@ -69,8 +69,13 @@ final class WriteFormat {
             case Write.PutCell w -> out.u8(9).text(w.name()).varint(w.weight());
             case Write.RemoveCell w -> out.u8(10).text(w.name());
             case Write.Drain w ->
-                out.u8(w.force() ? 16 : 11).choice(w.target()).text(w.name()).varint(w.withinMs());
-            case Write.CancelDrain w -> out.u8(12).choice(w.target()).text(w.name());
+                expecting(out, w.expectedRevision())
+                        .u8(w.force() ? 16 : 11)
+                        .choice(w.target())
+                        .text(w.name())
+                        .varint(w.withinMs());
+            case Write.CancelDrain w ->
+                expecting(out, w.expectedRevision()).u8(12).choice(w.target()).text(w.name());
             case Write.PutWebhook w -> out.u8(13).text(w.name()).text(w.url());
             case Write.RetireTokenKey w -> out.u8(100).text(w.thumbprint());
             case Write.RemoveWebhook w -> out.u8(14).text(w.name());
@@ -86,7 +91,7 @@ final class WriteFormat {
             case 120 -> readCreation(in, Tier.MAIN);
             case 150 -> readCreationWithOptions(in);
             case 180 -> readExpecting(in.varint(), in.u8(), in);
-            case 4, 5, 140, 151, 152, 160 -> readExpecting(Write.ANY_REVISION, tag, in);
+            case 4, 5, 11, 12, 16, 140, 151, 152, 160 -> readExpecting(Write.ANY_REVISION, tag, in);
             case 2 -> new Write.EndRoom(in.text());
             case 3 -> new Write.AssignCells(in.text(), in.list(Reader::text));
             case 6 -> new Write.RemoveParticipant(in.text(), in.text());
@@ -94,12 +99,9 @@ final class WriteFormat {
             case 8 -> new Write.RemoveNode(in.text());
             case 9 -> new Write.PutCell(in.text(), in.count());
             case 10 -> new Write.RemoveCell(in.text());
-            case 11 -> new Write.Drain(in.choice(Target.values()), in.text(), in.varint());
-            case 12 -> new Write.CancelDrain(in.choice(Target.values()), in.text());
             case 13 -> new Write.PutWebhook(in.text(), in.text());
             case 14 -> new Write.RemoveWebhook(in.text());
             case 15 -> new Write.EndRoom(in.text(), in.varint());
-            case 16 -> new Write.Drain(in.choice(Target.values()), in.text(), in.varint(), true);
             case 90 -> new Write.FoundCluster();
             case 91 -> new Write.FenceBroker(in.text());
             case 100 -> new Write.RetireTokenKey(in.text());
@@ -116,6 +118,8 @@ final class WriteFormat {
             case 4 -> new Write.GrantFloor(in.text(), in.text(), in.u64(), 0, revision);
             case 140 -> new Write.GrantFloor(in.text(), in.text(), in.u64(), in.varint(), revision);
             case 5 -> new Write.RevokeFloor(in.text(), in.u64(), revision);
+            case 11, 16 -> new Write.Drain(in.choice(Target.values()), in.text(), in.varint(), tag == 16, revision);
+            case 12 -> new Write.CancelDrain(in.choice(Target.values()), in.text(), revision);
             case 151 -> new Write.StartRecording(in.text(), revision);
             case 152 -> new Write.StopRecording(in.text(), revision);
             case 160 -> readStage(in, revision);

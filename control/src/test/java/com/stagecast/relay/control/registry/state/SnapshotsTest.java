@@ -218,7 +218,7 @@ class SnapshotsTest {
         Room room = state.catalog().room(name);
         ConnectedSpeakers.Speaker speaker = new ConnectedSpeakers.Speaker(room == null ? 0 : room.id(), who);
         int key = random.nextInt(600);
-        return switch (random.nextInt(21)) {
+        return switch (random.nextInt(22)) {
             case 0, 1 -> call(key, new Write.CreateRoom(name, random.nextBoolean() ? Tier.MAIN : Tier.STANDARD));
             case 2 -> call(key, new Write.EndRoom(name));
             case 3 -> Command.forLog(call(key, new Write.GrantFloor(name, who)));
@@ -249,6 +249,7 @@ class SnapshotsTest {
                 state.restoreBarrier().isUp()
                         ? new Command.PassRestore(state.restoreBarrier().version())
                         : new Command.AwaitBrokers(List.of(), List.of("a", "b"));
+            case 20 -> new Command.Revise(call(key, new Write.CancelDrain(Write.Target.CELL, "east")), 2, true);
             default -> new Command.Pass(state.fences().oldestOf(name));
         };
     }
