@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -180,6 +181,15 @@ public abstract class Loop implements AutoCloseable {
         }
     }
 
+    /** From now on these run each other's turns. Each first finishes the tasks that it has, which may be about its own thread. */
+    public static void makeSiblings(List<? extends Loop> loops) {
+        loops.forEach(loop -> loop.ask(() -> loop).join());
+        Loop[] all = loops.toArray(Loop[]::new);
+        for (Loop each : all) {
+            each.siblings = all;
+        }
+    }
+
     /** From now on they and their other siblings run each other's turns. Both must have been started. */
     protected final void addSibling(Loop other) {
         Loop[] all = Stream.concat(Stream.of(siblings), Stream.of(other)).toArray(Loop[]::new);
@@ -266,6 +276,11 @@ public abstract class Loop implements AutoCloseable {
 
     protected final void startThread() {
         thread.start();
+    }
+
+    /** Of its own thread. */
+    public final long threadId() {
+        return thread.threadId();
     }
 
     protected final boolean isOnLoop() {

@@ -22,6 +22,9 @@ public final class AccessNetwork implements AutoCloseable {
 
     private static final int BUFFER_BYTES = 64 << 20;
 
+    /** Each is read every millisecond, and a thread can pack what about this many cores send. */
+    private static final int MOST_GATEWAYS = 16;
+
     private final Ends ends;
     private final Packer packer;
     private final Unpacker unpacker;
@@ -29,10 +32,11 @@ public final class AccessNetwork implements AutoCloseable {
     /**
      * What both threads use.
      *
-     * @param gateway has every client's address, as far as this host's servers can tell
+     * @param gateways have every client's address, as far as this host's servers can tell. There is one for each core, since
+     *     servers that all send to one socket spend a tenth of their time on its cache lines
      */
     record Ends(
-            Atlas atlas, int self, long runId, LongSupplier clock, Socket gateway, Socket trunks, List<Line> lines) {
+            Atlas atlas, int self, long runId, LongSupplier clock, List<Socket> gateways, Socket trunks, List<Line> lines) {
         @Nullable
         Line lineOf(int clientIp) {
             long line = Math.floorDiv(
@@ -62,21 +66,23 @@ public final class AccessNetwork implements AutoCloseable {
             Atlas atlas, int self, int clientPort, int lines, int trunkBytes, long runId, LongSupplier clock)
             throws IOException {
         Socket gateway = Socket.udp(Address.ipv4(0, clientPort));
+        List<Socket> gateways = new ArrayList<>(List.of(gateway));
         Socket trunks;
         try {
+            gateways.addAll(gateway.shareByCore(Math.min(Runtime.getRuntime().availableProcessors(), MOST_GATEWAYS) - 1));
             trunks = Socket.udp(atlas.trunkEnd(self));
         } catch (IOException e) {
-            gateway.close();
+            gateways.forEach(Socket::close);
             throw e;
         }
-        gateway.requestBuffers(BUFFER_BYTES);
+        gateways.forEach(each -> each.requestBuffers(BUFFER_BYTES));
         trunks.requestBuffers(BUFFER_BYTES);
         int ips = atlas.blockSize() / Math.max(1, lines);
         int port = gateway.localAddress().port();
         List<Line> own = IntStream.range(0, lines)
                 .mapToObj(line -> new Line(atlas, atlas.firstClientIp(self) + line * ips, ips, port))
                 .toList();
-        ends = new Ends(atlas, self, runId, clock, gateway, trunks, own);
+        ends = new Ends(atlas, self, runId, clock, List.copyOf(gateways), trunks, own);
         packer = new Packer(ends, trunkBytes);
         unpacker = new Unpacker(ends);
     }
@@ -91,8 +97,8 @@ public final class AccessNetwork implements AutoCloseable {
     }
 
     public Traffic traffic() {
-        return new Traffic(
-                packer.packed.value() + ends.gateway.kernelDrops(), unpacker.unpacked.value(), packer.packets.value());
+        long drops = ends.gateways.stream().mapToLong(Socket::kernelDrops).sum();
+        return new Traffic(packer.packed.value() + drops, unpacker.unpacked.value(), packer.packets.value());
     }
 
     /** The longest that a datagram took from another host's packing to this one's unpacking, since the last call. */
@@ -116,7 +122,7 @@ public final class AccessNetwork implements AutoCloseable {
     public void close() {
         packer.close();
         unpacker.close();
-        ends.gateway.close();
+        ends.gateways.forEach(Socket::close);
         ends.trunks.close();
     }
 }

@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.access;
 
 import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -20,7 +21,7 @@ final class Packer extends Loop {
      */
     private static final int TRUNKS_A_MS = 8;
 
-    private static final int MOST_BATCHES = 16;
+    private static final int MOST_BATCHES = 4;
     private static final int MOST_FROM_A_LINE = 1024;
     private static final int EMSGSIZE = 90;
 
@@ -51,7 +52,10 @@ final class Packer extends Loop {
     protected long turn() {
         runPosted();
         turnNs = ends.clock().getAsLong();
-        boolean drained = packForClients();
+        boolean drained = true;
+        for (Socket gateway : ends.gateways()) {
+            drained &= packForClients(gateway);
+        }
         for (Line line : ends.lines()) {
             drained &= line.up.drain(MOST_FROM_A_LINE, at -> packForServer(line.up.bytes, at));
         }
@@ -65,9 +69,9 @@ final class Packer extends Loop {
         return drained ? nextSendNs : nowNs;
     }
 
-    private boolean packForClients() {
+    private boolean packForClients(Socket gateway) {
         for (int batch = 0; batch < MOST_BATCHES; batch++) {
-            int count = inbox.receive(ends.gateway().fd());
+            int count = inbox.receive(gateway.fd());
             for (int i = 0; i < count; i++) {
                 int clientIp = inbox.localIp(i);
                 int host = ends.atlas().hostOfClient(clientIp);

@@ -51,7 +51,7 @@ final class Unpacker extends Loop {
                 unpack(packet.bytes(), (int) length);
             }
         }
-        outbox.send(ends.gateway());
+        outbox.send(ends.gateways().getFirst());
         return nowNs() + (drained ? Timing.MS : 0);
     }
 
@@ -80,7 +80,7 @@ final class Unpacker extends Loop {
         outbox.sendLastFrom(Parcel.clientIp(trunk, at));
         unpacked.increment();
         if (outbox.count() == Messages.CAPACITY) {
-            outbox.send(ends.gateway());
+            outbox.send(ends.gateways().getFirst());
         }
     }
 

@@ -106,9 +106,6 @@ final class HostMeter {
     }
 
     private static long[] idsOf(List<? extends Loop> loops) {
-        return loops.stream()
-                .mapToLong(loop ->
-                        loop.ask(() -> Thread.currentThread().threadId()).join())
-                .toArray();
+        return loops.stream().mapToLong(Loop::threadId).toArray();
     }
 }

@@ -19,6 +19,7 @@ import com.stagecast.relay.drill.rig.real.SwarmShard;
 import com.stagecast.relay.drill.scenario.TimedFault;
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.drill.swarm.Wire;
+import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
@@ -92,6 +93,10 @@ final class HostRig extends RealRig implements Share {
             add(new SwarmShard(swarms.getLast(), this, ghosts, this::steer));
         }
         keepApart(swarms.subList(0, self.listenerThreads()));
+        // A core that the hypervisor stops would hold up a thread's clients, or all of this host's trunks.
+        List<Loop> loops = new ArrayList<>(swarms);
+        loops.addAll(access == null ? List.of() : access.threads());
+        Loop.makeSiblings(loops);
         injector().copyDisks();
         lookAtLocalServers(List.copyOf(nodes()));
         at(Player.leadNs(plan.scenario()) + plan.scenario().runNs() - 1, this::checkTrunks);

@@ -91,7 +91,7 @@ public final class Swarm extends Loop {
         return new Swarm(name, new OwnSockets(ip));
     }
 
-    /** For any thread: gives this swarm a {@link HomeCore}, so that the scheduler cannot put two busy ones together. */
+    /** For any thread, before the swarm has siblings: gives it a {@link HomeCore}, so that the scheduler cannot put two busy ones together. */
     public void keepTo(int core, List<Integer> allCores) {
         ask(() -> {
                     home = new HomeCore(core, allCores, Affinity::keepTo);
@@ -183,7 +183,7 @@ public final class Swarm extends Loop {
         long endNs = nowNs();
         long lagNs = endNs - Math.min(waitingSinceNs, timersRanNs);
         worstLagNs.accumulateAndGet(lagNs, Math::max);
-        if (home != null) {
+        if (home != null && Thread.currentThread().threadId() == threadId()) {
             home.onLag(lagNs, endNs);
         }
         timersRanNs = timersUpToNs;

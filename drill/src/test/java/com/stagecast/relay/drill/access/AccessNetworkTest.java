@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three hosts on loopback addresses, of which the first has a server and each has two threads of clients. */
 @Timeout(60)
@@ -77,6 +79,64 @@ class AccessNetworkTest {
         assertThat(probes).allMatch(probe -> probe.waiting() == 0);
         assertThat(total(AccessNetwork.Traffic::packed)).isEqualTo(2L * CLIENTS);
         Probe.await(() -> total(AccessNetwork.Traffic::unpacked) == 2L * CLIENTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "trunks-out", "trunks-in"})
+    void aClientIsServedWhileThisThreadOfItsHostStandsStill(String name) throws Exception {
+        server.start(Probe::echoing);
+        try (Trap trap = new Trap(name)) {
+            List<Loop> loops = new ArrayList<>(hosts.get(1).threads());
+            loops.addAll(List.of(swarms.get(2), swarms.get(3), trap));
+            Loop.makeSiblings(loops);
+            trap.isSet = true;
+            try {
+                trap.caught.join();
+                Probe probe = Probe.silent();
+                send(swarms.get(2), probe, server.address(), datagram(1));
+
+                assertThat(probe.next().bytes()).isEqualTo(datagram(1));
+            } finally {
+                trap.released.complete(null);
+            }
+        }
+    }
+
+    /** A loop that is always due, and has lost its own thread. It holds on to the one of this name when that comes to help. */
+    private static final class Trap extends Loop {
+        final CompletableFuture<Void> caught = new CompletableFuture<>();
+        final CompletableFuture<Void> released = new CompletableFuture<>();
+        volatile boolean isSet;
+        private final String victim;
+
+        Trap(String victim) throws IOException {
+            super("trap");
+            this.victim = victim;
+            startThread();
+        }
+
+        @Override
+        protected long turn() {
+            runPosted();
+            if (Thread.currentThread().getName().equals(victim) && isSet) {
+                caught.complete(null);
+                released.join();
+            }
+            return nowNs();
+        }
+
+        @Override
+        protected void flush() {
+            if (isSet) {
+                released.join();
+            }
+        }
+
+        @Override
+        protected void measure() {}
+
+        @Override
+        protected void release() {}
     }
 
     @Test

@@ -77,8 +77,16 @@ public final class Socket implements AutoCloseable {
      * This one was bound unshared, so a second copy of the node still finds its port taken.
      */
     public List<Socket> share(int others) throws IOException {
+        return share(others, SteeringProgram.forSockets(others));
+    }
+
+    /** The same, divided by the core on which they arrive. So senders on this host do not contend for a socket. */
+    public List<Socket> shareByCore(int others) throws IOException {
+        return share(others, SteeringProgram.forCores(others + 1));
+    }
+
+    private List<Socket> share(int others, Memory program) throws IOException {
         List<Socket> opened = new ArrayList<>();
-        Memory program = SteeringProgram.forSockets(others);
         try {
             Syscall.check(set(SOL_SOCKET, SO_REUSEPORT, 1), "share UDP port " + port);
             while (opened.size() < others) {

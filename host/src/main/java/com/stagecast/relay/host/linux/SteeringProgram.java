@@ -3,7 +3,7 @@ package com.stagecast.relay.host.linux;
 import com.stagecast.relay.protocol.wire.Steering;
 import java.nio.ByteBuffer;
 
-/** {@link Steering#socketOf} as a classic BPF program, which the kernel runs on each datagram. It needs no privilege. */
+/** Classic BPF programs, which the kernel runs on each datagram to choose among the sockets of a port. They need no privilege. */
 final class SteeringProgram {
     private static final int LOAD_LENGTH = 0x80;
     private static final int LOAD_WORD = 0x20;
@@ -16,13 +16,16 @@ final class SteeringProgram {
     private static final int RETURN_CONSTANT = 0x06;
     private static final int RETURN = 0x16;
 
+    /** {@code SKF_AD_OFF + SKF_AD_CPU}: no place in the datagram, but the core's number. */
+    private static final int CURRENT_CORE = -0x1000 + 36;
+
     /** The size of a {@code sock_fprog}, which the instructions follow here. */
     static final int HEAD_BYTES = 16;
 
     private SteeringProgram() {}
 
+    /** See {@link Steering#socketOf}. */
     static Memory forSockets(int others) {
-        // Each is an operation, how many to skip if it holds and if not, and its argument.
         int[][] program = {
             {LOAD_LENGTH, 0, 0, 0},
             {IF_AT_LEAST, 1, 0, 1 + Long.BYTES},
@@ -38,6 +41,16 @@ final class SteeringProgram {
             {ADD, 0, 0, 1},
             {RETURN, 0, 0, 0}
         };
+        return assemble(program);
+    }
+
+    /** By the core that handles the datagram, which on loopback is its sender's. */
+    static Memory forCores(int sockets) {
+        return assemble(new int[][] {{LOAD_WORD, 0, 0, CURRENT_CORE}, {MODULO, 0, 0, sockets}, {RETURN, 0, 0, 0}});
+    }
+
+    /** Each instruction is an operation, how many to skip if it holds and if not, and its argument. */
+    private static Memory assemble(int[][] program) {
         Memory memory = Memory.allocate(HEAD_BYTES + program.length * Long.BYTES);
         ByteBuffer bytes = memory.bytes();
         bytes.putShort(0, (short) program.length).putLong(8, memory.address() + HEAD_BYTES);
