@@ -36,7 +36,13 @@ public final class AccessNetwork implements AutoCloseable {
      *     servers that all send to one socket spend a tenth of their time on its cache lines
      */
     record Ends(
-            Atlas atlas, int self, long runId, LongSupplier clock, List<Socket> gateways, Socket trunks, List<Line> lines) {
+            Atlas atlas,
+            int self,
+            long runId,
+            LongSupplier clock,
+            List<Socket> gateways,
+            Socket trunks,
+            List<Line> lines) {
         @Nullable
         Line lineOf(int clientIp) {
             long line = Math.floorDiv(
@@ -69,7 +75,8 @@ public final class AccessNetwork implements AutoCloseable {
         List<Socket> gateways = new ArrayList<>(List.of(gateway));
         Socket trunks;
         try {
-            gateways.addAll(gateway.shareByCore(Math.min(Runtime.getRuntime().availableProcessors(), MOST_GATEWAYS) - 1));
+            gateways.addAll(
+                    gateway.shareByCore(Math.min(Runtime.getRuntime().availableProcessors(), MOST_GATEWAYS) - 1));
             trunks = Socket.udp(atlas.trunkEnd(self));
         } catch (IOException e) {
             gateways.forEach(Socket::close);
