@@ -39,8 +39,7 @@ public sealed interface Command {
     default Writer write(Writer out) {
         return switch (this) {
             case Assign(List<Seat.At> seats) -> out.u8(1).list(seats, (to, seat) -> seat.write(to));
-            case Forget(List<Seat> seats) ->
-                out.u8(2).list(seats, (to, seat) -> to.varint(seat.room()).text(seat.participant()));
+            case Forget(List<Seat> seats) -> out.u8(2).list(seats, (to, seat) -> seat.write(to));
             case ForgetInherited() -> out.u8(3);
             case EndRooms(List<Long> rooms) -> out.u8(4).list(rooms, Writer::varint);
             case BeginEra(long era) -> out.u8(5).varint(era);
@@ -62,7 +61,7 @@ public sealed interface Command {
     static Command read(Reader in) {
         return switch (in.u8()) {
             case 1 -> new Assign(in.list(Seat.At::read));
-            case 2 -> new Forget(in.list(each -> new Seat(each.varint(), each.text())));
+            case 2 -> new Forget(in.list(Seat::read));
             case 3 -> new ForgetInherited();
             case 4 -> new EndRooms(in.list(Reader::varint));
             case 5 -> new BeginEra(in.varint());

@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -178,7 +179,9 @@ public final class Directory implements ReplicatedState {
     private void apply(Command command) {
         switch (command) {
             case Command.Assign(List<Seat.At> seats) -> {
-                prefetch(seats.stream().map(Seat.At::seat).toList());
+                List<Seat> all = new ArrayList<>(seats.size());
+                seats.forEach(session -> all.add(session.seat()));
+                prefetch(all);
                 seats.forEach(this::assign);
             }
             case Command.Forget(List<Seat> seats) -> seats.forEach(this::forget);

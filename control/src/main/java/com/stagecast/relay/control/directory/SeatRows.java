@@ -3,7 +3,6 @@ package com.stagecast.relay.control.directory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.core.directory.Seat;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -62,8 +61,7 @@ public final class SeatRows {
         if (size == 0) {
             return NONE;
         }
-        byte[] name = seat.participant().getBytes(UTF_8);
-        return (int) slots[slotOf(seat.room(), name, hash(seat.room(), name))];
+        return (int) slots[slotOf(seat.room(), seat.name(), seat.tableHash())];
     }
 
     /**
@@ -73,7 +71,7 @@ public final class SeatRows {
     public void prefetch(List<Seat> seats) {
         int[] hashes = new int[seats.size()];
         for (int i = 0; i < hashes.length; i++) {
-            hashes[i] = hash(seats.get(i).room(), seats.get(i).participant().getBytes(UTF_8));
+            hashes[i] = seats.get(i).tableHash();
         }
         int mask = slots.length - 1;
         long read = 0;
@@ -103,8 +101,8 @@ public final class SeatRows {
 
     /** A new row's fields are 0. */
     public int findOrAdd(Seat seat) {
-        byte[] name = seat.participant().getBytes(UTF_8);
-        int hash = hash(seat.room(), name);
+        byte[] name = seat.name();
+        int hash = seat.tableHash();
         int slot = slotOf(seat.room(), name, hash);
         if (slots[slot] != 0) {
             return (int) slots[slot];
@@ -296,19 +294,5 @@ public final class SeatRows {
 
     private static int hashIn(long slot) {
         return (int) (slot >>> 32);
-    }
-
-    /** Names that share {@link String#hashCode} are easy to make up, and users may choose their own. */
-    private static int hash(long room, byte[] name) {
-        long hash = HashCommon.murmurHash3(room) + name.length;
-        int at = 0;
-        for (; at + Long.BYTES <= name.length; at += Long.BYTES) {
-            hash = HashCommon.murmurHash3(hash ^ (long) LONG.get(name, at));
-        }
-        long rest = 0;
-        for (; at < name.length; at++) {
-            rest = rest << 8 | (name[at] & 0xff);
-        }
-        return (int) HashCommon.murmurHash3(hash ^ rest);
     }
 }

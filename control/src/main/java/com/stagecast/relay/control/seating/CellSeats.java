@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,10 @@ public final class CellSeats {
     private final IntSet beingForgotten = new IntOpenHashSet();
 
     private final Departures departures = new Departures();
+    /** The seat that is being changed. The watcher may ask questions meanwhile, and those use the other. */
+    private final Occupancy changing = new Occupancy();
+
+    private final Occupancy reading = new Occupancy();
     private int listed;
     private int rounds;
     private long leasesOpened;
@@ -113,7 +118,7 @@ public final class CellSeats {
         leases.values().removeAll(ended);
         if (ended.stream().anyMatch(lease -> lease.claims > 0)) {
             for (int row : rows.rows()) {
-                dropClaims(row, ended, onDropped);
+                dropClaims(row, ended::contains, onDropped);
             }
         }
         ended.forEach(lease -> seats.leases.remove(lease.serial));
@@ -144,19 +149,20 @@ public final class CellSeats {
         lease.replaced.remove(row);
         long latest = seats.latest(row);
         seats.setLatest(row, Math.max(latest, report.highest()));
-        Occupancy before = seats.claims(row);
-        Occupancy after = before.with(lease, report);
-        long seated = after.highestSeated();
-        for (SeatClaim claim : after.claims()) {
-            if (claim.lease() != lease && claim.generation() < seated) {
-                claim.lease().replaced.put(row, seated);
-                watcher.onReplaced(claim.lease(), seat.at(seated));
-            } else if (report.joining() > Math.max(latest, claim.generation())) {
-                watcher.onContested(claim.lease(), seat.at(report.joining()));
+        SeatClaim wasListed = beginChange(row);
+        changing.replace(lease, report);
+        long seated = changing.highestSeated();
+        for (int i = 0; i < changing.size(); i++) {
+            ServerLease claimant = changing.lease(i);
+            if (claimant != lease && changing.generation(i) < seated) {
+                claimant.replaced.put(row, seated);
+                watcher.onReplaced(claimant, seat.at(seated));
+            } else if (report.joining() > Math.max(latest, changing.generation(i))) {
+                watcher.onContested(claimant, seat.at(report.joining()));
             }
         }
-        after.claims().removeIf(claim -> claim.generation() < seated);
-        setClaims(seat, row, before, after);
+        changing.removeBelow(seated);
+        endChange(seat, row, wasListed);
         return new Verdict(
                 Ruling.ADMITTED,
                 report.joining() != 0 && seated != 0,
@@ -179,11 +185,11 @@ public final class CellSeats {
 
     /** The claim that lists show: the newest that hears, or else the newest join. */
     public @Nullable SeatClaim listed(Seat seat) {
-        return seats.claims(rows.find(seat)).listed();
+        return claimsOn(rows.find(seat)).listed();
     }
 
     public @Nullable SeatClaim newest(Seat seat) {
-        return seats.claims(rows.find(seat)).newest();
+        return claimsOn(rows.find(seat)).newest();
     }
 
     /** Whether this leader has seen the seat freed, and nobody has claimed it since. It remembers that for a minute. */
@@ -192,11 +198,11 @@ public final class CellSeats {
     }
 
     public boolean isSeated(Seat seat) {
-        return seats.claims(rows.find(seat)).highestSeated() != 0;
+        return claimsOn(rows.find(seat)).highestSeated() != 0;
     }
 
     public boolean isSeated(Seat.At session) {
-        return seats.claims(rows.find(session.seat())).highestSeated() == session.generation();
+        return claimsOn(rows.find(session.seat())).highestSeated() == session.generation();
     }
 
     public void onRound() {
@@ -238,19 +244,20 @@ public final class CellSeats {
     /** For each seat that several servers have seated, all of them but the last to say so. */
     public void forEachFormerHolder(BiConsumer<ServerLease, Seat.At> action) {
         for (int row : seatedTwice) {
-            seats.claims(row).claims().reversed().stream()
-                    .filter(claim -> claim.kind() == SeatClaim.Kind.SEATED)
+            Occupancy claims = seats.load(row, new Occupancy());
+            IntStream.iterate(claims.size() - 1, i -> i >= 0, i -> i - 1)
+                    .filter(i -> claims.kind(i) == SeatClaim.Kind.SEATED)
                     .skip(1)
-                    .forEach(
-                            claim -> action.accept(claim.lease(), rows.seat(row).at(claim.generation())));
+                    .forEach(i -> action.accept(claims.lease(i), rows.seat(row).at(claims.generation(i))));
         }
     }
 
     /** Nobody can ask for an ended room's presence, so this makes no events. */
     public void endRoom(long roomId) {
         for (int row : rows.rowsOf(roomId)) {
-            count(seats.claims(row), -1);
-            seats.setClaims(row, new Occupancy(List.of()));
+            beginChange(row);
+            changing.clear();
+            seats.store(row, changing);
             seatedTwice.remove(row);
             remove(row);
         }
@@ -312,31 +319,40 @@ public final class CellSeats {
     private NavigableSet<String> sort(long room) {
         return rows.rowsOf(room)
                 .intStream()
-                .filter(row -> seats.claims(row).listed() != null)
+                .filter(row -> claimsOn(row).listed() != null)
                 .mapToObj(row -> rows.seat(row).participant())
                 .sorted()
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private void dropClaims(int row, Set<ServerLease> ended, Consumer<Seat> onDropped) {
-        Occupancy rest = seats.claims(row);
-        if (rest.claims().removeIf(claim -> ended.contains(claim.lease()))) {
-            setClaims(rows.seat(row), row, seats.claims(row), rest);
-            onDropped.accept(rows.seat(row));
+    private void dropClaims(int row, Predicate<ServerLease> isOver, Consumer<Seat> onDropped) {
+        if (claimsOn(row).removeThoseOf(isOver)) {
+            Seat seat = rows.seat(row);
+            SeatClaim wasListed = beginChange(row);
+            changing.removeThoseOf(isOver);
+            endChange(seat, row, wasListed);
+            onDropped.accept(seat);
         }
     }
 
-    private void setClaims(Seat seat, int row, Occupancy was, Occupancy is) {
-        if (is.isSeatedTwice()) {
+    /** Good until the next call. */
+    private Occupancy claimsOn(int row) {
+        return seats.load(row, reading);
+    }
+
+    /** Takes a seat's claims off the counts and into {@link #changing}, and returns the one that was listed. */
+    private @Nullable SeatClaim beginChange(int row) {
+        return count(seats.load(row, changing), -1);
+    }
+
+    private void endChange(Seat seat, int row, @Nullable SeatClaim before) {
+        if (changing.isSeatedTwice()) {
             seatedTwice.add(row);
-        } else if (was.isSeatedTwice()) {
+        } else if (!seatedTwice.isEmpty()) {
             seatedTwice.remove(row);
         }
-        count(was, -1);
-        seats.setClaims(row, is);
-        count(is, 1);
-        SeatClaim before = was.listed();
-        SeatClaim after = is.listed();
+        seats.store(row, changing);
+        SeatClaim after = count(changing, 1);
         if (before == null && after != null) {
             list(seat);
             departures.remove(row);
@@ -380,16 +396,17 @@ public final class CellSeats {
         }
     }
 
-    /** Adds a seat to the counts, or with -1 takes it off. */
-    private void count(Occupancy occupancy, int change) {
-        for (SeatClaim claim : occupancy.claims()) {
-            claim.lease().claims += change;
+    /** Adds a seat to the counts, or with -1 takes it off. Returns the claim that lists show. */
+    private @Nullable SeatClaim count(Occupancy occupancy, int change) {
+        for (int i = 0; i < occupancy.size(); i++) {
+            occupancy.lease(i).claims += change;
         }
         SeatClaim shown = occupancy.listed();
         if (shown != null) {
             shown.lease().listeners += change;
             listed += change;
         }
+        return shown;
     }
 
     private static long heardGeneration(@Nullable SeatClaim claim) {

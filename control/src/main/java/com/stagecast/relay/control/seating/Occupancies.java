@@ -5,23 +5,21 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 
 /** What the leader knows of each seat, packed into {@link SeatRows}. A seat has two claims while its listener rejoins, and seldom more. */
 final class Occupancies {
     private static final int LATEST = 0;
     private static final int ARRIVED_AT_ROUND = 1;
-    private static final int CLAIMS = 2; // each is its lease's serial number, and then its generation above its kind
+    private static final int CLAIMS =
+            2; // each is its lease's serial number, and then the claim as an Occupancy packs it
     private static final int CLAIMS_IN_A_ROW = 2;
-    private static final List<SeatClaim.Kind> KINDS = List.of(SeatClaim.Kind.values());
 
     final SeatRows rows = new SeatRows(CLAIMS + 2 * CLAIMS_IN_A_ROW);
 
     /** Every lease that a claim names, by its serial number. */
     final Long2ObjectMap<ServerLease> leases = new Long2ObjectOpenHashMap<>();
 
-    private final Int2ObjectMap<List<SeatClaim>> furtherClaims = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<long[]> furtherClaims = new Int2ObjectOpenHashMap<>();
 
     /** The highest generation that is known to have been given out. It is 0 only in a new row. */
     long latest(int row) {
@@ -41,32 +39,38 @@ final class Occupancies {
         rows.set(row, ARRIVED_AT_ROUND, round);
     }
 
-    /** A copy, oldest first. Two servers seat one generation while its listener moves, so their reports need no order. */
-    Occupancy claims(int row) {
-        List<SeatClaim> claims = new ArrayList<>(CLAIMS_IN_A_ROW);
-        for (int i = 0; row != SeatRows.NONE && i < CLAIMS_IN_A_ROW; i++) {
-            long packed = rows.get(row, CLAIMS + 2 * i + 1);
-            if (packed != 0) {
-                claims.add(new SeatClaim(
-                        leases.get(rows.get(row, CLAIMS + 2 * i)), KINDS.get((int) packed & 3), packed >>> 2));
+    /**
+     * Puts a row's claims into an occupancy, and returns that. Two servers seat one generation while its listener moves, so their
+     * reports need no order.
+     */
+    Occupancy load(int row, Occupancy into) {
+        into.clear();
+        for (int i = 0; i < CLAIMS_IN_A_ROW; i++) {
+            long packed = row == SeatRows.NONE ? 0 : rows.get(row, CLAIMS + 2 * i + 1);
+            if (packed == 0) {
+                return into;
             }
+            into.add(leases.get(rows.get(row, CLAIMS + 2 * i)), packed);
         }
-        if (furtherClaims.containsKey(row)) {
-            claims.addAll(furtherClaims.get(row));
+        long[] further = furtherClaims.get(row);
+        for (int i = 0; further != null && i < further.length; i += 2) {
+            into.add(leases.get(further[i]), further[i + 1]);
         }
-        return new Occupancy(claims);
+        return into;
     }
 
-    void setClaims(int row, Occupancy occupancy) {
-        List<SeatClaim> claims = occupancy.claims();
+    void store(int row, Occupancy claims) {
         for (int i = 0; i < CLAIMS_IN_A_ROW; i++) {
-            SeatClaim claim = i < claims.size() ? claims.get(i) : null;
-            rows.set(row, CLAIMS + 2 * i, claim == null ? 0 : claim.lease().serial);
-            rows.set(
-                    row, CLAIMS + 2 * i + 1, claim == null ? 0 : claim.generation() << 2 | KINDS.indexOf(claim.kind()));
+            rows.set(row, CLAIMS + 2 * i, i < claims.size() ? claims.lease(i).serial : 0);
+            rows.set(row, CLAIMS + 2 * i + 1, i < claims.size() ? claims.packed(i) : 0);
         }
         if (claims.size() > CLAIMS_IN_A_ROW) {
-            furtherClaims.put(row, List.copyOf(claims.subList(CLAIMS_IN_A_ROW, claims.size())));
+            long[] further = new long[2 * (claims.size() - CLAIMS_IN_A_ROW)];
+            for (int i = CLAIMS_IN_A_ROW, at = 0; i < claims.size(); i++) {
+                further[at++] = claims.lease(i).serial;
+                further[at++] = claims.packed(i);
+            }
+            furtherClaims.put(row, further);
         } else {
             furtherClaims.remove(row);
         }

@@ -10,6 +10,10 @@ public record SeatClaim(ServerLease lease, Kind kind, long generation) {
         COVERED,
         SEATED;
 
+        boolean hears() {
+            return this != JOINING;
+        }
+
         long in(Seat.Report report) {
             return switch (this) {
                 case JOINING -> report.joining();
@@ -19,12 +23,8 @@ public record SeatClaim(ServerLease lease, Kind kind, long generation) {
         }
     }
 
-    boolean isNewerThan(SeatClaim other) {
-        return generation == other.generation ? kind.compareTo(other.kind) > 0 : generation > other.generation;
-    }
-
     /** Whether its client has shown that it is there. */
     public boolean hears() {
-        return kind != Kind.JOINING;
+        return kind.hears();
     }
 }

@@ -1,7 +1,5 @@
 package com.stagecast.relay.core.directory;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -229,7 +227,7 @@ public sealed interface DirectoryMessage {
 
     /** An upper bound on what a seat adds to a message that lists it. */
     static int bytesOf(Seat seat) {
-        int name = seat.participant().getBytes(UTF_8).length;
+        int name = seat.name().length;
         return Writer.varintBytes(seat.room()) + Writer.varintBytes(name) + name + MAX_GENERATION_BYTES;
     }
 

@@ -1,19 +1,35 @@
 package com.stagecast.relay.core.directory;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
-/** A participant's place in a room: the key of an assignment. */
-public record Seat(long room, String participant) {
+/**
+ * A participant's place in a room: the key of an assignment. One that was read from a message keeps the bytes of its name, so the
+ * directory encodes nothing and hashes it once, however often it looks it up or passes it on.
+ */
+public final class Seat {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final long room;
+    private final String participant;
+    private final byte @Nullable [] name;
+    private int tableHash; // 0 until it is first needed
 
     /** This seat as held under a generation. Generation 0 means that it is not held. */
     public record At(Seat seat, long generation) {
         public void write(Writer out) {
-            out.varint(seat.room).text(seat.participant).varint(generation);
+            seat.write(out).varint(generation);
         }
 
         public static At read(Reader in) {
-            return new At(new Seat(in.varint(), in.text()), in.varint());
+            return new At(Seat.read(in), in.varint());
         }
     }
 
@@ -102,7 +118,76 @@ public record Seat(long room, String participant) {
         }
     }
 
+    public Seat(long room, String participant) {
+        this.room = room;
+        this.participant = participant;
+        name = null;
+    }
+
+    private Seat(long room, byte[] name) {
+        this.room = room;
+        this.name = name;
+        participant = new String(name, UTF_8);
+    }
+
+    public static Seat read(Reader in) {
+        return new Seat(in.varint(), in.bytes());
+    }
+
+    public Writer write(Writer out) {
+        return out.varint(room).bytes(name());
+    }
+
+    public long room() {
+        return room;
+    }
+
+    public String participant() {
+        return participant;
+    }
+
+    /** The participant in UTF-8. The caller must not change it. */
+    public byte[] name() {
+        return name == null ? participant.getBytes(UTF_8) : name;
+    }
+
     public At at(long generation) {
         return new At(this, generation);
+    }
+
+    /** For large tables. Names that share {@link String#hashCode} are easy to make up, and users may choose their own. */
+    public int tableHash() {
+        if (tableHash == 0) {
+            tableHash = hash(room, name());
+        }
+        return tableHash;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Seat seat && room == seat.room && participant.equals(seat.participant);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(room) + participant.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return participant + " in room " + room;
+    }
+
+    private static int hash(long room, byte[] name) {
+        long hash = HashCommon.murmurHash3(room) + name.length;
+        int at = 0;
+        for (; at + Long.BYTES <= name.length; at += Long.BYTES) {
+            hash = HashCommon.murmurHash3(hash ^ (long) LONG.get(name, at));
+        }
+        long rest = 0;
+        for (; at < name.length; at++) {
+            rest = rest << 8 | (name[at] & 0xff);
+        }
+        return (int) HashCommon.murmurHash3(hash ^ rest);
     }
 }

@@ -41,6 +41,12 @@ final class Outbox {
 
     private static final long LONGEST_RESEND_NS = Budgets.COMMIT_WAIT_NS / 4;
 
+    /**
+     * Take-ups fill what room is left in other batches, and get batches of their own only while fewer than these are unanswered. So
+     * a join finds little of their work ahead of it at the leader, however many of them wait.
+     */
+    private static final int TAKE_UPS_WINDOW = 8;
+
     /** About one batch. */
     private static final int OFFERED_AGAIN = 25;
 
@@ -55,6 +61,8 @@ final class Outbox {
 
     /** The seats that are yet to be reported under a new lease. Changes go first, so that no join waits for these. */
     private final SequencedSet<Seat> unreported = new LinkedHashSet<>();
+
+    private final TakeUps takeUps = new TakeUps();
 
     /** The changed seats that were taken by ticket, and since when. Unlike a join, such a seat is in use before it is on record. */
     private final SequencedMap<Seat, Long> movedInNs = new LinkedHashMap<>();
@@ -136,6 +144,10 @@ final class Outbox {
         }
     }
 
+    void onTakenUp(Seat seat) {
+        takeUps.add(seat, env.nowNs());
+    }
+
     /** The seat that has just changed was taken by a ticket. */
     void onMovedIn(Seat seat) {
         movedInNs.putIfAbsent(seat, env.nowNs());
@@ -183,6 +195,9 @@ final class Outbox {
             resendAtNs = now + resendNs;
             unanswered.values().stream().limit(DirectoryMessage.WINDOW).forEach(sent -> send(sent.batch()));
         }
+        while (takeUps.isOverdue(now)) {
+            changed(takeUps.removeOldest(), true);
+        }
         if (now >= batchAtNs && maySend()) {
             batchAtNs = now + BATCH_INTERVAL_NS;
             while (maySend()) {
@@ -220,7 +235,7 @@ final class Outbox {
         covers.clear();
         unlisted.stream().limit(OFFERED_AGAIN).forEach(seat -> changed.putIfAbsent(seat, true));
         env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
-        env.counters().get("directory_backlog").set(changed.size() + unreported.size());
+        env.counters().get("directory_backlog").set(changed.size() + unreported.size() + takeUps.size());
         env.counters().get("directory_claims").set(claims.size());
     }
 
@@ -291,6 +306,7 @@ final class Outbox {
         movedInNs.clear();
         changed.clear();
         pending.clear();
+        takeUps.clear();
         unreported.clear();
         unreported.addAll(claims.seats());
         hearer.joining().forEach(seat -> changed(seat, false));
@@ -311,7 +327,7 @@ final class Outbox {
     private boolean maySend() {
         long answered = firstUnanswered() - 1;
         return lease != 0
-                && hasNews()
+                && (hasNews() || (takeUps.size() > 0 && unanswered.size() < TAKE_UPS_WINDOW))
                 && lastNumber < Math.max(answered, received) + DirectoryMessage.WINDOW
                 && lastNumber < answered + DirectoryMessage.MOST_UNANSWERED;
     }
@@ -319,15 +335,18 @@ final class Outbox {
     private List<Seat.Report> takeReports() {
         List<Seat.Report> taken = new ArrayList<>();
         int bytes = 0;
-        while (hasNews()) {
+        while (true) {
             SequencedSet<Seat> queue = changed.isEmpty() ? unreported : changed.sequencedKeySet();
-            Seat.Report report =
-                    claims.report(queue.getFirst(), capOf(queue.getFirst().room()));
+            Seat seat = queue.isEmpty() ? takeUps.oldest() : queue.getFirst();
+            if (seat == null) {
+                break;
+            }
+            Seat.Report report = claims.report(seat, capOf(seat.room()));
             bytes += DirectoryMessage.bytesOf(report);
             if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
                 break;
             }
-            queue.removeFirst();
+            var _ = queue.isEmpty() ? takeUps.removeOldest() : queue.removeFirst();
             taken.add(report);
         }
         return taken;

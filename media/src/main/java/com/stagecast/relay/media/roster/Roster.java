@@ -47,11 +47,9 @@ public final class Roster {
     private final Keyring keys;
     private final Catalog catalog;
     private final Outbox outbox;
-    private final Consumer<Seat> onTakenUp; // kept, so that a tick allocates nothing
     private final NewDevices newDevices;
     private final Peers peers;
     private final Standbys standbys;
-    private final TakeUps takeUps = new TakeUps();
     private final ClaimTable claims = new ClaimTable();
     private final SequencedMap<Claim, Long> committingSinceNs = new LinkedHashMap<>();
     private final SequencedMap<Claim, Long> leftAtNs = new LinkedHashMap<>();
@@ -115,7 +113,6 @@ public final class Roster {
                 releaseLeftBefore(upToNs);
             }
         });
-        onTakenUp = seat -> outbox.changed(seat, true);
         mesh.on(Topic.DIRECTORY, (link, in) -> {
             if (link.role() == Role.DIRECTORY) {
                 outbox.onMessage(link, DirectoryMessage.read(in));
@@ -177,7 +174,7 @@ public final class Roster {
     public void takeUp(Claim claim) {
         if (claim.kind != Claim.Kind.SEATED && claim.state == Claim.State.HELD) {
             claim.kind = Claim.Kind.SEATED;
-            takeUps.add(claim.seat(), env.nowNs());
+            outbox.onTakenUp(claim.seat());
         }
     }
 
@@ -241,7 +238,6 @@ public final class Roster {
             refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
         releaseLeftBefore(now - DirectoryMessage.MAX_LAG_NS);
-        takeUps.report(committingSinceNs.size() + signing, now, onTakenUp);
         if (!toSign.isEmpty()) {
             sign();
         }

@@ -4,32 +4,43 @@ import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The joins that have been taken up, until the directory is told. A take-up, and the end of the seat that it replaces, are over half
- * of the directory's work, and nobody waits for them in silence. So in a stampede they give way to the joins, for a while.
+ * of the directory's work, and nobody waits for them in silence. So they give way to joins, for a while.
  */
 final class TakeUps {
-    /** More than gather during a healthy commit, unless a crowd has come. */
-    private static final int CROWD = 100;
-
     /** A look-up waits for a take-up, and has 2.4 s to do so. */
     private static final long LONGEST_WAIT_NS = Timing.SECOND;
 
     private final Queue<TakeUp> waiting = new ArrayDeque<>();
 
-    private record TakeUp(Seat seat, long atNs) {}
+    private record TakeUp(Seat seat, long dueNs) {}
 
     void add(Seat seat, long nowNs) {
-        waiting.add(new TakeUp(seat, nowNs));
+        waiting.add(new TakeUp(seat, nowNs + LONGEST_WAIT_NS));
     }
 
-    /** Hands over those that are due, given how many joins are yet to be acknowledged. */
-    void report(int joining, long nowNs, Consumer<Seat> report) {
-        while (!waiting.isEmpty()
-                && (joining < CROWD || nowNs - waiting.element().atNs() >= LONGEST_WAIT_NS)) {
-            report.accept(waiting.remove().seat());
-        }
+    int size() {
+        return waiting.size();
+    }
+
+    /** Whether the oldest may give way no longer. */
+    boolean isOverdue(long nowNs) {
+        return !waiting.isEmpty() && nowNs >= waiting.element().dueNs();
+    }
+
+    @Nullable
+    Seat oldest() {
+        return waiting.isEmpty() ? null : waiting.element().seat();
+    }
+
+    Seat removeOldest() {
+        return waiting.remove().seat();
+    }
+
+    void clear() {
+        waiting.clear();
     }
 }
