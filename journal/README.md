@@ -142,6 +142,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [DTLS without a thread for each handshake](decisions/dtls-without-threads.md)
 - [TLS hellos wait, and are answered off the sockets' thread](decisions/hellos-that-wait.md)
 - [A listener's offer goes on its status socket](decisions/the-offer-on-the-socket.md)
+- [The browser client in drills, and in the simulation](decisions/browsers-in-drills.md)
+- [Warm for browsers, and no larger bundles in their rush](decisions/warm-for-browsers.md)
 - [A rush of browsers, again](measurements/a-rush-of-browsers-again.md)
 - [A browser's resumption, and its change of room](decisions/browser-resumption.md)
 

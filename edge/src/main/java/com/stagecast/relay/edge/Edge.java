@@ -77,7 +77,6 @@ public final class Edge implements Signalling.Openers {
         webRtc = new WebRtcPort(webRtcSocket.env(), identity);
         List<Transmitter> transmitters =
                 Transmitter.on(env, webRtcSocket.env(), webRtcSocket.onShards(), voice.threadPace());
-        voice.threadPace().setThreads(transmitters.size());
         playback = new Playback(context, voice, webRtc, transmitters, timers, resources);
         webRtcSocket.start().accept(new Machine() {
             @Override

@@ -142,6 +142,35 @@ class HelpingTest {
         }
     }
 
+    /** As a WHEP cohort's packets go: timed by the hub, and sent by a shard. */
+    @Test
+    void aShardsFanOutLeavesInOrderWhileThreadsStandStillAndHelpEachOther() throws Exception {
+        int packets = 1000;
+        Random random = new Random(1);
+        try (MachineLoop loop = MachineLoop.bind("hub", LOOPBACK, this::open);
+                MachineLoop player = MachineLoop.bind("player", LOOPBACK)) {
+            Probe heard = player.start(_ -> Probe.silent());
+            start(loop);
+            Env shard = loop.ask(() -> loop.onBranches(openForFanOut(loop))).get().getFirst();
+            Set<Thread> senders = ConcurrentHashMap.newKeySet();
+            beforeFlush = () -> LockSupport.parkNanos(random.nextInt(4) == 0 ? random.nextInt(8_000_000) : 0);
+
+            for (int number = 0; number < packets; number++) {
+                byte[] packet = new Writer().u16(number).toBytes();
+                loop.post(() -> shard.post(() -> {
+                    senders.add(Thread.currentThread());
+                    shard.send(player.address(), packet, packet.length);
+                }));
+                LockSupport.parkNanos(500_000);
+            }
+
+            for (int number = 0; number < packets; number++) {
+                assertThat(heard.next().bytes()).isEqualTo(new Writer().u16(number).toBytes());
+            }
+            assertThat(senders).hasSizeGreaterThan(1);
+        }
+    }
+
     private static Port openForFanOut(MachineLoop loop) {
         try {
             return loop.openForFanOut(0);

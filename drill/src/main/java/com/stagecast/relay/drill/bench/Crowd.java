@@ -47,6 +47,9 @@ final class Crowd implements AutoCloseable {
             return 0;
         }
 
+        /** So many of its WebSockets read nothing more. */
+        default void stall(int sockets) {}
+
         @Override
         default void close() {}
     }
@@ -94,6 +97,10 @@ final class Crowd implements AutoCloseable {
             progressNs = hearing > before ? System.nanoTime() : progressNs;
         }
         return hearing;
+    }
+
+    void stall(int sockets) {
+        entrance.stall(sockets);
     }
 
     int size() {

@@ -39,6 +39,14 @@ final class FanOutBench {
 
     String play() throws IOException {
         CrowdPlan plan = trial.crowd();
+        if (trial.server().warmsUp()) {
+            long startNs = System.nanoTime();
+            testbed.awaitWarmth();
+            System.err.printf(
+                    "The server warmed up in %d s, with %.0f browsers.%n",
+                    (System.nanoTime() - startNs) / Timing.SECOND,
+                    testbed.scrape(Testbed.SERVER).sum("warm_up_browsers_total"));
+        }
         try (Casters casters = new Casters(
                         testbed.network(),
                         trial.socketEach(),
@@ -48,6 +56,7 @@ final class FanOutBench {
                         room -> testbed.token("caster", room, Claims.Access.SPEAKER));
                 Crowd crowd = RelayEntrance.crowd(testbed, "seated", trial.listenerThreads(), trial.socketEach());
                 Crowd wave = RelayEntrance.crowd(testbed, "wave", Math.min(1, trial.wave()), false);
+                Crowd apps = RelayEntrance.apps(testbed, Math.min(1, trial.server().beside()));
                 DeafAudience deaf = plan == null ? null : deafAudience()) {
             casters.connect(trial.rooms(), true);
             System.err.println("Seating " + trial.allListeners() + " listeners...");
@@ -55,7 +64,7 @@ final class FanOutBench {
                 return measureMemory(crowd);
             }
             Process bystanders = trial.hasBystanders() ? testbed.startBystanders() : null;
-            String rushed = trial.rush() ? rush(crowd) : "";
+            String rushed = trial.rush() ? new Rush(trial, testbed, crowd, apps).play() : "";
             crowd.join(trial.allListeners(), trial.rooms(), trial.joinsPerSecond());
             if (bystanders != null && bystanders.inputReader().readLine() == null) {
                 throw new IOException("the process of the other server's listeners failed");
@@ -85,30 +94,6 @@ final class FanOutBench {
 
     private DeafAudience deafAudience() throws IOException {
         return trial.client() == Trial.Client.WHEP ? new DeafPlayers(trial, testbed) : new DeafCrowd(trial, testbed);
-    }
-
-    private String rush(Crowd crowd) {
-        long cpuNs = testbed.cpuNs(Testbed.SERVER);
-        long startNs = System.nanoTime();
-        crowd.count(startNs, Long.MAX_VALUE);
-        int hearing = crowd.stampede(trial.allListeners());
-        long tookNs = System.nanoTime() - startNs;
-        long spentNs = testbed.cpuNs(Testbed.SERVER) - cpuNs;
-        Crowd.Heard seated = crowd.heard();
-        crowd.forget();
-        Scrape after = testbed.scrape(Testbed.SERVER);
-        return String.format(
-                Locale.ROOT,
-                "rush_hearing=%d rush_s=%.1f rush_server_cpu_s=%.1f rush_p99_ms=%.0f rush_lag_ms=%d%n"
-                        + "rush_closed=%.0f rush_gave_up=%.0f rush_busy=%.0f%n",
-                hearing,
-                tookNs / 1e9,
-                spentNs / 1e9,
-                seated.p99Ms(),
-                seated.lagNs() / Timing.MS,
-                after.sum("dropped_total", "http_too_many_handshakes"),
-                after.sum("dropped_total", "http_left_waiting"),
-                after.sum("dropped_total", "busy"));
     }
 
     /** The doors choose each real listener's server, so the measured one may have got less than its share. A few may leave it yet. */

@@ -1,13 +1,14 @@
 package com.stagecast.relay.drill.bench;
 
+import java.util.Objects;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.drill.swarm.SwarmClient;
-import com.stagecast.relay.drill.web.SocketListener;
-import com.stagecast.relay.drill.web.WebListener;
-import com.stagecast.relay.drill.web.WebStack;
-import com.stagecast.relay.drill.web.WhepListener;
+import com.stagecast.relay.server.browser.SocketListener;
+import com.stagecast.relay.server.browser.WebListener;
+import com.stagecast.relay.server.browser.WebStack;
+import com.stagecast.relay.server.browser.WhepListener;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.io.IOException;
@@ -31,6 +32,16 @@ final class RelayEntrance implements Crowd.Entrance {
     static Crowd crowd(Testbed testbed, String name, int threads, boolean socketEach) throws IOException {
         WebStack web = testbed.client() == Trial.Client.SDK || threads == 0 ? null : testbed.web();
         return new Crowd(testbed.network(), threads, socketEach, new RelayEntrance(testbed, name, web));
+    }
+
+    /** On the SDK, whatever the trial's other listeners use. */
+    static Crowd apps(Testbed testbed, int threads) throws IOException {
+        return new Crowd(testbed.network(), threads, false, new RelayEntrance(testbed, "app", null));
+    }
+
+    @Override
+    public void stall(int sockets) {
+        Objects.requireNonNull(web).stopReading(sockets);
     }
 
     @Override

@@ -6,7 +6,6 @@ import com.stagecast.relay.drill.swarm.SwarmClient;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
-import com.stagecast.relay.server.warm.Rehearsal;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -66,7 +65,8 @@ final class StartBench {
             long firstNs = System.nanoTime() - startNs;
             long firstCpuNs = testbed.cpuNs(Testbed.SERVER);
             if (!settled.isEmpty()) {
-                awaitWarmth(startNs);
+                Testbed.sleepUntil(startNs + SETTLE_NS);
+ testbed.awaitWarmth();
             }
             long crowdNs = System.nanoTime();
             long crowdCpuNs = testbed.cpuNs(Testbed.SERVER);
@@ -81,16 +81,6 @@ final class StartBench {
                     testbed.cpuNs(Testbed.SERVER) / Timing.MS,
                     (System.nanoTime() - crowdNs) / Timing.MS,
                     (testbed.cpuNs(Testbed.SERVER) - crowdCpuNs) / Timing.MS);
-        }
-    }
-
-    private void awaitWarmth(long startNs) throws IOException {
-        Testbed.sleepUntil(startNs + SETTLE_NS);
-        while (testbed.scrape(Testbed.SERVER).sum(Rehearsal.COLD_GAUGE) > 0) {
-            if (System.nanoTime() - startNs > 5 * PATIENCE_NS) {
-                throw new IOException("the voice server did not warm up");
-            }
-            Testbed.sleepUntil(System.nanoTime() + Timing.SECOND);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
@@ -8,7 +9,7 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.drill.rig.real.Signal;
-import com.stagecast.relay.drill.web.WebStack;
+import com.stagecast.relay.server.browser.WebStack;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -44,6 +45,7 @@ final class Testbed implements AutoCloseable {
     private static final String CELL = "cell";
     private static final int NODES = 7;
     private static final Duration READY_WITHIN = Duration.ofMinutes(2);
+    private static final Duration WARM_WITHIN = Duration.ofMinutes(5);
 
     private final Trial trial;
     private final Network network;
@@ -108,11 +110,25 @@ final class Testbed implements AutoCloseable {
     }
 
     void restartServer(boolean warmsUp) throws IOException {
-        server = startServer(0, voiceJvm().under(List.of("env", Rehearsal.VARIABLE + (warmsUp ? "=on" : "=off"))));
+        server = startServer(0, voiceJvm(warmsUp));
+    }
+
+    void awaitWarmth() throws IOException {
+        long startNs = System.nanoTime();
+        while (scrape(SERVER).sum(Rehearsal.COLD_GAUGE) > 0) {
+            if (System.nanoTime() - startNs > WARM_WITHIN.toNanos()) {
+                throw new IOException("the voice server did not warm up");
+            }
+            sleepUntil(System.nanoTime() + Timing.SECOND);
+        }
+    }
+
+    private Jvm voiceJvm(boolean warmsUp) {
+        return voiceJvm().under(List.of("env", Rehearsal.VARIABLE + (warmsUp ? "=on" : "=off")));
     }
 
     private Process startServer(int index) throws IOException {
-        return startServer(index, voiceJvm());
+        return startServer(index, voiceJvm(trial.server().warmsUp()));
     }
 
     private Process startServer(int index, Jvm jvm) throws IOException {
@@ -233,7 +249,7 @@ final class Testbed implements AutoCloseable {
     private static ClusterFile layOut(Trial trial, Network network) throws IOException {
         InetAddress ip = network.nodesIp();
         Layout layout = new Layout(
-                        FreePorts.forNodes(NODES + trial.server().neighbours()), trial.listeners() + trial.wave())
+                        FreePorts.forNodes(NODES + trial.server().neighbours()), trial.listeners() + trial.wave() + trial.server().beside())
                 .add(SERVER, network.serverIp(), CELL, Lane.A, false, List.of(Role.VOICE))
                 .add("control", ip, CELL, Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY))
                 .add(BROKER, ip, "", Lane.A, false, List.of(Role.BROKER))

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -15,13 +17,21 @@ record ThreadTimes(Map<Kind, Used> byKind) {
         HUB,
         SHARDS,
         COMPILERS,
+        SOCKETS,
+        TLS,
+        WORKERS,
         OTHERS;
 
         static Kind of(String thread) {
             if (thread.matches("voice(-[0-9]+)?")) {
                 return thread.equals("voice") ? HUB : SHARDS;
             }
-            return thread.contains("Compiler") ? COMPILERS : OTHERS;
+            return switch (thread.replaceFirst("-.*", "")) {
+                case "http" -> SOCKETS;
+                case "tls" -> TLS;
+                case "worker" -> WORKERS;
+                default -> thread.contains("Compiler") ? COMPILERS : OTHERS;
+            };
         }
     }
 
@@ -53,6 +63,16 @@ record ThreadTimes(Map<Kind, Used> byKind) {
         return new ThreadTimes(byKind);
     }
 
+    String describeSecondsSince(ThreadTimes start) {
+        return Stream.of(Kind.values())
+                .map(kind -> String.format(Locale.ROOT, "%s:%.1f", kind.name().toLowerCase(Locale.ROOT), nsSince(start, kind) / 1e9))
+                .collect(Collectors.joining(",", "cpu_s=", System.lineSeparator()));
+    }
+
+    private long nsSince(ThreadTimes start, Kind kind) {
+        return Math.max(0, byKind.getOrDefault(kind, Used.NOTHING).ns() - start.byKind.getOrDefault(kind, Used.NOTHING).ns());
+    }
+
     /** A thread that has ended meanwhile takes its time with it, so a kind never counts for less than nothing. */
     String describeSince(ThreadTimes start, long elapsedNs) {
         StringBuilder line = new StringBuilder();
@@ -63,7 +83,7 @@ record ThreadTimes(Map<Kind, Used> byKind) {
                     Locale.ROOT,
                     "%1$s_cores=%2$.3f %1$s_runs_a_s=%3$.0f ",
                     kind.name().toLowerCase(Locale.ROOT),
-                    (double) Math.max(0, after.ns() - before.ns()) / elapsedNs,
+                    (double) nsSince(start, kind) / elapsedNs,
                     Math.max(0, after.runs() - before.runs()) * 1e9 / elapsedNs));
         }
         return line.toString().strip() + System.lineSeparator();

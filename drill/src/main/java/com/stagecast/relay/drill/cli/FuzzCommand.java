@@ -47,6 +47,9 @@ public final class FuzzCommand implements Callable<Integer> {
     @Option(names = "--shared-link", description = RandomCommand.SHARED)
     private boolean shared;
 
+    @Option(names = "--browsers", description = RandomCommand.BROWSERS)
+    private boolean browsers;
+
     @Option(
             names = "--sources",
             description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
@@ -86,6 +89,9 @@ public final class FuzzCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--stolen-time and --shared-link go only with the default schedules and --harsh");
         }
+        if (browsers && (failover || sources || recordings || !files.isEmpty())) {
+            throw new IllegalArgumentException("--browsers goes with none of FILE, --failover, --sources and --recordings");
+        }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
@@ -110,7 +116,8 @@ public final class FuzzCommand implements Callable<Integer> {
         String kind = (failover ? " --failover" : harsh ? " --harsh" : "")
                 + (handoffs ? " --handoffs" : "")
                 + (stolen ? " --stolen-time" : "")
-                + (shared ? " --shared-link" : "");
+                + (shared ? " --shared-link" : "")
+ + (browsers ? " --browsers" : "");
         return new Series(
                 "random" + kind,
                 seed -> {
@@ -118,6 +125,7 @@ public final class FuzzCommand implements Callable<Integer> {
                             ? RandomLosses.toToml(seed, handoffs)
                             : RandomScenario.usual(seed, harsh).toToml(handoffs);
                     toml = shared ? RandomScenario.usual(seed, harsh).withSharedLink(toml) : toml;
+                    toml = browsers ? RandomScenario.withBrowsers(toml) : toml;
                     return Scenario.parse(stolen ? RandomScenario.withStolenTime(toml) : toml);
                 },
                 "random --seed SEED" + kind + " >s.toml && stagecast drill s.toml --sim");

@@ -15,6 +15,8 @@ public final class RandomCommand implements Runnable {
 
     static final String STOLEN = "Has the voice servers' machines replay stolen time throughout.";
 
+    static final String BROWSERS = "Has most listeners use the browser client, on WebRTC or WebSocket.";
+
     static final String SHARED = "Puts some listeners behind one link, which dips.";
 
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -34,6 +36,9 @@ public final class RandomCommand implements Runnable {
 
     @Option(names = "--shared-link", description = SHARED)
     private boolean shared;
+
+    @Option(names = "--browsers", description = BROWSERS)
+    private boolean browsers;
 
     @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
     private int faults;
@@ -56,6 +61,7 @@ public final class RandomCommand implements Runnable {
             if (harsh
                     || stolen
                     || shared
+ || browsers
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
                     || settleS != RandomScenario.USUAL_SETTLE_S) {
@@ -70,6 +76,7 @@ public final class RandomCommand implements Runnable {
         int count = faults == 0 ? RandomScenario.usual(seed, harsh).faults() : faults;
         RandomScenario random = new RandomScenario(seed, harsh, count, listeners, settleS);
         String toml = shared ? random.withSharedLink(random.toToml(handoffs)) : random.toToml(handoffs);
+        toml = browsers ? RandomScenario.withBrowsers(toml) : toml;
         System.out.print(stolen ? RandomScenario.withStolenTime(toml) : toml);
     }
 }

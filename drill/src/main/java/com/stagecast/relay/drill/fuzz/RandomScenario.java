@@ -61,6 +61,11 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         return toml.replace("[scale]\n", "[scale]\nshards = 2\n") + "\n[[stolen_time]]\n";
     }
 
+    /** Any schedule, with most of its listeners in the browser client. */
+    public static String withBrowsers(String toml) {
+        return "listener_clients = { sdk = 0.3, webrtc = 0.45, websocket = 0.25 }\n" + toml;
+    }
+
     /** Any schedule of this class, with eight times the audience, of which some share a link that dips twice. */
     public String withSharedLink(String toml) {
         Dice dice = new Dice(seed * 31 + 1);

@@ -320,8 +320,10 @@ public final class HostRun implements Premises {
     }
 
     private void requireEnoughFiles() {
-        long sockets = plan.hosts().trunkBytes() > 0 ? 0 : plan.listeners().getOrDefault(self.name(), 0L);
-        long needed = sockets + SPARE_FILES;
+        // In a rejoin a browser has its old connections and its new ones.
+        double each = (plan.hosts().trunkBytes() > 0 ? 0 : 1)
+                + 2 * plan.scenario().habits().clients().sockets();
+        long needed = (long) (each * plan.listeners().getOrDefault(self.name(), 0L)) + SPARE_FILES;
         if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 && system.getMaxFileDescriptorCount() < needed) {
             throw new IllegalArgumentException("%s needs %d open files for its listeners, and may have %d (ulimit -Hn)"

@@ -117,7 +117,7 @@ final class Crew {
 
     /** WebSockets are read on threads of their own. */
     private long takeLagNs() {
-        boolean hasSockets = stage.scenario.habits().clients().has(Client.WEBSOCKET);
+        boolean hasSockets = stage.scenario.habits().clients().sockets() > 0;
         return Math.max(shard.takeLagNs(), hasSockets ? stage.rig.web().takeLagNs() : 0);
     }
 

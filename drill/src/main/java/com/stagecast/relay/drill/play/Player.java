@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.play;
 
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.rig.Rig;
@@ -66,8 +67,8 @@ public final class Player {
     /** Returns when the run is over. {@code progress} is told, on this thread, of faults and of the audience's size. */
     public static HostRecord play(Scenario scenario, Rig rig, Consumer<String> progress) {
         if (scenario.habits().clients().hasBrowsers()) {
-            if (!rig.isRealTime()) {
-                throw new IllegalArgumentException("listener_clients names browsers, which only a real drill can play");
+            if (!rig.isRealTime() && scenario.habits().clients().has(Client.WHEP)) {
+                throw new IllegalArgumentException("listener_clients names whep, which only a real drill can play");
             }
             rig.web(); // now, before anything is timed
         }

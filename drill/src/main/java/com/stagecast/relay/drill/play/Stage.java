@@ -50,7 +50,7 @@ final class Stage {
         this.isSoundCheck = isSoundCheck;
         this.rig = rig;
         this.scenario = scenario;
-        wrapsStamps = scenario.habits().clients().has(Client.WHEP);
+        wrapsStamps = scenario.habits().clients().hasRtp();
         geography = new Geography(scenario.scale(), rig.nodes());
         programme = new Programme(scenario);
         for (Scenario.LinkShare each : scenario.listenerLinks()) {

@@ -93,7 +93,7 @@ public final class Ear {
     /** Also counts it with its kind of client. */
     public void uses(Client client) {
         kind = tally.client(client);
-        isStockPlayer = client == Client.WHEP;
+        isStockPlayer = client.getsRtp();
     }
 
     /** It is behind a queue that others share. */

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -307,6 +309,11 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
                 task.run();
             }
         });
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> done) {
+        world.offload(work, result -> post(() -> done.accept(result)));
     }
 
     @Override

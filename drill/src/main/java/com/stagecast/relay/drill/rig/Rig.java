@@ -7,7 +7,7 @@ import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.scenario.Theft;
-import com.stagecast.relay.drill.web.WebStack;
+import com.stagecast.relay.server.browser.Web;
 import com.stagecast.relay.sdk.Relay;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ public interface Rig extends Timer, AutoCloseable {
     String token(String participant, String room, Claims.Access access);
 
     /** What simulated browsers connect with. Only a rig in real time has it. Any thread. */
-    default WebStack web() {
+    default Web web() {
         throw new UnsupportedOperationException("this rig has no browsers");
     }
 

@@ -11,7 +11,22 @@ public enum Client {
     /** A stock WebRTC player. */
     WHEP,
     /** The browser client, where UDP is blocked. */
-    WEBSOCKET;
+    WEBSOCKET,
+    /** The browser client, where it is not. */
+    WEBRTC;
+
+    public boolean getsRtp() {
+        return this == WHEP || this == WEBRTC;
+    }
+
+    /** How many TCP connections it keeps. */
+    public int sockets() {
+        return switch (this) {
+            case SDK, WHEP -> 0;
+            case WEBRTC -> 1;
+            case WEBSOCKET -> 2;
+        };
+    }
 
     /** The share of listeners who use each. */
     public record Mix(Map<Client, Double> shares) {
@@ -22,7 +37,18 @@ public enum Client {
         }
 
         public boolean hasBrowsers() {
-            return has(WHEP) || has(WEBSOCKET);
+            return shares.keySet().stream().anyMatch(client -> client != SDK);
+        }
+
+        public boolean hasRtp() {
+            return shares.keySet().stream().anyMatch(Client::getsRtp);
+        }
+
+        /** The TCP connections that a listener keeps, on average. */
+        public double sockets() {
+            return shares.entrySet().stream()
+                    .mapToDouble(share -> share.getKey().sockets() * share.getValue())
+                    .sum();
         }
 
         public Client draw(RandomGenerator random) {

@@ -3,7 +3,7 @@ package com.stagecast.relay.drill.soak;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.soak.Visits.Visit;
 import com.stagecast.relay.drill.swarm.SwarmClient;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.sdp.SdpException;
 import java.net.URI;

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.fuzz;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.programme.Programme;
@@ -44,6 +45,17 @@ class RandomSchedulesTest {
 
         assertHeld(run);
         assertThat(run.values().get(Key.HANDOFF_GAP_MS)).isBetween(20.0, 500.0);
+    }
+
+    /** The servers' threads stall and run each other's turns, and the simulation fails if RTP leaves out of order. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "4, false", "1, true", "2, true"})
+    @Slow
+    void browsersKeepThePromisesOnSlowMachines(long seed, boolean harsh) {
+        String toml = RandomScenario.usual(seed, harsh).toToml();
+        Scenario scenario = Scenario.parse(RandomScenario.withBrowsers(RandomScenario.withStolenTime(toml)));
+
+        assertHeld(SeedRun.run(scenario));
     }
 
     /** Without the rules for several sources, each of these is silent for seconds or repeats sound. */

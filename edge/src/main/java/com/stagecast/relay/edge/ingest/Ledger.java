@@ -21,6 +21,19 @@ public final class Ledger {
 
     /** One text that outlives the process, and is as secret as a token. */
     public interface Store {
+        /** For an edge that takes no plain RTP. */
+        Store NONE = new Store() {
+            @Override
+            public String found() {
+                return "";
+            }
+
+            @Override
+            public void replace(String text, Consumer<Boolean> done) {
+                done.accept(false);
+            }
+        };
+
         /** What the last run left. */
         String found();
 

@@ -143,7 +143,7 @@ final class SocketListener implements SeatEvents, Session {
         seated = true;
         sockets.env.counters().get("socket_listeners").add(1);
         if (place == null) {
-            sockets.voice.threadPace().onJoin(sockets.env.nowNs());
+            sockets.voice.threadPace().onJoin();
             enter(room).playback().seat();
             client.onOpened(this, "");
         } else {

@@ -323,7 +323,7 @@ public final class Playback {
 
         @Override
         public void onSeated(long room, String participant, byte[] pass) {
-            voice.threadPace().onJoin(env.nowNs());
+            voice.threadPace().onJoin();
             Player.Admission admission = new Player.Admission(seat, room, participant, pass);
             Description offer = Objects.requireNonNull(unanswered);
             unanswered = null;

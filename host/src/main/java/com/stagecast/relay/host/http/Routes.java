@@ -1,5 +1,7 @@
 package com.stagecast.relay.host.http;
 
+import java.net.InetSocketAddress;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.channel.ChannelHandler;
 import java.net.URI;
 import java.util.ArrayList;
@@ -48,6 +50,18 @@ public final class Routes {
     public Routes webSocket(String pattern, Function<Request, ChannelHandler> opener) {
         routes.add(new Route("GET", segments(pattern), new Upgrade(opener)));
         return this;
+    }
+
+    /** The handler for a WebSocket at this path, for a connection that needs no upgrade, as in a simulation. */
+    public ChannelHandler openWebSocket(String path, InetSocketAddress remote) {
+        for (Match match : match(path)) {
+            if (match.target() instanceof Upgrade upgrade) {
+                return upgrade.opener()
+                        .apply(new Request(
+                                "GET", path, match.params(), Map.of(), EmptyHttpHeaders.INSTANCE, new byte[0], remote));
+            }
+        }
+        throw new IllegalArgumentException(path + " serves no WebSockets");
     }
 
     /** Every route, as its method and its pattern. */

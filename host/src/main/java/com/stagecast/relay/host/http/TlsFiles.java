@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's certificate chain and PKCS#8 key, as PEM files that may be replaced while it runs. */
 public final class TlsFiles {
-    private record Loaded(KeyManagerFactory keys, SSLContext context, boolean suitsBoringSsl, Instant expiry) {}
+    private record Loaded(KeyManagerFactory keys, SSLContext context, boolean suitsBoringSsl, X509Certificate certificate) {}
 
     private final Path chain;
     private final Path key;
@@ -64,7 +64,12 @@ public final class TlsFiles {
     }
 
     public Instant expiry() {
-        return loaded.expiry();
+        return certificate().getNotAfter().toInstant();
+    }
+
+    /** The first of the chain. */
+    public X509Certificate certificate() {
+        return loaded.certificate();
     }
 
     /** Call it before a port uses that stack. */
@@ -128,7 +133,7 @@ public final class TlsFiles {
             // Netty gives BoringSSL no other kinds of key, and no browser takes any.
             boolean suitsBoringSsl = Set.of("EC", "RSA").contains(privateKey.getAlgorithm());
             return new Loaded(
-                    keys, context, suitsBoringSsl, certificates[0].getNotAfter().toInstant());
+                    keys, context, suitsBoringSsl, certificates[0]);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(chain + " and " + key + " are not a PEM certificate and its PKCS#8 key", e);
         }

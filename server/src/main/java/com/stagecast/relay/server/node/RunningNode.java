@@ -394,7 +394,7 @@ public final class RunningNode implements AutoCloseable {
         health.readyWhen(label(role) + " is warming up", () -> !warmUp.isAlive());
     }
 
-    private void rehearse() {
+    private void rehearse() throws IOException {
         Node self = config.node();
         Role role = Stream.of(Role.VOICE, Role.DIRECTORY, Role.BROKER)
                 .filter(self::has)
@@ -405,7 +405,9 @@ public final class RunningNode implements AutoCloseable {
             Idleness idleness =
                     new Idleness(loops.stream().map(MachineLoop::counters).toList(), setting == null);
             boolean hasShards = role == Role.VOICE ? voiceThreads() > 1 : brokerThreads() > 1;
-            keep(new Rehearsal(Rehearsal.JOINS, hasShards, idleness, health.counters(label(role))));
+            var likeness = new Rehearsal.Likeness(
+                    hasShards, role == Role.VOICE, role == Role.VOICE && config.servesEdgeOverTls() ? credentials.tls() : null);
+            keep(new Rehearsal(Rehearsal.JOINS, likeness, idleness, health.counters(label(role))));
         }
     }
 

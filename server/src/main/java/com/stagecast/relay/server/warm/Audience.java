@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.warm;
 
+import java.util.Arrays;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
@@ -25,6 +26,7 @@ final class Audience implements Machine {
 
     private static final long FRAME_NS = 20 * Timing.MS;
     private static final int FRAME_BYTES = 80;
+    private static final byte[] OPUS_OF_20_MS = {0x78};
 
     private final MachineLoop loop;
     private final PrivateCluster cluster;
@@ -76,7 +78,7 @@ final class Audience implements Machine {
     public long onTick() {
         if (loop.nowNs() >= frameAtNs && !fans.isEmpty()) {
             frameAtNs = Math.max(frameAtNs, loop.nowNs() - FRAME_NS) + FRAME_NS;
-            speaker.send(new byte[FRAME_BYTES], (int) (FRAME_NS / 1000), loop.nowNs());
+            speaker.send(Arrays.copyOf(OPUS_OF_20_MS, FRAME_BYTES), (int) (FRAME_NS / 1000), loop.nowNs());
         }
         return Math.min(fans.isEmpty() ? Long.MAX_VALUE : frameAtNs, speaker.onTick());
     }

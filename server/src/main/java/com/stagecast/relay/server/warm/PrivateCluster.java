@@ -33,7 +33,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +53,7 @@ final class PrivateCluster implements AutoCloseable {
     private final Minter minter = new Minter(SigningKey.generate(new SecureRandom()));
     private final Tokens tokens = new JwksTokens(minter.jwks());
     private final Map<Node, MachineLoop> loops = new LinkedHashMap<>();
+    private final @Nullable PrivateEdges edges;
     private @Nullable Consumer<Call> registry;
 
     private record Call(Write<?> write, CompletableFuture<Boolean> isDone) {}
@@ -69,6 +69,11 @@ final class PrivateCluster implements AutoCloseable {
         public boolean isLeader() {
             return true;
         }
+    }
+
+    /** Without edges it takes no browsers. */
+    PrivateCluster(@Nullable PrivateEdges edges) {
+        this.edges = edges;
     }
 
     /** Its voice servers have shards or not, as the real one has. */
@@ -99,13 +104,12 @@ final class PrivateCluster implements AutoCloseable {
         throw new IOException("its registry did not take " + write);
     }
 
+    List<Node> voiceServers() {
+        return loops.keySet().stream().filter(node -> node.has(Role.VOICE)).toList();
+    }
+
     Relay relay() {
-        List<Address> doors = new ArrayList<>();
-        loops.forEach((node, loop) -> {
-            if (node.has(Role.VOICE)) {
-                doors.add(loop.address());
-            }
-        });
+        List<Address> doors = voiceServers().stream().map(node -> node.addressOf(Role.VOICE)).toList();
         return new Relay(doors, new Trust(clusterKey.publicKey()));
     }
 
@@ -121,6 +125,10 @@ final class PrivateCluster implements AutoCloseable {
     private void bind(Role role, Lane lane) throws IOException {
         String name = "warm-up-" + (loops.size() + 1);
         MachineLoop loop = MachineLoop.bind(name, ANY_PORT);
+        while (role == Role.VOICE && edges != null && !edges.reserve(loop)) {
+            loop.close();
+            loop = MachineLoop.bind(name, ANY_PORT);
+        }
         loop.stampArrivals();
         Address first = loop.address().withPort(loop.address().port() - role.ordinal());
         String cell = role == Role.REGISTRY || role == Role.BROKER ? "" : "warm-up";
@@ -134,7 +142,13 @@ final class PrivateCluster implements AutoCloseable {
         ReplicatedLog.Opener log =
                 state -> new MemoryLog(context.env(), state, context.self().name());
         return switch (context.self().roles().getFirst()) {
-            case VOICE -> new VoiceServer(context, new VoiceOptions(0, hasShards ? 2 : 1));
+            case VOICE -> {
+                VoiceServer voice = new VoiceServer(context, new VoiceOptions(0, hasShards ? 2 : 1));
+                if (edges != null) {
+                    edges.start(Objects.requireNonNull(loops.get(context.self())), context, voice);
+                }
+                yield voice;
+            }
             case BRIDGE -> new Bridge(context);
             case BROKER -> new Broker(context, hasShards ? 2 : 1);
             case DIRECTORY -> new RoomServer(context, log);

@@ -1,5 +1,7 @@
 package com.stagecast.relay.server.warm;
 
+import com.stagecast.relay.host.http.TlsFiles;
+import com.stagecast.relay.server.browser.WebStack;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.protocol.env.Counter;
@@ -33,6 +35,9 @@ public final class Rehearsal implements AutoCloseable {
     /** Few enough to be seated at once, and so to dial their standbys at once. */
     private static final int WAVE = 100;
 
+    /** Far fewer will do, since compiler.txt has their joins compiled early, and by the quick compiler alone. */
+    private static final int BROWSERS_A_WAVE = 8;
+
     private static final Duration STAY = Duration.ofMillis(250);
 
     /** A server that replaces another has met its crowd by then. */
@@ -41,17 +46,26 @@ public final class Rehearsal implements AutoCloseable {
     private static final int MOST_WAVES_UNHEARD = 200;
 
     private final int joins;
-    private final boolean hasShards;
+    private final Likeness node;
     private final BooleanSupplier isIdle;
     private final Counter joined;
+    private final Counter browsersJoined;
     private final Thread thread;
 
+    /**
+     * What the private cluster has in common with the node.
+     *
+     * @param tls of its edges, or null if they serve plain HTTP
+     */
+    public record Likeness(boolean hasShards, boolean hasEdges, @Nullable TlsFiles tls) {}
+
     /** @param isIdle whether the node and its machine have time for it just now */
-    public Rehearsal(int joins, boolean hasShards, BooleanSupplier isIdle, Counters counters) {
+    public Rehearsal(int joins, Likeness node, BooleanSupplier isIdle, Counters counters) {
         this.joins = joins;
-        this.hasShards = hasShards;
+        this.node = node;
         this.isIdle = isIdle;
         joined = counters.get("warm_up_joins_total");
+        browsersJoined = counters.get("warm_up_browsers_total");
         Counter cold = counters.get(COLD_GAUGE);
         cold.set(1);
         thread = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(cold));
@@ -92,15 +106,21 @@ public final class Rehearsal implements AutoCloseable {
 
     /** Until it is done, or the time is needed. */
     private void play() throws IOException, InterruptedException {
-        try (PrivateCluster cluster = new PrivateCluster();
+        try (PrivateEdges edges = node.hasEdges() ? new PrivateEdges(node.tls()) : null;
+                WebStack stack = edges == null ? null : edges.newBrowsers();
+                PrivateCluster cluster = new PrivateCluster(edges);
                 MachineLoop loop = MachineLoop.bind("warm-up", PrivateCluster.ANY_PORT)) {
-            cluster.start(hasShards);
+            cluster.start(node.hasShards());
             cluster.write(new Write.CreateRoom(Audience.ROOM));
             cluster.write(new Write.GrantFloor(Audience.ROOM, Audience.SPEAKER));
             Audience audience = loop.start(_ -> new Audience(loop, cluster));
+            Browsers browsers = stack == null ? null : new Browsers(loop, cluster, stack);
             for (int unheard = 0; joined.value() < joins && awaitIdle(loop, audience); ) {
                 int heard = loop.ask(() -> audience.nextWave(WAVE)).join();
                 joined.add(heard);
+                if (browsers != null) {
+                    browsersJoined.add(loop.ask(() -> browsers.nextWave(BROWSERS_A_WAVE)).join());
+                }
                 unheard = heard > 0 ? 0 : unheard + 1;
                 if (unheard > MOST_WAVES_UNHEARD) {
                     throw new IOException("its listeners hear nothing");

@@ -1,5 +1,11 @@
 package com.stagecast.relay.server.warm;
 
+import com.stagecast.relay.server.keys.Authority;
+import com.stagecast.relay.host.http.TlsFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +31,7 @@ class RehearsalTest {
         Counter cold = counters.get(Rehearsal.COLD_GAUGE);
         AtomicBoolean workIsOver = new AtomicBoolean();
 
-        try (var _ = new Rehearsal(JOINS, true, () -> joined.value() == 0 || workIsOver.get(), counters)) {
+        try (var _ = new Rehearsal(JOINS, new Rehearsal.Likeness(true, false, null), () -> joined.value() == 0 || workIsOver.get(), counters)) {
             await(() -> joined.value() > 0 && !hasThreads());
             assertThat(cold.value()).isEqualTo(1);
             assertThat(joined.value()).isLessThan(JOINS);
@@ -35,6 +41,21 @@ class RehearsalTest {
             assertThat(joined.value()).isGreaterThanOrEqualTo(JOINS);
             assertThat(hasThreads()).isFalse();
         }
+    }
+
+    @Test
+    @RealTime
+    void aVoiceServersAlsoHasBrowsersOverTls(@TempDir Path folder) throws Exception {
+        Authority.Pem pem = new Authority(Authority.generate()).issue("node", List.of(), List.of("voice.example"));
+        TlsFiles tls = new TlsFiles(
+                Files.writeString(folder.resolve("chain"), pem.certificate()),
+                Files.writeString(folder.resolve("key"), pem.key()));
+        Counters counters = new Counters();
+
+        try (var _ = new Rehearsal(Integer.MAX_VALUE, new Rehearsal.Likeness(true, true, tls), () -> true, counters)) {
+            await(() -> counters.get("warm_up_browsers_total").value() >= 8);
+        }
+        await(() -> !hasThreads());
     }
 
     @Test
@@ -51,7 +72,7 @@ class RehearsalTest {
             return looks.incrementAndGet() % 2 == 1;
         };
 
-        try (var _ = new Rehearsal(JOINS, true, isIdle, counters)) {
+        try (var _ = new Rehearsal(JOINS, new Rehearsal.Likeness(true, false, null), isIdle, counters)) {
             await(() -> cold.value() == 0);
         }
 

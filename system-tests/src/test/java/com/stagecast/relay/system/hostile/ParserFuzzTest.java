@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.token.JwksTokens;
 import com.stagecast.relay.drill.isolation.Cpus;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.edge.ice.Stun;

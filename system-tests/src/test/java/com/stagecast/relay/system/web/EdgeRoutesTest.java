@@ -10,7 +10,7 @@ import com.stagecast.relay.core.token.Claims.Access;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.protocol.secure.SigningKey;

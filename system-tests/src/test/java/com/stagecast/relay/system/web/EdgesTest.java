@@ -8,7 +8,7 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Claims.Access;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.wire.Frame;

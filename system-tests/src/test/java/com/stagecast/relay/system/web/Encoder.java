@@ -3,7 +3,7 @@ package com.stagecast.relay.system.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.dtls.SrtpKeys;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.token.Claims.Access;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;

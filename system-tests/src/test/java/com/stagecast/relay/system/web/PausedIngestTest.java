@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.ingest.Declaration;
 import com.stagecast.relay.edge.ingest.RtpPort;

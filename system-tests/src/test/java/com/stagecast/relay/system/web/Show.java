@@ -9,7 +9,7 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.rtp.OpusFrames;
 import com.stagecast.relay.edge.rtp.RtpHeader;

@@ -6,7 +6,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.sim.SimNode;
-import com.stagecast.relay.drill.web.WhepPlayer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.sdp.Description;

@@ -127,6 +127,15 @@ final class FanOutCommand implements Callable<Integer> {
                     + StolenTime.HOSTS + "; 64 is the worst), and measure the gaps too.")
     private int stolenHost;
 
+    @Option(names = "--warm", description = "Let the server warm up before any listener comes, as before a show.")
+    private boolean warm;
+
+    @Option(names = "--beside", paramLabel = "N", description = "Seat this many apps before a --rush.")
+    private int beside;
+
+    @Option(names = "--stall", paramLabel = "N", description = "After a --rush, this many WebSockets stop reading.")
+    private int stalling;
+
     @Option(names = "-J", paramLabel = "OPTION", description = "An option for the voice server's JVM.")
     private List<String> serverOptions = new ArrayList<>();
 
@@ -149,6 +158,10 @@ final class FanOutCommand implements Callable<Integer> {
         require(
                 !rush || (rooms == 1 && !memory && peer.isEmpty()),
                 "--rush is into one room: leave out --rooms, --memory and --peer");
+        require(beside == 0 || (beside > 0 && rush), "--beside must be at least 0, and needs --rush");
+        require(
+                stalling == 0 || (stalling > 0 && rush && client == Trial.Client.WEBSOCKET),
+                "--stall must be at least 0, and needs --rush and --client websocket");
         require(threads >= 0 && neighbours >= 0, "--threads and --neighbours must be at least 0");
         require(
                 stolenHost >= 0 && stolenHost <= StolenTime.HOSTS,
@@ -178,7 +191,7 @@ final class FanOutCommand implements Callable<Integer> {
                 rush,
                 peer,
                 serverOptions,
-                new ServerPlan(threads, neighbours, stolenHost),
+                new ServerPlan(threads, neighbours, stolenHost, warm, beside, stalling),
                 Trial.Joins.NONE,
                 crowdPlan(server)));
     }

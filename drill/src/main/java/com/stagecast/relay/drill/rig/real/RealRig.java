@@ -12,7 +12,7 @@ import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Readiness;
 import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.rig.Usage;
-import com.stagecast.relay.drill.web.WebStack;
+import com.stagecast.relay.server.browser.WebStack;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.sdk.Relay;

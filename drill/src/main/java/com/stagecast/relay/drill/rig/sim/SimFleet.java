@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.rig.sim;
 
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Tokens;
@@ -38,6 +40,7 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     private final Map<String, SimNode> byName = new LinkedHashMap<>();
     private final Map<String, SimGroup> groupsByCell = new HashMap<>();
     private final Map<Address, Node> ports = new HashMap<>();
+    private @Nullable DtlsIdentity edgesIdentity;
     private int nextFreePort = 32_768;
 
     SimFleet(World world, Homes homes, Layout layout, SigningKey clusterKey, Tokens tokens) {
@@ -101,6 +104,19 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
                     () -> spawnBeside(node),
                     peer -> distanceNs(node, peer));
             simulated.meet(ports);
+            openEdge(simulated);
+        }
+    }
+
+    /** From now on voice servers take browsers. */
+    void openEdges(DtlsIdentity identity) {
+        edgesIdentity = identity;
+        byName.values().stream().filter(SimNode::isAlive).forEach(this::openEdge);
+    }
+
+    private void openEdge(SimNode simulated) {
+        if (edgesIdentity != null && simulated.role() == Role.VOICE) {
+            simulated.attach(new SimEdge(world, simulated, spawnBeside(simulated.node()), edgesIdentity));
         }
     }
 

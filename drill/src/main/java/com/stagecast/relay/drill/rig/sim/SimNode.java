@@ -54,6 +54,7 @@ public final class SimNode {
     private @Nullable Life life;
     private @Nullable Machine machine;
     private @Nullable ReplicatedState records;
+    private @Nullable SimEdge edge;
     private boolean paused;
     private boolean keepsVersion;
     private long syncedVersion;
@@ -180,6 +181,17 @@ public final class SimNode {
         setStalls(stallsOfThread);
     }
 
+    /** Gives a voice server an edge for the rest of its present life. */
+    void attach(SimEdge opened) {
+        edge = opened;
+        process().run(opened.beside(Objects.requireNonNull(life).harness().machine(role(), machine(Machine.class))));
+    }
+
+    @Nullable
+    SimEdge edge() {
+        return edge;
+    }
+
     /** Its name and credentials in another process. */
     public NodeContext context(Env env) {
         return new NodeContext(env, node, new Keyring(provision), seeds, tokens).withCatalogBudget(catalogBudgetBytes);
@@ -221,6 +233,10 @@ public final class SimNode {
         totals.add(new Usage(status("").counters(), 0));
         process().kill();
         mixers().forEach(SimProcess::kill);
+        if (edge != null) {
+            edge.kill();
+            edge = null;
+        }
         life = null;
         machine = null;
         records = null;
@@ -234,6 +250,9 @@ public final class SimNode {
     void setPaused(boolean stop) {
         if (life != null && paused != stop) {
             paused = stop;
+            if (edge != null) {
+                edge.setPaused(stop);
+            }
             mixers().forEach(stop ? SimProcess::pause : SimProcess::resume);
             if (stop) {
                 life.process.pause();

@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.rig.sim;
 
+import com.stagecast.relay.server.browser.Web;
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.rig.ClusterRig;
@@ -31,17 +33,18 @@ public final class SimRig extends ClusterRig implements Shard {
 
     private final SimCluster cluster;
     private final List<Shard> shards;
+    private @Nullable Web web;
 
     public SimRig(Scale scale, long seed) {
         this(SimCluster.start(scale, seed), seed);
     }
 
-    /** Uses every core for a large show, unless it has a throttle or a shared link, which is one queue for many. */
+    /** Uses every core for a large show, unless it has a throttle, a shared link or browsers, which many clients use at once. */
     public static SimRig of(Scenario scenario) {
         boolean throttles = scenario.events().stream().anyMatch(event -> event.action() instanceof Event.Throttle)
                 || scenario.listenerLinks().stream()
                         .anyMatch(each -> each.link().shared() != null);
-        return scenario.scale().rooms() < ROOMS_FOR_ISLANDS || throttles
+        return scenario.scale().rooms() < ROOMS_FOR_ISLANDS || throttles || scenario.habits().clients().hasBrowsers()
                 ? new SimRig(scenario.scale(), scenario.seed())
                 : onIslands(scenario.scale(), scenario.seed());
     }
@@ -99,6 +102,12 @@ public final class SimRig extends ClusterRig implements Shard {
     @Override
     public Relay relay() {
         return cluster.relay();
+    }
+
+    @Override
+    public Web web() {
+        web = web == null ? new SimWeb(cluster, (SimFleet) cluster.fleet()) : web;
+        return web;
     }
 
     @Override

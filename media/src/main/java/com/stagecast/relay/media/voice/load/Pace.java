@@ -60,6 +60,7 @@ public final class Pace {
 
     private long rushNs = Long.MIN_VALUE / 2;
     private long rushUntilNs = Long.MIN_VALUE;
+    private long browserSeatedNs = Long.MIN_VALUE / 2;
     private long waitNs;
     private long lastWaitNs;
     private long roundNs;
@@ -248,8 +249,14 @@ public final class Pace {
      * one may look idle on cores that are full.
      */
     public void onRush() {
-        rushUntilNs = nowNs + Timing.SECOND;
+        rushUntilNs = nowNs - browserSeatedNs < Timing.SECOND ? rushUntilNs : nowNs + Timing.SECOND;
         rushNs = nowNs;
+    }
+
+    /** A browser's join costs five times an app's, so their rush lasts too long to delay everybody with larger bundles. */
+    void onBrowserSeated() {
+        browserSeatedNs = nowNs;
+        rushUntilNs = Long.MIN_VALUE;
     }
 
     /** Doors send a crowd to the emptier servers, so those that hold the sessions which it left may see no rush themselves. */

@@ -7,16 +7,10 @@ public final class ThreadPace implements Tempo {
     /** Each thread reports at least once in this long, unless it has nothing to send. */
     private static final long ROUND_NS = 60 * Timing.MS;
 
-    /** A browser's join takes 2 ms or more, so this many a second take a fifth of a core. */
-    private static final int RUSH_JOINS_PER_SECOND = 100;
-
     private final Pace pace;
     private double load;
     private double lastLoad;
     private long roundNs;
-    private int threads = 1;
-    private double joinsPerSecond;
-    private long joinedNs;
 
     public ThreadPace(Pace pace) {
         this.pace = pace;
@@ -42,17 +36,9 @@ public final class ThreadPace implements Tempo {
         return pace.isCongested();
     }
 
-    public void setThreads(int count) {
-        threads = count;
-    }
-
     /** A browser has been seated. */
-    public void onJoin(long nowNs) {
-        joinsPerSecond = joinsPerSecond * Math.exp((double) (joinedNs - nowNs) / Timing.SECOND) + 1;
-        joinedNs = nowNs;
-        if (joinsPerSecond > RUSH_JOINS_PER_SECOND * threads) {
-            pace.onRush();
-        }
+    public void onJoin() {
+        pace.onBrowserSeated();
     }
 
     /** A thread had audio to send for this share of the last moments, and some of it waited this long. */

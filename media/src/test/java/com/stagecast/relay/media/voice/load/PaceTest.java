@@ -73,19 +73,20 @@ class PaceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 1, 0.4, true", "1, 1, 0.4, false", "4, 8, 0.4, false", "4, 1, 0.1, false"})
-    void aRushOfBrowsersRaisesTheBundleWhileItLastsIfThatFreesAnyTime(
-            int joinsPerStep, int threads, double cpu, boolean raises) {
+    @CsvSource({"false, 0.4, true", "false, 0.1, false", "true, 0.4, false"})
+    void aRushOfAppsButNotOfBrowsersRaisesTheBundleWhileItLastsIfThatFreesAnyTime(
+            boolean ofBrowsers, double cpu, boolean raises) {
         Pace automatic = new Pace(new Counters(), 0);
         ThreadPace edge = new ThreadPace(automatic);
-        edge.setThreads(threads);
         for (int step = 0; step < 100; step++) {
             nowNs += 20 * Timing.MS;
-            for (int join = 0; join < joinsPerStep; join++) {
-                edge.onJoin(nowNs);
-            }
             automatic.adapt(cpu, OwnLink.CALM, nowNs);
+            if (ofBrowsers) {
+                edge.onJoin();
+            }
+            automatic.onRush();
         }
+        assertThat(automatic.wasRushed()).isTrue();
         assertThat(automatic.cycle()).isEqualTo(raises ? Pace.MOST_FRAMES : 1);
 
         for (int step = 0; step < 600; step++) {

@@ -1,4 +1,4 @@
-package com.stagecast.relay.drill.web;
+package com.stagecast.relay.server.browser;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.rtp.Opus;
@@ -18,28 +18,25 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stock WHEP player on a page that connects again when the connection fails. RTP names no grant, so its frames have
- * none, and their sequence is their timestamp.
+ * A stock WHEP player on a page that connects again when the connection fails.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a goodbye may be lost
 public final class WhepListener extends WebListener {
 
     /** A browser calls its connection lost after about this long without a datagram. */
-    private static final long LOST_AFTER_NS = 6 * Timing.SECOND;
+    static final long LOST_AFTER_NS = 6 * Timing.SECOND;
 
-    /** By then a standby that plays has taken the seat. */
-    private static final long MOVED_AFTER_NS = 2 * Timing.SECOND;
-
+    private final WebStack http;
     private @Nullable WhepPlayer player;
     private @Nullable URI session;
-    private @Nullable Address server;
     private long heardNs;
-    private long serverPlayedNs;
-    private long sequence;
-    private @Nullable Integer timestamp;
 
     public WhepListener(Env env, Setting setting, String token, ListenerEvents events) {
         super(env, setting, token, events);
+        if (!(setting.stack() instanceof WebStack real)) {
+            throw new IllegalArgumentException("stock WHEP players need HTTP, which only a real drill has");
+        }
+        http = real;
     }
 
     /** Whether it has shaken hands, and so is being sent audio. */
@@ -52,7 +49,7 @@ public final class WhepListener extends WebListener {
         left = true;
         hangUp(false);
         if (goodbye && session != null) {
-            setting.stack().call(session, HttpMethod.DELETE, Map.of(), "");
+            http.call(session, HttpMethod.DELETE, Map.of(), "");
         }
     }
 
@@ -70,8 +67,7 @@ public final class WhepListener extends WebListener {
         // "moved" asks for a refusal rather than a redirect, so that the balancer alone places listeners.
         URI url = setting.stack().urlOf(called).resolve("/v1/whep?moved");
         Map<String, String> headers = Map.of("Authorization", "Bearer " + token, "Content-Type", "application/sdp");
-        setting.stack()
-                .call(url, HttpMethod.POST, headers, WhepPlayer.offer(setting.stack().identity, id))
+        http.call(url, HttpMethod.POST, headers, WhepPlayer.offer(setting.stack().identity(), id))
                 .thenAccept(response -> env.post(() -> onAnswer(id, response)));
     }
 
@@ -99,45 +95,9 @@ public final class WhepListener extends WebListener {
             onFailed(causeOf(response.body()), response.headers().getInt("Retry-After", 0) * Timing.SECOND);
         } else {
             session = response.url().resolve(response.headers().get("Location"));
-            timestamp = null;
             heardNs = env.nowNs();
-            player = start(id, response.body());
-            sitOn(player.candidates().getFirst());
-        }
-    }
-
-    private WhepPlayer start(long id, String answer) {
-        WhepPlayer.Packets frames = WhepPlayer.inFrames(this::onFrame);
-        try {
-            return new WhepPlayer(
-                    env, setting.stack().identity, id, answer, (from, index, header, payload, accepted) -> {
-                        setting.onPacket().run();
-                        frames.onPacket(from, index, header, payload, accepted);
-                    });
-        } catch (SdpException e) {
-            throw new IllegalStateException("the server's answer is unreadable", e);
-        }
-    }
-
-    private void sitOn(Address port) {
-        server = port;
-        serverPlayedNs = env.nowNs();
-        onSeated(node -> node.has(Role.VOICE) && WebRtcPort.of(node.address()).equals(port));
-    }
-
-    private void onFrame(Address from, long index, RtpHeader header, byte[] payload, boolean accepted) {
-        // Only a run of packets from the standby is a move: one after a pause in speech may be a false alarm.
-        if (from.equals(server) || timestamp == null || header.timestamp() - timestamp > Opus.ticksOf(200_000)) {
-            serverPlayedNs = env.nowNs();
-        } else if (env.nowNs() - serverPlayedNs >= MOVED_AFTER_NS) {
-            sitOn(from);
-        }
-        // A jitter buffer drops the copy of a frame that both servers sent.
-        int ahead = timestamp == null ? 1 : header.timestamp() - timestamp;
-        if (accepted && ahead > 0) {
-            timestamp = header.timestamp();
-            sequence += ahead;
-            play(0, sequence, Opus.durationUs(payload), payload);
+            player = RtpFrames.play(env, setting, id, response.body(), this::playRtp, this::onSeatedAt);
+            onSeatedAt(player.candidates().getFirst());
         }
     }
 }

@@ -1,4 +1,4 @@
-package com.stagecast.relay.drill.web;
+package com.stagecast.relay.server.browser;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.core.catalog.Node;

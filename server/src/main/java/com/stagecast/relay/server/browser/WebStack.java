@@ -1,5 +1,15 @@
-package com.stagecast.relay.drill.web;
+package com.stagecast.relay.server.browser;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.ChannelFutureListener;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ConcurrentHashMap;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.host.linux.Priority;
@@ -40,15 +50,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP, TLS and WebSockets that the simulated browsers of one process share. Any thread may use it. */
-public final class WebStack implements AutoCloseable {
+public final class WebStack implements Web, AutoCloseable {
     private static final long NAP_NS = 250_000;
     private static final long PROBE_NS = 20_000_000;
 
-    final DtlsIdentity identity = new DtlsIdentity();
-
-    private final Function<Node, NodeConfig> configs;
+    private final DtlsIdentity identity = new DtlsIdentity();
+    private final Function<Node, URI> urls;
     private final SslContext tls;
     private final EventLoopGroup sockets;
+    private final ChannelGroup open = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+    private final Map<EventLoop, Turns> turns = new ConcurrentHashMap<>();
     private final AtomicLong lagNs = new AtomicLong();
 
     /** So that a crowd's handshakes do not hold up the audio of those who are listening. */
@@ -60,11 +71,19 @@ public final class WebStack implements AutoCloseable {
      *     cost, as no client across a network is
      */
     public WebStack(Path authority, Function<Node, NodeConfig> configs, int threads, boolean polls) throws IOException {
-        this.configs = configs;
+        this(
+                SslContextBuilder.forClient().trustManager(authority.toFile()),
+                server -> URI.create(configs.apply(server).url(NodeConfig.Service.EDGE)),
+                threads,
+                polls);
+        sockets.forEach(thread -> thread.execute(Priority.MIXED::take)); // as a node's have, on the same host
+        sockets.forEach(this::probe);
+    }
+
+    private WebStack(SslContextBuilder trust, Function<Node, URI> urls, int threads, boolean polls) throws IOException {
+        this.urls = urls;
         // As in a browser. The JDK's handshakes would take the cores that the listeners need.
-        tls = SslContextBuilder.forClient()
-                .trustManager(authority.toFile())
-                .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+        tls = trust.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .build();
 
         sockets = new MultiThreadIoEventLoopGroup(
@@ -74,11 +93,16 @@ public final class WebStack implements AutoCloseable {
                         ? NioIoHandler.newFactory(SelectorProvider.provider(), () -> WebStack::pollOrNap)
                         : NioIoHandler.newFactory());
         handshakes = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("handshakes", true));
-        sockets.forEach(thread -> thread.execute(Priority.MIXED::take)); // as a node's have, on the same host
-        sockets.forEach(this::probe);
     }
 
-    /** The furthest that one of its threads has fallen behind since the last call. */
+    /** For servers in this process, which show this certificate under another name than it has. Null is for plain HTTP. */
+    public static WebStack trustingOnly(@Nullable X509Certificate certificate, Function<Node, URI> urls) throws IOException {
+        List<X509Certificate> trusted = Stream.ofNullable(certificate).toList();
+        return new WebStack(
+                SslContextBuilder.forClient().trustManager(trusted).endpointIdentificationAlgorithm(null), urls, 1, false);
+    }
+
+    @Override
     public long takeLagNs() {
         return lagNs.getAndSet(0);
     }
@@ -92,26 +116,44 @@ public final class WebStack implements AutoCloseable {
         var _ = thread.schedule(look, PROBE_NS, TimeUnit.NANOSECONDS);
     }
 
-    URI urlOf(Node server) {
-        return URI.create(configs.apply(server).url(NodeConfig.Service.EDGE));
+    @Override
+    public DtlsIdentity identity() {
+        return identity;
     }
 
-    ChannelFuture openSocket(URI server, String path, ChannelHandler reader) {
+    @Override
+    public URI urlOf(Node server) {
+        return urls.apply(server);
+    }
+
+    @Override
+    public Channel openSocket(URI server, String path, ChannelHandler reader) {
         WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri("ws://" + server.getAuthority() + path)
                 .build();
-        return connect(server, new WebSocketClientProtocolHandler(config), reader);
+        ChannelFuture made = prepare(server, new WebSocketClientProtocolHandler(config), reader).register();
+        Channel socket = made.channel();
+        made.addListener(_ -> turns.computeIfAbsent(socket.eventLoop(), Turns::new)
+                .add(() -> socket.connect(new InetSocketAddress(server.getHost(), server.getPort()))
+                        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)));
+        open.add(socket);
+        return socket;
+    }
+
+    /** So many of the WebSockets that are open read nothing more, as when a tab is frozen. */
+    public void stopReading(int count) {
+        open.stream().limit(count).forEach(socket -> socket.config().setAutoRead(false));
     }
 
     /** Makes one request on a connection of its own, as each browser must. The answer is null if none came in time. */
     CompletableFuture<HttpCall.@Nullable Answer> call(
             URI url, HttpMethod method, Map<String, String> headers, String body) {
         HttpCall call = new HttpCall(url, method, headers, body);
-        var _ = connect(url, call);
+        var _ = prepare(url, call).connect(url.getHost(), url.getPort());
         return call.answer;
     }
 
-    private ChannelFuture connect(URI server, ChannelHandler... handlers) {
+    private Bootstrap prepare(URI server, ChannelHandler... handlers) {
         return new Bootstrap()
                 .group(sockets)
                 .channel(NioSocketChannel.class)
@@ -127,8 +169,7 @@ public final class WebStack implements AutoCloseable {
                                 .addLast(new HttpClientCodec(), new HttpObjectAggregator(4096))
                                 .addLast(handlers);
                     }
-                })
-                .connect(server.getHost(), server.getPort());
+                });
     }
 
     @Override

@@ -1,4 +1,4 @@
-package com.stagecast.relay.drill.web;
+package com.stagecast.relay.server.browser;
 
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.dtls.DtlsSession;

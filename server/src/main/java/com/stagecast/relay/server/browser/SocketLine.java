@@ -1,4 +1,4 @@
-package com.stagecast.relay.drill.web;
+package com.stagecast.relay.server.browser;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -7,7 +7,6 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -19,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One WebSocket of a simulated browser, with the server's clock. It is used, and calls back, on the listener's thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failure closes the channel, which is reported
@@ -33,6 +33,9 @@ final class SocketLine {
 
     /** When audio or a beacon last came. */
     long heardNs;
+
+    /** The server that it was told to try instead, if any. */
+    @Nullable URI elsewhere;
 
     private final Env env;
     private final WebListener.Setting setting;
@@ -55,8 +58,7 @@ final class SocketLine {
         this.events = events;
         statusNs = env.nowNs();
         Inbound inbound = new Inbound(credential);
-        ChannelFuture opening = setting.stack().openSocket(server, path, inbound);
-        channel = opening.channel();
+        channel = setting.stack().openSocket(server, path, inbound);
         channel.closeFuture().addListener(_ -> {
             inbound.passOn(channel); // the read that closed it may have brought the reason
             delayed(channel, () -> env.post(() -> end(Cause.SERVER_LOST, 0)));
@@ -69,14 +71,16 @@ final class SocketLine {
     }
 
     void say(String text) {
-        delayed(channel, () -> channel.writeAndFlush(new TextWebSocketFrame(text)));
+        if (!closed) {
+            delayed(channel, () -> channel.writeAndFlush(new TextWebSocketFrame(text)));
+        }
     }
 
     /** Without a goodbye, the server has to notice the silence. */
     void close(boolean goodbye) {
         closed = true;
         if (goodbye) {
-            channel.close();
+            delayed(channel, channel::close);
         }
     }
 
@@ -112,10 +116,13 @@ final class SocketLine {
     private void onText(JsonNode message) {
         switch (message.path("type").asText()) {
             case "beacon" -> heardNs = env.nowNs();
-            case "end" ->
+            case "end" -> {
+                elsewhere = message.hasNonNull("elsewhere") ? URI.create(message.path("elsewhere").asText()) : null;
+                String reason = message.path("reason").asText();
                 end(
-                        WebListener.causeOf(message.path("reason").asText()),
+                        reason.equals("connection_lost") ? Cause.SERVER_LOST : WebListener.causeOf(reason),
                         message.path("retryMs").asLong() * Timing.MS);
+            }
             case "status" -> {
                 long nowNs = env.nowNs();
                 long askedNs = message.path("asked").asLong();

@@ -1,6 +1,10 @@
-package com.stagecast.relay.drill.web;
+package com.stagecast.relay.server.browser;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.edge.rtp.Opus;
+import com.stagecast.relay.edge.webrtc.WebRtcPort;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -19,7 +23,7 @@ import java.util.function.Supplier;
  * A simulated browser's listener, which reports as the SDK does. It is not told its seat's generation, nor a frame's lane
  * and broker, so those are 0.
  */
-public abstract sealed class WebListener implements Machine permits SocketListener, WhepListener {
+public abstract sealed class WebListener implements Machine permits SocketListener, WebRtcListener, WhepListener {
     private static final Set<Cause> FINAL =
             Set.of(Cause.BAD_TOKEN, Cause.TOKEN_EXPIRED, Cause.ROOM_ENDED, Cause.REPLACED, Cause.REMOVED);
     private static final long FIRST_RETRY_NS = 100 * Timing.MS;
@@ -34,6 +38,7 @@ public abstract sealed class WebListener implements Machine permits SocketListen
     private long dialAtNs;
     private int failures;
     private boolean wasSeated;
+    private long rtpFrames;
 
     /**
      * Where it runs.
@@ -44,7 +49,7 @@ public abstract sealed class WebListener implements Machine permits SocketListen
      * @param onPacket called for each packet or read that brings audio
      */
     public record Setting(
-            WebStack stack, Supplier<List<Node>> nodes, Supplier<Node> balancer, long delayNs, Runnable onPacket) {}
+            Web stack, Supplier<List<Node>> nodes, Supplier<Node> balancer, long delayNs, Runnable onPacket) {}
 
     WebListener(Env env, Setting setting, String token, ListenerEvents events) {
         this.env = env;
@@ -80,8 +85,17 @@ public abstract sealed class WebListener implements Machine permits SocketListen
         events.onState(ListenerState.LISTENING, Cause.NONE);
     }
 
+    /** Takes the server's WebRTC port. */
+    final void onSeatedAt(Address port) {
+        onSeated(node -> node.has(Role.VOICE) && WebRtcPort.of(node.address()).equals(port));
+    }
+
+    static boolean isFinal(Cause cause) {
+        return FINAL.contains(cause);
+    }
+
     final void onFailed(Cause cause, long retryNs) {
-        if (FINAL.contains(cause)) {
+        if (isFinal(cause)) {
             events.onState(ListenerState.ENDED, cause);
         } else {
             events.onState(wasSeated ? ListenerState.RECONNECTING : ListenerState.JOINING, cause);
@@ -92,6 +106,19 @@ public abstract sealed class WebListener implements Machine permits SocketListen
     final void dialAfter(long leastNs) {
         long spreadNs = FIRST_RETRY_NS << Math.min(failures++, MOST_DOUBLINGS);
         dialAtNs = env.nowNs() + leastNs + env.random().nextLong(spreadNs);
+    }
+
+    final void dialWithin(long withinNs) {
+        dialAtNs = env.nowNs() + env.random().nextLong(withinNs);
+    }
+
+    final void dialNoMore() {
+        dialAtNs = Long.MAX_VALUE;
+    }
+
+    /** RTP names no grant, so its frames have none, and their sequence only counts them. */
+    final void playRtp(byte[] payload) {
+        play(0, ++rtpFrames, Opus.durationUs(payload), payload);
     }
 
     final void play(long grant, long sequence, int durationUs, byte[] payload) {

@@ -1,4 +1,4 @@
-package com.stagecast.relay.drill.web;
+package com.stagecast.relay.server.browser;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,0 +1,3 @@
+# Warm for browsers
+
+To be measured.

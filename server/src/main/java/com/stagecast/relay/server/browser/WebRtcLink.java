@@ -1,0 +1,250 @@
+package com.stagecast.relay.server.browser;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.Cause;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection of a {@link WebRtcListener}: a socket to {@code /v1/play}, and a peer connection on a port of its own.
+ * web/src/link.ts, line.ts and pulse.ts have the reasons for its times.
+ */
+final class WebRtcLink implements Machine, SocketLine.Events {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** TCP, TLS and the upgrade, which the link model does not reach. */
+    private static final int TRIPS_TO_OPEN = 3;
+
+    private static final long SILENT_NS = 2500 * Timing.MS;
+    private static final long CONNECT_NS = 3 * Timing.SECOND;
+    private static final long ORDER_BEACONS_AFTER_NS = 200 * Timing.MS;
+    private static final long ASK_AFTER_NS = 250 * Timing.MS;
+    private static final long ANSWER_MARGIN_NS = 150 * Timing.MS;
+    private static final long HURRY_EVERY_NS = 1100 * Timing.MS;
+
+    private final PeerPort port;
+    private final Env env;
+    private final WebListener.Setting setting;
+    private final URI url;
+    private final String credential;
+    private final Events events;
+    private final long id;
+    private final long openAtNs;
+    private @Nullable SocketLine line;
+    private @Nullable WhepPlayer player;
+    private @Nullable JsonNode status;
+    private State state = State.DIALLING;
+    private boolean lineHasEnded;
+    private long endedNs;
+    private long connectByNs = NEVER;
+    private long datagramNs;
+    private long audioNs;
+    private long orderAtNs;
+    private long hurriedNs = Long.MIN_VALUE / 2;
+    private long askedNs = NEVER;
+    private long judgedNs;
+
+    private enum State {
+        DIALLING,
+        PLAYING,
+        LOST,
+        CLOSED
+    }
+
+    interface Events {
+        /** It has a status and its keys. */
+        void onUp(WebRtcLink link, JsonNode status);
+
+        void onStatus(WebRtcLink link, JsonNode status);
+
+        void onReceipt(String receipt);
+
+        /** Its packet reached this host {@code heldNs} ago. */
+        void onFrame(WebRtcLink link, byte[] payload, long heldNs);
+
+        void onTakenOver(WebRtcLink link, Address standby);
+
+        /** Its server has gone, and its standby carries it. */
+        void onCovered(WebRtcLink link);
+
+        void onLost(WebRtcLink link, Cause cause, long retryNs, @Nullable URI elsewhere);
+    }
+
+    WebRtcLink(PeerPort port, WebListener.Setting setting, URI url, String credential, Events events) {
+        this.port = port;
+        this.setting = setting;
+        this.url = url;
+        this.credential = credential;
+        this.events = events;
+        env = port.env();
+        id = env.random().nextLong();
+        openAtNs = env.nowNs() + TRIPS_TO_OPEN * 2 * setting.delayNs();
+        port.start().accept(this);
+    }
+
+    boolean plays() {
+        return state == State.PLAYING;
+    }
+
+    boolean wasOfferedStandby() {
+        return player != null && player.candidates().size() > 1;
+    }
+
+    void close(boolean goodbye) {
+        if (state != State.CLOSED) {
+            state = State.CLOSED;
+            if (line != null && goodbye) {
+                line.say("!leave");
+            }
+            if (line != null) {
+                line.close(goodbye);
+            }
+            if (player != null) {
+                player.close(goodbye);
+            }
+            port.close().run();
+        }
+    }
+
+    @Override
+    public void onDatagram(Address from, Reader datagram) {
+        if (player != null) {
+            datagramNs = env.nowNs();
+            player.onDatagram(from, datagram);
+        }
+    }
+
+    @Override
+    public long onTick() {
+        if (env.nowNs() < openAtNs) {
+            return openAtNs;
+        } else if (line == null) {
+            String greeting = credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id);
+            line = new SocketLine(env, setting, url, "/v1/play", greeting, this);
+        }
+        comeUpIfReady();
+        long dueNs = Math.min(watchLine(line), watchPeer());
+        dueNs = plays() ? Math.min(dueNs, watchPulse(line)) : dueNs;
+        return player == null || state == State.CLOSED ? dueNs : Math.min(dueNs, player.onTick());
+    }
+
+    @Override
+    public void onAudio(SocketLine from, ByteBuffer message) {
+        throw new IllegalStateException("audio came on a socket that only follows a session");
+    }
+
+    @Override
+    public void onText(SocketLine from, JsonNode message) {
+        switch (message.path("type").asText()) {
+            case "answer" -> {
+                datagramNs = env.nowNs();
+                connectByNs = env.nowNs() + CONNECT_NS;
+                String answer = message.path("sdp").asText();
+                player = RtpFrames.play(env, setting, id, answer, this::onFrame, to -> events.onTakenOver(this, to));
+            }
+            case "receipt" -> events.onReceipt(message.path("receipt").asText());
+            case "status" -> {
+                status = message;
+                if (plays()) {
+                    events.onStatus(this, message);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onEnded(SocketLine from, Cause cause, long retryNs) {
+        lineHasEnded = true;
+        endedNs = env.nowNs();
+        if (plays()
+                && cause == Cause.SERVER_LOST
+                && status != null
+                && status.path("standby").asBoolean()) {
+            events.onCovered(this);
+        } else {
+            lose(cause, retryNs, from.elsewhere);
+        }
+    }
+
+    private void onFrame(byte[] payload) {
+        comeUpIfReady();
+        audioNs = env.nowNs();
+        orderAtNs = audioNs + ORDER_BEACONS_AFTER_NS;
+        events.onFrame(this, payload, port.heldNs().getAsLong());
+    }
+
+    private void comeUpIfReady() {
+        if (state == State.DIALLING && status != null && player != null && player.isSecured()) {
+            state = State.PLAYING;
+            connectByNs = NEVER;
+            orderAtNs = env.nowNs() + ORDER_BEACONS_AFTER_NS;
+            judgedNs = env.nowNs();
+            events.onUp(this, status);
+        }
+    }
+
+    private long watchLine(SocketLine watched) {
+        long dueNs = watched.statusNs + (status == null ? 2 * SILENT_NS : SILENT_NS);
+        if (env.nowNs() >= dueNs) {
+            watched.end(Cause.SERVER_LOST, 0);
+        }
+        return env.nowNs() >= dueNs || lineHasEnded ? NEVER : dueNs;
+    }
+
+    private long watchPeer() {
+        long dueNs = plays() ? datagramNs + WhepListener.LOST_AFTER_NS : connectByNs;
+        if (env.nowNs() < dueNs) {
+            return dueNs;
+        }
+        lose(plays() ? Cause.SERVER_LOST : Cause.UNREACHABLE, 0, null);
+        return NEVER;
+    }
+
+    /** While no audio comes it orders beacons, and if none comes either it asks the server for a sign of life. */
+    private long watchPulse(SocketLine watched) {
+        long nowNs = env.nowNs();
+        if (nowNs >= orderAtNs) {
+            orderAtNs = nowNs + Timing.SECOND;
+            watched.say("!beacons");
+        }
+        long beatNs = Math.max(audioNs, watched.heardNs);
+        if (beatNs <= judgedNs || (lineHasEnded && audioNs > endedNs + ASK_AFTER_NS)) {
+            return orderAtNs; // Each silence is judged once, and none after the standby has taken over.
+        }
+        long askAtNs = Math.max(beatNs + ASK_AFTER_NS, hurriedNs + HURRY_EVERY_NS);
+        if (askedNs == NEVER || askedNs < beatNs) {
+            askedNs = NEVER;
+            if (nowNs < askAtNs) {
+                return Math.min(orderAtNs, askAtNs);
+            }
+            askedNs = nowNs;
+            hurriedNs = nowNs;
+            watched.say("!now");
+        }
+        long slackNs = status == null ? 0 : status.path("slackMs").asLong() * Timing.MS;
+        long answerByNs = askedNs + 2 * setting.delayNs() + slackNs + ANSWER_MARGIN_NS;
+        if (nowNs < answerByNs) {
+            return Math.min(orderAtNs, answerByNs);
+        }
+        judgedNs = beatNs;
+        if (watched.statusNs < beatNs + ASK_AFTER_NS) {
+            lose(Cause.SERVER_LOST, 0, null);
+        }
+        return orderAtNs;
+    }
+
+    private void lose(Cause cause, long retryNs, @Nullable URI elsewhere) {
+        if (state == State.DIALLING || state == State.PLAYING) {
+            state = State.LOST;
+            connectByNs = NEVER;
+            events.onLost(this, cause, retryNs, elsewhere);
+        }
+    }
+}
