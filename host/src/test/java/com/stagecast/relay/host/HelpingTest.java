@@ -151,7 +151,8 @@ class HelpingTest {
                 MachineLoop player = MachineLoop.bind("player", LOOPBACK)) {
             Probe heard = player.start(_ -> Probe.silent());
             start(loop);
-            Env shard = loop.ask(() -> loop.onBranches(openForFanOut(loop))).get().getFirst();
+            Env shard =
+                    loop.ask(() -> loop.onBranches(openForFanOut(loop))).get().getFirst();
             Set<Thread> senders = ConcurrentHashMap.newKeySet();
             beforeFlush = () -> LockSupport.parkNanos(random.nextInt(4) == 0 ? random.nextInt(8_000_000) : 0);
 
@@ -165,7 +166,8 @@ class HelpingTest {
             }
 
             for (int number = 0; number < packets; number++) {
-                assertThat(heard.next().bytes()).isEqualTo(new Writer().u16(number).toBytes());
+                assertThat(heard.next().bytes())
+                        .isEqualTo(new Writer().u16(number).toBytes());
             }
             assertThat(senders).hasSizeGreaterThan(1);
         }

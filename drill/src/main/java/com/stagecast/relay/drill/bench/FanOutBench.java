@@ -56,7 +56,8 @@ final class FanOutBench {
                         room -> testbed.token("caster", room, Claims.Access.SPEAKER));
                 Crowd crowd = RelayEntrance.crowd(testbed, "seated", trial.listenerThreads(), trial.socketEach());
                 Crowd wave = RelayEntrance.crowd(testbed, "wave", Math.min(1, trial.wave()), false);
-                Crowd apps = RelayEntrance.apps(testbed, Math.min(1, trial.server().beside()));
+                Crowd apps =
+                        RelayEntrance.apps(testbed, Math.min(1, trial.server().beside()));
                 DeafAudience deaf = plan == null ? null : deafAudience()) {
             casters.connect(trial.rooms(), true);
             System.err.println("Seating " + trial.allListeners() + " listeners...");

@@ -1,18 +1,18 @@
 package com.stagecast.relay.drill.bench;
 
-import java.util.Objects;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.drill.swarm.SwarmClient;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.server.browser.SocketListener;
 import com.stagecast.relay.server.browser.WebListener;
 import com.stagecast.relay.server.browser.WebStack;
 import com.stagecast.relay.server.browser.WhepListener;
-import com.stagecast.relay.sdk.listen.ListenerMachine;
-import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Brings listeners into a testbed, through the SDK or as browsers. */

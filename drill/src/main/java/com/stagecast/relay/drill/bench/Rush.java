@@ -64,7 +64,8 @@ final class Rush {
         crowd.count(startNs, Long.MAX_VALUE);
         apps.count(startNs, Long.MAX_VALUE);
         play.run();
-        return (crowd.size() == 0 ? "" : describe(phase, crowd)) + (apps.size() == 0 ? "" : describe(phase + "_apps", apps));
+        return (crowd.size() == 0 ? "" : describe(phase, crowd))
+                + (apps.size() == 0 ? "" : describe(phase + "_apps", apps));
     }
 
     private static String describe(String name, Crowd who) {

@@ -66,7 +66,7 @@ final class StartBench {
             long firstCpuNs = testbed.cpuNs(Testbed.SERVER);
             if (!settled.isEmpty()) {
                 Testbed.sleepUntil(startNs + SETTLE_NS);
- testbed.awaitWarmth();
+                testbed.awaitWarmth();
             }
             long crowdNs = System.nanoTime();
             long crowdCpuNs = testbed.cpuNs(Testbed.SERVER);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.api.ApiClient;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Write;
@@ -9,12 +8,13 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.drill.rig.real.Signal;
-import com.stagecast.relay.server.browser.WebStack;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.server.ClusterDir;
+import com.stagecast.relay.server.browser.WebStack;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
@@ -249,7 +249,8 @@ final class Testbed implements AutoCloseable {
     private static ClusterFile layOut(Trial trial, Network network) throws IOException {
         InetAddress ip = network.nodesIp();
         Layout layout = new Layout(
-                        FreePorts.forNodes(NODES + trial.server().neighbours()), trial.listeners() + trial.wave() + trial.server().beside())
+                        FreePorts.forNodes(NODES + trial.server().neighbours()),
+                        trial.listeners() + trial.wave() + trial.server().beside())
                 .add(SERVER, network.serverIp(), CELL, Lane.A, false, List.of(Role.VOICE))
                 .add("control", ip, CELL, Lane.A, false, List.of(Role.REGISTRY, Role.DIRECTORY))
                 .add(BROKER, ip, "", Lane.A, false, List.of(Role.BROKER))

@@ -1,7 +1,5 @@
 package com.stagecast.relay.drill.bench;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -10,6 +8,8 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How long each kind of a voice server's threads has run, and how often it was given a core, as the kernel counts. */
 record ThreadTimes(Map<Kind, Used> byKind) {
@@ -65,12 +65,16 @@ record ThreadTimes(Map<Kind, Used> byKind) {
 
     String describeSecondsSince(ThreadTimes start) {
         return Stream.of(Kind.values())
-                .map(kind -> String.format(Locale.ROOT, "%s:%.1f", kind.name().toLowerCase(Locale.ROOT), nsSince(start, kind) / 1e9))
+                .map(kind -> String.format(
+                        Locale.ROOT, "%s:%.1f", kind.name().toLowerCase(Locale.ROOT), nsSince(start, kind) / 1e9))
                 .collect(Collectors.joining(",", "cpu_s=", System.lineSeparator()));
     }
 
     private long nsSince(ThreadTimes start, Kind kind) {
-        return Math.max(0, byKind.getOrDefault(kind, Used.NOTHING).ns() - start.byKind.getOrDefault(kind, Used.NOTHING).ns());
+        return Math.max(
+                0,
+                byKind.getOrDefault(kind, Used.NOTHING).ns()
+                        - start.byKind.getOrDefault(kind, Used.NOTHING).ns());
     }
 
     /** A thread that has ended meanwhile takes its time with it, so a kind never counts for less than nothing. */

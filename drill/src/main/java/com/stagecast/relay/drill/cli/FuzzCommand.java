@@ -90,7 +90,8 @@ public final class FuzzCommand implements Callable<Integer> {
                     "--stolen-time and --shared-link go only with the default schedules and --harsh");
         }
         if (browsers && (failover || sources || recordings || !files.isEmpty())) {
-            throw new IllegalArgumentException("--browsers goes with none of FILE, --failover, --sources and --recordings");
+            throw new IllegalArgumentException(
+                    "--browsers goes with none of FILE, --failover, --sources and --recordings");
         }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
@@ -117,7 +118,7 @@ public final class FuzzCommand implements Callable<Integer> {
                 + (handoffs ? " --handoffs" : "")
                 + (stolen ? " --stolen-time" : "")
                 + (shared ? " --shared-link" : "")
- + (browsers ? " --browsers" : "");
+                + (browsers ? " --browsers" : "");
         return new Series(
                 "random" + kind,
                 seed -> {

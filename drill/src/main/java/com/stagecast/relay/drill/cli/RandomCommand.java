@@ -61,7 +61,7 @@ public final class RandomCommand implements Runnable {
             if (harsh
                     || stolen
                     || shared
- || browsers
+                    || browsers
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
                     || settleS != RandomScenario.USUAL_SETTLE_S) {

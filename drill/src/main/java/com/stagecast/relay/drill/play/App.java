@@ -1,23 +1,23 @@
 package com.stagecast.relay.drill.play;
 
-import com.stagecast.relay.server.browser.PeerPort;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.scenario.Client;
-import com.stagecast.relay.server.browser.SocketListener;
-import com.stagecast.relay.server.browser.WebListener;
-import com.stagecast.relay.server.browser.WhepListener;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.server.browser.PeerPort;
+import com.stagecast.relay.server.browser.SocketListener;
+import com.stagecast.relay.server.browser.WebListener;
+import com.stagecast.relay.server.browser.WebRtcListener;
+import com.stagecast.relay.server.browser.WhepListener;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import com.stagecast.relay.server.browser.WebRtcListener;
 
 /**
  * The client that runs on a listener's device.
@@ -25,7 +25,12 @@ import com.stagecast.relay.server.browser.WebRtcListener;
  * @param quit takes whether to say goodbye
  * @param heldNs how long ago the frame that is being played reached the drill
  */
-record App(Machine machine, Consumer<Boolean> quit, BooleanSupplier hasServer, Supplier<String> resumption, LongSupplier heldNs) {
+record App(
+        Machine machine,
+        Consumer<Boolean> quit,
+        BooleanSupplier hasServer,
+        Supplier<String> resumption,
+        LongSupplier heldNs) {
     static App of(
             Place place,
             Device device,

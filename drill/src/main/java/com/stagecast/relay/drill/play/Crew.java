@@ -7,7 +7,6 @@ import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.scenario.Bursts;
-import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Link;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;

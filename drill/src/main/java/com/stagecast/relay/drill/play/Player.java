@@ -1,10 +1,10 @@
 package com.stagecast.relay.drill.play;
 
-import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.record.Finding;
 import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.Usage;
+import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;

@@ -8,7 +8,6 @@ import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.SharedLink;
-import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.drill.scenario.Sharing;
 import java.util.HashMap;

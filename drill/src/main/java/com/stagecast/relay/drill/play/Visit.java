@@ -165,7 +165,10 @@ final class Visit implements ListenerEvents {
             if (phone.playout.concealedNs() > concealedNs) {
                 ear.onConcealed(phone.playout.concealedNs() - concealedNs, nowNs);
             }
-            ear.onFrame(stage.wrapsStamps ? Envelope.open(frame) : frame, nowNs, phone.app.heldNs().getAsLong());
+            ear.onFrame(
+                    stage.wrapsStamps ? Envelope.open(frame) : frame,
+                    nowNs,
+                    phone.app.heldNs().getAsLong());
         }
     }
 

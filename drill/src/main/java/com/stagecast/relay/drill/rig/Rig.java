@@ -7,8 +7,8 @@ import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.scenario.Theft;
-import com.stagecast.relay.server.browser.Web;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.server.browser.Web;
 import java.util.List;
 import java.util.Map;
 

@@ -1,8 +1,8 @@
 package com.stagecast.relay.host.http;
 
-import java.net.InetSocketAddress;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;

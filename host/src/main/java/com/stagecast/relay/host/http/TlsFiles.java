@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's certificate chain and PKCS#8 key, as PEM files that may be replaced while it runs. */
 public final class TlsFiles {
-    private record Loaded(KeyManagerFactory keys, SSLContext context, boolean suitsBoringSsl, X509Certificate certificate) {}
+    private record Loaded(
+            KeyManagerFactory keys, SSLContext context, boolean suitsBoringSsl, X509Certificate certificate) {}
 
     private final Path chain;
     private final Path key;
@@ -132,8 +133,7 @@ public final class TlsFiles {
             context.init(keys.getKeyManagers(), new TrustManager[0], null);
             // Netty gives BoringSSL no other kinds of key, and no browser takes any.
             boolean suitsBoringSsl = Set.of("EC", "RSA").contains(privateKey.getAlgorithm());
-            return new Loaded(
-                    keys, context, suitsBoringSsl, certificates[0]);
+            return new Loaded(keys, context, suitsBoringSsl, certificates[0]);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(chain + " and " + key + " are not a PEM certificate and its PKCS#8 key", e);
         }

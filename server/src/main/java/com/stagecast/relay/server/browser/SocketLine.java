@@ -35,7 +35,8 @@ final class SocketLine {
     long heardNs;
 
     /** The server that it was told to try instead, if any. */
-    @Nullable URI elsewhere;
+    @Nullable
+    URI elsewhere;
 
     private final Env env;
     private final WebListener.Setting setting;
@@ -117,7 +118,9 @@ final class SocketLine {
         switch (message.path("type").asText()) {
             case "beacon" -> heardNs = env.nowNs();
             case "end" -> {
-                elsewhere = message.hasNonNull("elsewhere") ? URI.create(message.path("elsewhere").asText()) : null;
+                elsewhere = message.hasNonNull("elsewhere")
+                        ? URI.create(message.path("elsewhere").asText())
+                        : null;
                 String reason = message.path("reason").asText();
                 end(
                         reason.equals("connection_lost") ? Cause.SERVER_LOST : WebListener.causeOf(reason),

@@ -125,7 +125,8 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         if (env.nowNs() < openAtNs) {
             return openAtNs;
         } else if (line == null) {
-            String greeting = credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id);
+            String greeting =
+                    credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id);
             line = new SocketLine(env, setting, url, "/v1/play", greeting, this);
         }
         comeUpIfReady();

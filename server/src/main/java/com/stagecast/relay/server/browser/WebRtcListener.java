@@ -122,7 +122,8 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
     @Override
     public void onReceipt(String receipt) {
         byte[] given = Base64.getUrlDecoder().decode(receipt);
-        credential = token + Credential.SEPARATOR + Credential.encode(Arrays.copyOf(given, given.length + 1), new byte[0]);
+        credential =
+                token + Credential.SEPARATOR + Credential.encode(Arrays.copyOf(given, given.length + 1), new byte[0]);
     }
 
     @Override

@@ -1,15 +1,5 @@
 package com.stagecast.relay.server.browser;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.ChannelFutureListener;
-import java.net.InetSocketAddress;
-import java.util.concurrent.ConcurrentHashMap;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.util.concurrent.ImmediateEventExecutor;
-import java.security.cert.X509Certificate;
-import java.util.List;
-import java.util.stream.Stream;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.host.linux.Priority;
@@ -17,10 +7,14 @@ import com.stagecast.relay.server.config.NodeConfig;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -35,18 +29,24 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP, TLS and WebSockets that the simulated browsers of one process share. Any thread may use it. */
@@ -96,10 +96,14 @@ public final class WebStack implements Web, AutoCloseable {
     }
 
     /** For servers in this process, which show this certificate under another name than it has. Null is for plain HTTP. */
-    public static WebStack trustingOnly(@Nullable X509Certificate certificate, Function<Node, URI> urls) throws IOException {
+    public static WebStack trustingOnly(@Nullable X509Certificate certificate, Function<Node, URI> urls)
+            throws IOException {
         List<X509Certificate> trusted = Stream.ofNullable(certificate).toList();
         return new WebStack(
-                SslContextBuilder.forClient().trustManager(trusted).endpointIdentificationAlgorithm(null), urls, 1, false);
+                SslContextBuilder.forClient().trustManager(trusted).endpointIdentificationAlgorithm(null),
+                urls,
+                1,
+                false);
     }
 
     @Override
@@ -131,7 +135,8 @@ public final class WebStack implements Web, AutoCloseable {
         WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri("ws://" + server.getAuthority() + path)
                 .build();
-        ChannelFuture made = prepare(server, new WebSocketClientProtocolHandler(config), reader).register();
+        ChannelFuture made = prepare(server, new WebSocketClientProtocolHandler(config), reader)
+                .register();
         Channel socket = made.channel();
         made.addListener(_ -> turns.computeIfAbsent(socket.eventLoop(), Turns::new)
                 .add(() -> socket.connect(new InetSocketAddress(server.getHost(), server.getPort()))
@@ -154,22 +159,18 @@ public final class WebStack implements Web, AutoCloseable {
     }
 
     private Bootstrap prepare(URI server, ChannelHandler... handlers) {
-        return new Bootstrap()
-                .group(sockets)
-                .channel(NioSocketChannel.class)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (server.getScheme().equals("https")) {
-                            // Without a port no session is resumed, as none is between different browsers.
-                            channel.pipeline()
-                                    .addLast(tls.newHandler(channel.alloc(), server.getHost(), -1, handshakes));
-                        }
-                        channel.pipeline()
-                                .addLast(new HttpClientCodec(), new HttpObjectAggregator(4096))
-                                .addLast(handlers);
-                    }
-                });
+        return new Bootstrap().group(sockets).channel(NioSocketChannel.class).handler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                if (server.getScheme().equals("https")) {
+                    // Without a port no session is resumed, as none is between different browsers.
+                    channel.pipeline().addLast(tls.newHandler(channel.alloc(), server.getHost(), -1, handshakes));
+                }
+                channel.pipeline()
+                        .addLast(new HttpClientCodec(), new HttpObjectAggregator(4096))
+                        .addLast(handlers);
+            }
+        });
     }
 
     @Override

@@ -1,14 +1,9 @@
 package com.stagecast.relay.server.browser;
 
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.edge.rtp.Opus;
-import com.stagecast.relay.edge.rtp.RtpHeader;
-import com.stagecast.relay.edge.sdp.SdpException;
-import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
@@ -67,7 +62,11 @@ public final class WhepListener extends WebListener {
         // "moved" asks for a refusal rather than a redirect, so that the balancer alone places listeners.
         URI url = setting.stack().urlOf(called).resolve("/v1/whep?moved");
         Map<String, String> headers = Map.of("Authorization", "Bearer " + token, "Content-Type", "application/sdp");
-        http.call(url, HttpMethod.POST, headers, WhepPlayer.offer(setting.stack().identity(), id))
+        http.call(
+                        url,
+                        HttpMethod.POST,
+                        headers,
+                        WhepPlayer.offer(setting.stack().identity(), id))
                 .thenAccept(response -> env.post(() -> onAnswer(id, response)));
     }
 

@@ -406,7 +406,9 @@ public final class RunningNode implements AutoCloseable {
                     new Idleness(loops.stream().map(MachineLoop::counters).toList(), setting == null);
             boolean hasShards = role == Role.VOICE ? voiceThreads() > 1 : brokerThreads() > 1;
             var likeness = new Rehearsal.Likeness(
-                    hasShards, role == Role.VOICE, role == Role.VOICE && config.servesEdgeOverTls() ? credentials.tls() : null);
+                    hasShards,
+                    role == Role.VOICE,
+                    role == Role.VOICE && config.servesEdgeOverTls() ? credentials.tls() : null);
             keep(new Rehearsal(Rehearsal.JOINS, likeness, idleness, health.counters(label(role))));
         }
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.warm;
 
-import java.util.Arrays;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
@@ -17,6 +16,7 @@ import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The speaker of a {@link PrivateCluster}'s room, and the listeners who come to it in waves. All of it is for one loop's thread. */

@@ -109,7 +109,8 @@ final class PrivateCluster implements AutoCloseable {
     }
 
     Relay relay() {
-        List<Address> doors = voiceServers().stream().map(node -> node.addressOf(Role.VOICE)).toList();
+        List<Address> doors =
+                voiceServers().stream().map(node -> node.addressOf(Role.VOICE)).toList();
         return new Relay(doors, new Trust(clusterKey.publicKey()));
     }
 

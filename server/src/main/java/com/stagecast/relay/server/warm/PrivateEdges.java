@@ -36,7 +36,8 @@ final class PrivateEdges implements AutoCloseable {
     /** Takes the WebRTC port that goes with a voice server's, before its loop starts. Says whether that was free. */
     boolean reserve(MachineLoop loop) {
         try {
-            webRtcPorts.put(loop, loop.openForFanOut(WebRtcPort.of(loop.address()).port()));
+            webRtcPorts.put(
+                    loop, loop.openForFanOut(WebRtcPort.of(loop.address()).port()));
             return true;
         } catch (IOException taken) {
             return false;
@@ -61,7 +62,8 @@ final class PrivateEdges implements AutoCloseable {
     }
 
     WebStack newBrowsers() throws IOException {
-        return WebStack.trustingOnly(tls == null ? null : tls.certificate(), node -> URI.create(Objects.requireNonNull(urlOf(node))));
+        return WebStack.trustingOnly(
+                tls == null ? null : tls.certificate(), node -> URI.create(Objects.requireNonNull(urlOf(node))));
     }
 
     @Override
@@ -73,6 +75,7 @@ final class PrivateEdges implements AutoCloseable {
         HttpServer server = servers.get(node.name());
         return server == null
                 ? null
-                : (tls == null ? "http://" : "https://") + PrivateCluster.ANY_PORT.withPort(server.address().getPort());
+                : (tls == null ? "http://" : "https://")
+                        + PrivateCluster.ANY_PORT.withPort(server.address().getPort());
     }
 }

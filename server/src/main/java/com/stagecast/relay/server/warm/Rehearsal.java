@@ -1,11 +1,11 @@
 package com.stagecast.relay.server.warm;
 
-import com.stagecast.relay.host.http.TlsFiles;
-import com.stagecast.relay.server.browser.WebStack;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.host.MachineLoop;
+import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.server.browser.WebStack;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -57,7 +57,8 @@ public final class Rehearsal implements AutoCloseable {
      *
      * @param tls of its edges, or null if they serve plain HTTP
      */
-    public record Likeness(boolean hasShards, boolean hasEdges, @Nullable TlsFiles tls) {}
+    public record Likeness(
+            boolean hasShards, boolean hasEdges, @Nullable TlsFiles tls) {}
 
     /** @param isIdle whether the node and its machine have time for it just now */
     public Rehearsal(int joins, Likeness node, BooleanSupplier isIdle, Counters counters) {
@@ -119,7 +120,8 @@ public final class Rehearsal implements AutoCloseable {
                 int heard = loop.ask(() -> audience.nextWave(WAVE)).join();
                 joined.add(heard);
                 if (browsers != null) {
-                    browsersJoined.add(loop.ask(() -> browsers.nextWave(BROWSERS_A_WAVE)).join());
+                    browsersJoined.add(
+                            loop.ask(() -> browsers.nextWave(BROWSERS_A_WAVE)).join());
                 }
                 unheard = heard > 0 ? 0 : unheard + 1;
                 if (unheard > MOST_WAVES_UNHEARD) {

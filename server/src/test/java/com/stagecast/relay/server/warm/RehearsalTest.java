@@ -1,24 +1,24 @@
 package com.stagecast.relay.server.warm;
 
-import com.stagecast.relay.server.keys.Authority;
-import com.stagecast.relay.host.http.TlsFiles;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.server.keys.Authority;
 import com.stagecast.relay.testing.RealTime;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RehearsalTest {
     private static final int JOINS = 400;
@@ -31,7 +31,11 @@ class RehearsalTest {
         Counter cold = counters.get(Rehearsal.COLD_GAUGE);
         AtomicBoolean workIsOver = new AtomicBoolean();
 
-        try (var _ = new Rehearsal(JOINS, new Rehearsal.Likeness(true, false, null), () -> joined.value() == 0 || workIsOver.get(), counters)) {
+        try (var _ = new Rehearsal(
+                JOINS,
+                new Rehearsal.Likeness(true, false, null),
+                () -> joined.value() == 0 || workIsOver.get(),
+                counters)) {
             await(() -> joined.value() > 0 && !hasThreads());
             assertThat(cold.value()).isEqualTo(1);
             assertThat(joined.value()).isLessThan(JOINS);

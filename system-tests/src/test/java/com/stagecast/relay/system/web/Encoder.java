@@ -3,7 +3,6 @@ package com.stagecast.relay.system.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
@@ -24,6 +23,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
 

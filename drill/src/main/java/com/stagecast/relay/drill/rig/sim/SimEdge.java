@@ -1,13 +1,11 @@
 package com.stagecast.relay.drill.rig.sim;
 
-import java.util.Map;
-import java.util.HashMap;
-import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.Edge;
 import com.stagecast.relay.edge.EdgeConfig;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.edge.ingest.Ports;
+import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
@@ -22,8 +20,10 @@ import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -61,7 +61,13 @@ final class SimEdge {
         EdgeConfig config = new EdgeConfig(node.node().address(), SimWeb::urlTextOf, null);
         try {
             edge = new Edge(
-                    node.context(), node.machine(VoiceServer.class), config, identity, ports, Ledger.Store.NONE, hub.counters());
+                    node.context(),
+                    node.machine(VoiceServer.class),
+                    config,
+                    identity,
+                    ports,
+                    Ledger.Store.NONE,
+                    hub.counters());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,7 +1,5 @@
 package com.stagecast.relay.drill.rig.sim;
 
-import com.stagecast.relay.edge.dtls.DtlsIdentity;
-import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Tokens;
@@ -12,6 +10,7 @@ import com.stagecast.relay.drill.fault.Harness;
 import com.stagecast.relay.drill.fault.Status;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.scenario.StolenTime;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of a simulated cluster, and their replica groups. */
 final class SimFleet implements Fleet, SimGroup.Wiring {

@@ -57,22 +57,22 @@ final class SimLoop extends AbstractScheduledEventExecutor implements EventLoop,
     @Override
     public Ticker ticker() {
         return new Ticker() {
-    @Override
-    public long initialNanoTime() {
-        return 0;
-    }
+            @Override
+            public long initialNanoTime() {
+                return 0;
+            }
 
-    @Override
-    public long nanoTime() {
-        return process.nowNs();
-    }
+            @Override
+            public long nanoTime() {
+                return process.nowNs();
+            }
 
-    @Override
-    public void sleep(long delay, TimeUnit unit) {
-        throw new UnsupportedOperationException();
+            @Override
+            public void sleep(long delay, TimeUnit unit) {
+                throw new UnsupportedOperationException();
+            }
+        };
     }
- };
-}
 
     @Override
     public ChannelFuture register(Channel channel) {

@@ -1,7 +1,5 @@
 package com.stagecast.relay.drill.rig.sim;
 
-import com.stagecast.relay.server.browser.Web;
-import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.drill.rig.ClusterRig;
@@ -19,12 +17,14 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.server.browser.Web;
 import com.stagecast.relay.sim.Bottleneck;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A drill's rig in virtual time. The same scale and seed give the same run. */
 public final class SimRig extends ClusterRig implements Shard {
@@ -44,7 +44,9 @@ public final class SimRig extends ClusterRig implements Shard {
         boolean throttles = scenario.events().stream().anyMatch(event -> event.action() instanceof Event.Throttle)
                 || scenario.listenerLinks().stream()
                         .anyMatch(each -> each.link().shared() != null);
-        return scenario.scale().rooms() < ROOMS_FOR_ISLANDS || throttles || scenario.habits().clients().hasBrowsers()
+        return scenario.scale().rooms() < ROOMS_FOR_ISLANDS
+                        || throttles
+                        || scenario.habits().clients().hasBrowsers()
                 ? new SimRig(scenario.scale(), scenario.seed())
                 : onIslands(scenario.scale(), scenario.seed());
     }
