@@ -30,6 +30,8 @@ export interface Frame {
   durationUs: number;
   /** Where it stands on its timeline, if it comes from RTP twins. */
   placeUs: number | undefined;
+  /** Whose it is, if it is of one voice of a stage. */
+  voice?: { participant: string; gainDb: number };
   payload: Uint8Array;
 }
 

@@ -160,7 +160,7 @@ export class Listener extends Keeper {
     const { player } = splice;
     link.stream = player.stream;
     link.latencyMs = async () => player.takeLatencyMs();
-    link.takeReading = async () => player.reader.take();
+    link.takeReading = async () => player.takeReading();
     const onAudio = (message: ArrayBuffer, clock: ServerClock) => {
       splice.onAudio(link, message, clock);
       const complaint = this.#gate.takeComplaint();

@@ -22,6 +22,16 @@ export function emptyReading(): Reading {
   return { packets: 0, lostPackets: 0, playedMs: 0, concealedMs: 0, gapMs: 0, delayMs: 0 };
 }
 
+/** The readings of voices that were played at once. */
+export function combined(readings: Reading[]): Reading {
+  const all = emptyReading();
+  for (const reading of readings) {
+    for (const sum of ["packets", "lostPackets", "playedMs", "concealedMs"] as const) all[sum] += reading[sum];
+    for (const most of ["gapMs", "delayMs"] as const) all[most] = Math.max(all[most], reading[most]);
+  }
+  return all;
+}
+
 /** Knows what a listener has got in the last few seconds, across its links, in case a server asks. */
 export class QualityMeter {
   #readings: (Reading & { atMs: number })[] = [];

@@ -1,29 +1,37 @@
 import type { Frame } from "./gate.js";
-import { Playhead } from "./playhead.js";
-import { SocketReader } from "./quality.js";
+import { combined, type Reading } from "./quality.js";
 import { RelayError } from "./relay-error.js";
+import { Talkers } from "./talkers.js";
+import { SAMPLE_RATE, TrackPlayer } from "./track-player.js";
 
-const SAMPLE_RATE = 48_000;
-const CHANNELS = 2;
+/** As many as a stage holds. */
+const MOST_VOICES = 12;
 
-/** 40 dB below full scale. */
-const QUIET = 0.01;
+/** Three voices at full scale and the highest gain are 32 dB over this threshold, and come out 1.4 dB under full scale. */
+const LIMITER = { threshold: -3, knee: 0, ratio: 20, attack: 0, release: 0.25 };
 
-/** Decodes and plays the frames of a WebSocket, which has no jitter buffer of its own. */
+/** The Web Audio standard has a compressor turn everything up by 0.6 of what it takes from a sound at full scale. */
+const LIMITER_MAKEUP_DB = -0.6 * LIMITER.threshold * (1 - 1 / LIMITER.ratio);
+
+/** Plays frames that have no jitter buffer of their own: a room's stream, and the voices of its stage, which it mixes. */
 export class SocketPlayer {
-  readonly reader = new SocketReader();
   readonly #context: AudioContext;
   readonly #output: MediaStreamAudioDestinationNode;
-  readonly #playhead = new Playhead();
-  #decoder: AudioDecoder;
-  #decoding: { frame: Frame; ageMs: () => number }[] = [];
+  readonly #room: TrackPlayer;
+  /** The voice whose last frame came longest ago is first. */
+  readonly #voices = new Map<string, TrackPlayer>();
+  readonly #talkers: Talkers;
+  #limiter: AudioNode | undefined;
   #latencyMs: number | undefined;
 
-  constructor() {
+  constructor(onTalking: (participants: string[]) => void = () => {}) {
     if (typeof AudioDecoder === "undefined") throw new RelayError("unsupported_browser");
     this.#context = new AudioContext({ sampleRate: SAMPLE_RATE });
     this.#output = this.#context.createMediaStreamDestination();
-    this.#decoder = this.#newDecoder();
+    this.#talkers = new Talkers(this.#context, onTalking);
+    this.#room = new TrackPlayer(this.#output, false, ({ latencyMs }) => {
+      this.#latencyMs = latencyMs;
+    });
   }
 
   get stream(): MediaStream {
@@ -32,15 +40,12 @@ export class SocketPlayer {
 
   /** `ageMs` is asked again once the frame is decoded. */
   play(frame: Frame, ageMs: () => number): void {
-    // A packet that is not Opus closes the decoder.
-    if (this.#decoder.state === "closed") this.#decoder = this.#newDecoder();
-    this.#decoding.push({ frame, ageMs });
-    this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: frame.payload }));
+    (frame.voice ? this.#trackOf(frame.voice.participant) : this.#room).play(frame, ageMs);
   }
 
   /** See {@link Playhead.keepAll}. */
   keepAll(): void {
-    this.#playhead.keepAll(this.#context.currentTime);
+    for (const { playhead } of this.#tracks()) playhead.keepAll(this.#context.currentTime);
   }
 
   /** The latency of the last frame since this was last called. */
@@ -50,42 +55,43 @@ export class SocketPlayer {
     return latencyMs;
   }
 
+  takeReading(): Reading {
+    return combined(this.#tracks().map(({ reader }) => reader.take()));
+  }
+
   close(): void {
-    if (this.#decoder.state !== "closed") this.#decoder.close();
+    for (const track of this.#tracks()) track.close();
+    this.#talkers.close();
     void this.#context.close();
   }
 
-  #newDecoder(): AudioDecoder {
-    this.#decoding = [];
-    const decoder = new AudioDecoder({
-      output: (audio) => {
-        const decoded = this.#decoding.shift();
-        if (decoded) this.#schedule(audio, decoded.frame, decoded.ageMs());
-        audio.close();
-      },
-      error: () => {},
-    });
-    decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: CHANNELS });
-    return decoder;
+  #tracks(): TrackPlayer[] {
+    return [this.#room, ...this.#voices.values()];
   }
 
-  #schedule(audio: AudioData, frame: Frame, ageMs: number): void {
-    const nowS = this.#context.currentTime;
-    if (this.#context.state !== "running") return;
-    const buffer = this.#context.createBuffer(audio.numberOfChannels, audio.numberOfFrames, audio.sampleRate);
-    let isPause = true;
-    for (let planeIndex = 0; planeIndex < audio.numberOfChannels; planeIndex++) {
-      const samples = buffer.getChannelData(planeIndex);
-      audio.copyTo(samples, { planeIndex, format: "f32-planar" });
-      isPause &&= samples.every((sample) => Math.abs(sample) < QUIET);
+  #trackOf(participant: string): TrackPlayer {
+    const track =
+      this.#voices.get(participant) ??
+      new TrackPlayer(this.#openLimiter(), true, (scheduled) => {
+        this.#latencyMs = scheduled.latencyMs;
+        this.#talkers.onScheduled(participant, scheduled);
+      });
+    this.#voices.delete(participant);
+    this.#voices.set(participant, track);
+    for (const [name, unused] of this.#voices) {
+      if (this.#voices.size <= MOST_VOICES) break;
+      unused.close();
+      this.#voices.delete(name);
     }
-    const startS = this.#playhead.place(nowS, ageMs, audio.numberOfFrames / audio.sampleRate, isPause);
-    if (startS === undefined) return;
+    return track;
+  }
 
-    const source = new AudioBufferSourceNode(this.#context, { buffer });
-    source.connect(this.#output);
-    source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);
-    this.#latencyMs = ageMs + 1000 * (startS - nowS);
-    this.reader.onPlayed(frame, 1000 * startS, this.#latencyMs);
+  /** It looks 6 ms ahead, so the room's own stream goes round it. */
+  #openLimiter(): AudioNode {
+    if (!this.#limiter) {
+      this.#limiter = new DynamicsCompressorNode(this.#context, LIMITER);
+      this.#limiter.connect(new GainNode(this.#context, { gain: 10 ** (-LIMITER_MAKEUP_DB / 20) })).connect(this.#output);
+    }
+    return this.#limiter;
   }
 }

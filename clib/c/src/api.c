@@ -43,7 +43,7 @@ static void destroy(stagecast_client *client) {
         if (descriptors[i] >= 0) close(descriptors[i]);
     }
     sc_free_tls(client->tls);
-    free(client->decoder);
+    for (int i = 0; i < SC_MOST_DECODERS; i++) free(client->decoders[i]);
     free(client->encoder);
     free(client);
 }

@@ -28,7 +28,7 @@ struct stagecast_client {
     int udp_family;
     sc_stream *streams;
     SSL_CTX *tls;
-    struct OpusDecoder *decoder;
+    struct OpusDecoder *decoders[SC_MOST_DECODERS];
     struct OpusEncoder *encoder;
     sc_queued *first_event, *last_event;
     bool closed;
@@ -100,8 +100,8 @@ void sc_read_streams(stagecast_client *client);
 bool sc_flush_streams(stagecast_client *client);
 
 /* codec.c */
-void sc_start_decoder(stagecast_client *client);
-int sc_decode(stagecast_client *client, void *bytes, size_t length, int most_samples, bool copy);
+void sc_start_decoder(stagecast_client *client, int number);
+int sc_decode(stagecast_client *client, int number, void *bytes, size_t length, int most_samples, bool copy);
 void sc_start_encoder(stagecast_client *client, int bit_rate, int expected_loss_percent, int complexity);
 int sc_encode(stagecast_client *client, void *bytes, size_t length, int most_bytes);
 

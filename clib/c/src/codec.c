@@ -6,16 +6,17 @@
 #define STEREO 2
 #define LONGEST_PACKET 1500
 
-void sc_start_decoder(stagecast_client *client) {
-    if (!client->decoder) client->decoder = sc_allocate(opus_decoder_get_size(STEREO));
-    opus_decoder_init(client->decoder, STAGECAST_SAMPLE_RATE, STEREO);
+void sc_start_decoder(stagecast_client *client, int number) {
+    if (!client->decoders[number]) client->decoders[number] = sc_allocate(opus_decoder_get_size(STEREO));
+    opus_decoder_init(client->decoders[number], STAGECAST_SAMPLE_RATE, STEREO);
 }
 
-int sc_decode(stagecast_client *client, void *bytes, size_t length, int most_samples, bool copy) {
+int sc_decode(stagecast_client *client, int number, void *bytes, size_t length, int most_samples, bool copy) {
     unsigned char packet[LONGEST_PACKET];
     if (length > sizeof packet) return 0;
     memcpy(packet, bytes, length);
-    int samples = opus_decode(client->decoder, length ? packet : NULL, (opus_int32) length, bytes, most_samples, copy);
+    OpusDecoder *decoder = client->decoders[number];
+    int samples = opus_decode(decoder, length ? packet : NULL, (opus_int32) length, bytes, most_samples, copy);
     return samples < 0 ? 0 : samples * STEREO * (int) sizeof(opus_int16);
 }
 

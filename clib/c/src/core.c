@@ -111,9 +111,9 @@ int64_t sc_serve(int32_t service, const void *its_numbers, int32_t count, void *
     case SC_SERVICE_TRANSMIT: return sc_transmit(caller, numbers, bytes, length);
     case SC_SERVICE_PUT: return sc_put(caller, numbers[0], bytes, length);
     case SC_SERVICE_LOOK_UP: return sc_look_up(caller, numbers[0], bytes, length);
-    case SC_SERVICE_DECODE: return sc_decode(caller, bytes, length, (int) numbers[0], numbers[1]);
+    case SC_SERVICE_DECODE: return sc_decode(caller, (int) numbers[2], bytes, length, (int) numbers[0], numbers[1]);
     case SC_SERVICE_ENCODE: return sc_encode(caller, bytes, length, (int) numbers[0]);
-    case SC_SERVICE_START_DECODER: sc_start_decoder(caller); break;
+    case SC_SERVICE_START_DECODER: sc_start_decoder(caller, (int) numbers[0]); break;
     case SC_SERVICE_START_ENCODER:
         sc_start_encoder(caller, (int) numbers[0], (int) numbers[1], (int) numbers[2]);
         break;

@@ -11,6 +11,7 @@ import com.stagecast.relay.clib.core.Samples;
 import com.stagecast.relay.clib.core.Service;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.player.sound.Concentus;
+import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.Opus;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
@@ -47,7 +48,7 @@ final class SimDevice implements Host, Machine {
     private final Trace trace;
     private final SimCluster cluster;
     private final int id;
-    private Opus.Decoding decoding;
+    private final Opus.Decoding[] decodings = new Opus.Decoding[JitterBuffer.MOST_DECODERS];
     private Opus.Encoding encoding;
     private byte[] answer = NOTHING;
 
@@ -126,7 +127,7 @@ final class SimDevice implements Host, Machine {
             case WALL_MS -> process.wallMs();
             case RANDOM -> process.random().nextLong();
             case TRANSMIT -> transmit(new Address(numbers[0], numbers[1], (int) numbers[2]), bytes) ? 1 : 0;
-            case DECODE -> decode(bytes, (int) numbers[0], numbers[1] == 1, buffer);
+            case DECODE -> decode(decodings[(int) numbers[2]], bytes, (int) numbers[0], numbers[1] == 1, buffer);
             case ENCODE -> encode(buffer);
             default -> {
                 perform(service, numbers, bytes);
@@ -143,7 +144,7 @@ final class SimDevice implements Host, Machine {
             case SECURE -> gateway.secure(numbers[0], text);
             case PUT -> gateway.put(numbers[0], bytes);
             case HANG_UP -> gateway.hangUp(numbers[0]);
-            case START_DECODER -> decoding = new Concentus().newDecoding();
+            case START_DECODER -> decodings[(int) numbers[0]] = new Concentus().newDecoding();
             case START_ENCODER ->
                 encoding = new Concentus().newEncoding((int) numbers[0], (int) numbers[1], (int) numbers[2]);
             case TELL -> onEvent(Event.values()[(int) numbers[0]], numbers, text);
@@ -153,7 +154,7 @@ final class SimDevice implements Host, Machine {
         }
     }
 
-    private int decode(byte[] packet, int mostSamples, boolean copy, byte[] into) {
+    private static int decode(Opus.Decoding decoding, byte[] packet, int mostSamples, boolean copy, byte[] into) {
         short[] sound = new short[2 * mostSamples];
         int values = 2 * Math.max(0, decoding.decode(packet, copy, sound, 0, mostSamples));
         Samples.write(sound, values, into);

@@ -18,8 +18,9 @@ public enum Service {
     PUT,
     /** The stream. */
     HANG_UP,
+    /** The decoder's number. */
     START_DECODER,
-    /** The most samples, and 1 for the rough copy; a packet, which the sound overwrites. Returns the sound's bytes. */
+    /** The most samples, 1 for the rough copy, and the decoder's number; a packet, which the sound overwrites. Returns the sound's bytes. */
     DECODE,
     /** The bit rate, the expected loss in percent, and the complexity. */
     START_ENCODER,

@@ -6,6 +6,7 @@ import com.stagecast.relay.clib.core.Core;
 import com.stagecast.relay.clib.core.Event;
 import com.stagecast.relay.clib.core.Role;
 import com.stagecast.relay.clib.core.Service;
+import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.speak.Cue;
@@ -135,6 +136,7 @@ public final class Translator {
         String checked = "_Static_assert(%1$s == %2$d, \"stagecast.h must give %1$s the value that Java does\");\n";
         return "#pragma once\n#include \"stagecast.h\"\n"
                 + defined.formatted("SC_HAND_OVER_NS", Timing.WALL_SKEW_NS)
+                + defined.formatted("SC_MOST_DECODERS", JitterBuffer.MOST_DECODERS)
                 + lines(defined, "SC_CALL_", Call.values())
                 + lines(defined, "SC_SERVICE_", Service.values())
                 + lines(defined, "SC_PLATFORM_", QualityReport.Platform.values())

@@ -76,6 +76,11 @@ public final class Decoder {
         fadeLeft = Math.max(0, fadeLeft - pace * samples);
     }
 
+    /** Whether all that it would make up from now on is silence. */
+    boolean hasFadedOut() {
+        return fadeLeft == 0;
+    }
+
     /** The next sound has nothing to do with the last. */
     public void reset() {
         opus.reset();

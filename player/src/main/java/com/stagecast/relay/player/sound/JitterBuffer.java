@@ -1,101 +1,85 @@
 package com.stagecast.relay.player.sound;
 
 import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.FrameUse;
-import com.stagecast.relay.sdk.listen.Playout;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Takes frames as they come, and gives a device sound whenever it asks. {@link Playout} says when each frame is due, and
- * stretching keeps the sound to that, which also takes up the drift between the speaker's device and this one. Safe on any thread.
+ * Takes frames as they come, and gives a device sound whenever it asks. The room's own stream and each voice of its stage have a
+ * {@link Track}, so a voice that is late or lost holds up no other. Safe on any thread.
  */
 public final class JitterBuffer {
-    private static final int BLOCK = Pcm.samplesIn(10 * Timing.MS);
-    private static final long HALF_BLOCK_NS = Pcm.nsOf(BLOCK / 2);
+    /** For the room's stream, and each voice of a full stage. */
+    public static final int MOST_DECODERS = 13;
 
-    /** A frame is decoded up to a block sooner or later than it is due, on top of what stretching leaves alone. */
-    private static final long SLACK_NS = Pcm.nsOf(BLOCK);
-
-    /** With the slack, it hides a failover on a near link. */
-    private static final long RESERVE_NS = 50 * Timing.MS;
-
-    /** An encoder leaves its copies out between words, where a lost frame is hardly heard. */
-    private static final long FEC_MEMORY_NS = Timing.SECOND;
-
-    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final Opus library;
     private final DeviceClock clock = new DeviceClock();
-    private final Pcm pcm = new Pcm();
-    private final Decoder decoder;
+    private final Track stream;
 
-    private Playout playout = new Playout(RESERVE_NS);
-    private @Nullable Frame last;
-    private long sinceCopyNs = FEC_MEMORY_NS;
+    /** The voice whose last frame came longest ago is first. */
+    private final List<VoiceTrack> voices = new ArrayList<>();
+
+    private final Sum sum = new Sum();
+    private final short[] part = newBlock();
     private volatile FrameUse frameUse = FrameUse.PLAYED;
-    private long madeUpSinceLastNs;
-    private long recoveredSinceLastNs;
-
-    private long playedNs;
-    private long recoveredNs;
-    private long concealedNs;
-    private long delayNs;
-
-    private record Waiting(Frame frame, long dueNs) {}
+    private volatile List<String> talking = new ArrayList<>();
+    private Track newest;
 
     public JitterBuffer() {
         this(new Concentus());
     }
 
     public JitterBuffer(Opus library) {
-        decoder = new Decoder(pcm, library);
+        this.library = library;
+        stream = new Track(library, clock);
+        newest = stream;
     }
 
     /** Room for the 10 ms that {@link #read} gives. */
     public static short[] newBlock() {
-        return new short[BLOCK * Pcm.CHANNELS];
+        return new short[Track.BLOCK * Pcm.CHANNELS];
     }
 
     /** Takes a listener's next frame. */
     public synchronized void offer(Frame frame, long nowNs) {
-        dropExpired(nowNs);
-        sinceCopyNs = Decoder.copiedSamples(frame.payload()) > 0 ? 0 : sinceCopyNs + frame.durationUs() * 1000L;
-        frameUse = sinceCopyNs < FEC_MEMORY_NS ? FrameUse.PLAYED_WITH_FEC : FrameUse.PLAYED;
-        long dueNs = playout.schedule(frame, nowNs);
-        if (dueNs != Playout.MISSED) {
-            long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - clock.lagNs() - SLACK_NS - 2 * Stretch.TOLERANCE_NS;
-            waiting.add(new Waiting(frame, Math.min(dueNs + SLACK_NS, latestNs)));
-        }
+        offer(stream, frame, 0, nowNs);
+    }
+
+    /** Takes the next frame of one voice. */
+    public synchronized void offer(String participant, int gainDb, Frame frame, long nowNs) {
+        offer(voiceOf(participant).track, frame, gainDb, nowNs);
     }
 
     public synchronized void read(short[] block, long nowNs) {
         if (clock.hasStoodStill(nowNs)) {
-            dropSound();
+            stream.dropSound();
+            voices.forEach(voice -> voice.track.dropSound());
         }
-        long blockNs = clock.startOf(BLOCK, nowNs);
-        while (pcm.samples < BLOCK) {
-            dropExpired(nowNs + Pcm.nsOf(pcm.samples));
-            Waiting next = waiting.peek();
-            long earlyNs = next == null ? Long.MAX_VALUE : next.dueNs - blockNs - Pcm.nsOf(pcm.samples);
-            if (next != null && continues(next.frame)) {
-                playOn(earlyNs, nowNs);
-            } else if (earlyNs < HALF_BLOCK_NS) {
-                playNext(nowNs);
-            } else if (next == null || !recoverBefore(next.frame, earlyNs)) {
-                decoder.conceal(BLOCK, turnEndsBy(nowNs + Pcm.nsOf(pcm.samples + BLOCK)));
-                madeUpSinceLastNs += Pcm.nsOf(BLOCK);
-            }
+        long blockNs = clock.startOf(Track.BLOCK, nowNs);
+        if (stream.read(part, blockNs, nowNs)) {
+            sum.add(part, Sum.UNITY, Sum.UNITY);
         }
-        pcm.takeInto(block);
+        boolean hasChanged = false;
+        for (VoiceTrack voice : voices) {
+            hasChanged |= voice.addTo(sum, part, blockNs, nowNs);
+        }
+        sum.takeInto(block);
+        if (hasChanged) {
+            noteTalking();
+        }
+    }
+
+    /** The voices that are talking in the block that was read last, by name. It is the same list until that changes. */
+    public List<String> talking() {
+        return talking;
     }
 
     /** Drops all that has not been played, and what it has learnt of the link. */
     public synchronized void clear() {
-        playout = new Playout(RESERVE_NS);
-        waiting.clear();
-        last = null;
-        dropSound();
+        stream.clear();
+        voices.forEach(VoiceTrack::clear);
+        noteTalking();
     }
 
     /** For the listener's events. */
@@ -103,95 +87,55 @@ public final class JitterBuffer {
         return frameUse;
     }
 
+    /** Voices that talk at once each count, and the delay is that of the one whose frame came last. */
     public synchronized SoundStats stats() {
-        return new SoundStats(playedNs, recoveredNs, concealedNs, delayNs);
-    }
-
-    private boolean turnEndsBy(long atNs) {
-        return last != null && last.lifeUs() < Frame.FULL_LIFE_US && last.hasExpired(atNs);
-    }
-
-    private void dropSound() {
-        pcm.samples = 0;
-        decoder.reset();
-    }
-
-    private void dropExpired(long atNs) {
-        while (!waiting.isEmpty() && waiting.element().frame.hasExpired(atNs)) {
-            waiting.remove();
+        SoundStats all = stream.stats();
+        for (VoiceTrack voice : voices) {
+            SoundStats its = voice.track.stats();
+            all = new SoundStats(
+                    all.playedNs() + its.playedNs(),
+                    all.recoveredNs() + its.recoveredNs(),
+                    all.concealedNs() + its.concealedNs(),
+                    voice.track.equals(newest) ? its.delayNs() : all.delayNs());
         }
+        return all;
     }
 
-    /** Whether it carries straight on from the sound so far, so that any wait for it would be heard. */
-    private boolean continues(Frame frame) {
-        return last != null
-                && madeUpSinceLastNs == 0
-                && isSameTake(last, frame)
-                && gapNs(last, frame) - recoveredSinceLastNs < Timing.MS;
+    private void offer(Track track, Frame frame, int gainDb, long nowNs) {
+        track.offer(frame, gainDb, nowNs);
+        frameUse = track.hasFec() ? FrameUse.PLAYED_WITH_FEC : FrameUse.PLAYED;
+        newest = track;
     }
 
-    private void playOn(long earlyNs, long nowNs) {
-        playNext(nowNs);
-        if (Math.abs(earlyNs) > Stretch.TOLERANCE_NS) {
-            while (pcm.samples < Stretch.WANTED_SAMPLES && canPlayAhead(nowNs)) {
-                playNext(nowNs);
+    /** Once there are as many as a stage can hold, a new voice takes the track that has been unused for longest. */
+    private VoiceTrack voiceOf(String participant) {
+        int at = voices.size() - 1;
+        while (at >= 0 && !voices.get(at).participant.equals(participant)) {
+            at--;
+        }
+        VoiceTrack voice;
+        if (at >= 0) {
+            voice = voices.remove(at);
+        } else if (voices.size() < MOST_DECODERS - 1) {
+            voice = new VoiceTrack(participant, new Track(library, clock));
+        } else {
+            Track unused = voices.remove(0).track;
+            unused.clear();
+            voice = new VoiceTrack(participant, unused);
+            noteTalking();
+        }
+        voices.add(voice);
+        return voice;
+    }
+
+    private void noteTalking() {
+        List<String> names = new ArrayList<>();
+        for (VoiceTrack voice : voices) {
+            if (voice.isTalking()) {
+                names.add(voice.participant);
             }
-            Stretch.towards(earlyNs, pcm);
         }
-    }
-
-    private boolean canPlayAhead(long nowNs) {
-        dropExpired(nowNs + Pcm.nsOf(pcm.samples));
-        return !waiting.isEmpty() && continues(waiting.element().frame);
-    }
-
-    private void playNext(long nowNs) {
-        Frame frame = waiting.remove().frame;
-        Frame before = last != null && isSameTake(last, frame) ? last : null;
-        if (before == null) {
-            decoder.reset();
-        }
-        int start = pcm.samples;
-        if (!decoder.decode(frame.payload())) {
-            return;
-        }
-        if (before != null) {
-            long lostNs = lostNs(before, frame);
-            boolean paused = gapNs(before, frame) - lostNs >= Timing.MS;
-            concealedNs += paused ? Math.max(0, lostNs - recoveredSinceLastNs) : madeUpSinceLastNs;
-        }
-        playedNs += Pcm.nsOf(pcm.samples - start);
-        delayNs = nowNs + Pcm.nsOf(start) - frame.captureNs();
-        last = frame;
-        madeUpSinceLastNs = 0;
-        recoveredSinceLastNs = 0;
-    }
-
-    /** Plays the copy that a frame has of the lost one before it, if that is due. */
-    private boolean recoverBefore(Frame frame, long earlyNs) {
-        if (last == null || recoveredSinceLastNs > 0 || !isSameTake(last, frame) || lostNs(last, frame) == 0) {
-            return false;
-        }
-        long copiedNs = Pcm.nsOf(Decoder.copiedSamples(frame.payload()));
-        if (copiedNs == 0
-                || earlyNs >= copiedNs + Stretch.TOLERANCE_NS + HALF_BLOCK_NS
-                || !decoder.decodeCopy(frame.payload())) {
-            return false;
-        }
-        recoveredSinceLastNs = copiedNs;
-        recoveredNs += copiedNs;
-        return true;
-    }
-
-    private static boolean isSameTake(Frame before, Frame frame) {
-        return frame.grant() == before.grant() && !frame.startsTake() && frame.mediaUs() >= before.mediaUs();
-    }
-
-    private static long gapNs(Frame before, Frame frame) {
-        return Math.max(0, frame.mediaUs() - before.mediaUs() - before.durationUs()) * 1000;
-    }
-
-    private static long lostNs(Frame before, Frame frame) {
-        return Math.min(gapNs(before, frame), (frame.sequence() - before.sequence() - 1) * frame.durationUs() * 1000);
+        names.sort(null);
+        talking = names.equals(talking) ? talking : names;
     }
 }

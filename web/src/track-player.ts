@@ -1,0 +1,89 @@
+import type { Frame } from "./gate.js";
+import { Playhead } from "./playhead.js";
+import { SocketReader } from "./quality.js";
+
+export const SAMPLE_RATE = 48_000;
+const CHANNELS = 2;
+
+/** 40 dB below full scale. */
+const QUIET = 0.01;
+
+/** A frame that has been given its time, which is on the audio device's clock. */
+export interface Scheduled {
+  startS: number;
+  endS: number;
+  latencyMs: number;
+  /** The mean of its samples' squares, after its gain. */
+  power: number;
+}
+
+/** Decodes and plays one stream of frames: a room's, or that of one voice of its stage. */
+export class TrackPlayer {
+  readonly reader = new SocketReader();
+  readonly playhead: Playhead;
+  #decoder: AudioDecoder;
+  #decoding: { frame: Frame; ageMs: () => number }[] = [];
+
+  constructor(
+    private readonly output: AudioNode,
+    isVoice: boolean,
+    private readonly onScheduled: (frame: Scheduled) => void,
+  ) {
+    this.playhead = new Playhead(isVoice);
+    this.#decoder = this.#newDecoder();
+  }
+
+  /** `ageMs` is asked again once the frame is decoded. */
+  play(frame: Frame, ageMs: () => number): void {
+    // A packet that is not Opus closes the decoder.
+    if (this.#decoder.state === "closed") this.#decoder = this.#newDecoder();
+    this.#decoding.push({ frame, ageMs });
+    this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: frame.payload }));
+  }
+
+  close(): void {
+    if (this.#decoder.state !== "closed") this.#decoder.close();
+  }
+
+  #newDecoder(): AudioDecoder {
+    this.#decoding = [];
+    const decoder = new AudioDecoder({
+      output: (audio) => {
+        const decoded = this.#decoding.shift();
+        if (decoded) this.#schedule(audio, decoded.frame, decoded.ageMs());
+        audio.close();
+      },
+      error: () => {},
+    });
+    decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: CHANNELS });
+    return decoder;
+  }
+
+  #schedule(audio: AudioData, frame: Frame, ageMs: number): void {
+    const { context } = this.output;
+    const nowS = context.currentTime;
+    if (context.state !== "running") return;
+    const buffer = context.createBuffer(audio.numberOfChannels, audio.numberOfFrames, audio.sampleRate);
+    const gain = 10 ** ((frame.voice?.gainDb ?? 0) / 20);
+    let isPause = true;
+    let squares = 0;
+    for (let planeIndex = 0; planeIndex < audio.numberOfChannels; planeIndex++) {
+      const samples = buffer.getChannelData(planeIndex);
+      audio.copyTo(samples, { planeIndex, format: "f32-planar" });
+      samples.forEach((sample, at) => {
+        samples[at] = gain * sample;
+        squares += (gain * sample) ** 2;
+        isPause &&= Math.abs(gain * sample) < QUIET;
+      });
+    }
+    const startS = this.playhead.place(nowS, ageMs, buffer.duration, isPause);
+    if (startS === undefined) return;
+    const source = new AudioBufferSourceNode(context, { buffer });
+    source.connect(this.output);
+    source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);
+    const latencyMs = ageMs + 1000 * (startS - nowS);
+    this.reader.onPlayed(frame, 1000 * startS, latencyMs);
+    const power = squares / (buffer.length * buffer.numberOfChannels);
+    this.onScheduled({ startS, endS: startS + buffer.duration, latencyMs, power });
+  }
+}
