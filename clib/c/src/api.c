@@ -19,7 +19,7 @@ static bool ask(stagecast_client *client, sc_request request) {
     if (request.length > LONGEST_ARGUMENT) return sc_fail("an argument is over %d bytes long", LONGEST_ARGUMENT);
     sc_lock();
     bool done = sc_call(client, request) != SC_REFUSED;
-    if (!request.answer || !done) sc_wake(client); /* a mere question gives its thread nothing to do */
+    if (!request.answer || !done || client->first_event) sc_wake(client); /* a mere question leaves it nothing to do */
     sc_unlock();
     return done;
 }

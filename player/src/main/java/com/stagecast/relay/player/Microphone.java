@@ -1,5 +1,6 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.protocol.door.RelayUrl;
@@ -98,7 +99,7 @@ public final class Microphone implements AutoCloseable {
                             sends ? each.sound().values : silence); // or the next packet's copy would give it away
                     Speaker present = speaker;
                     if (present != null && sends) {
-                        present.send(packet, Encoder.PACKET_US, each.captureNs());
+                        present.send(packet, Encoder.PACKET_US, each.captureNs(), Loudness.dbfs(each.sound().values));
                     }
                 }
                 Speaker present = speaker;

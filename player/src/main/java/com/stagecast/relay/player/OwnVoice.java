@@ -11,17 +11,13 @@ import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a speaker's own voice from their player. A new grant's frames wait for its holder's name, which takes a round trip. */
+/** Keeps a lone speaker's own voice from their player. A new grant's frames wait for its holder's name, which takes a round trip. */
 public final class OwnVoice {
     private final String participant;
     private final ObjLongConsumer<Frame> others;
     private final Deque<Arrival> unnamed = new ArrayDeque<>();
     private long namedGrant;
     private boolean mayBeOwn;
-    private boolean isInMix;
-    private long monitoredGrant;
-    private long monitoredUntilNs = Long.MIN_VALUE;
-    private @Nullable Frame last;
 
     private record Arrival(Frame frame, long atNs) {}
 
@@ -46,27 +42,15 @@ public final class OwnVoice {
         if (frame.grant() != namedGrant) {
             unnamed.removeIf(each -> each.frame.hasExpired(nowNs));
             unnamed.add(new Arrival(frame, nowNs));
-            return;
-        }
-        List<String> talking = Talking.read(frame.payload());
-        isInMix = talking == null ? isInMix : talking.contains(participant);
-        boolean isMonitored = frame.grant() == monitoredGrant && nowNs < monitoredUntilNs;
-        if (!mayBeOwn && !isInMix && !isMonitored) {
-            play(frame, nowNs);
+        } else if (!mayBeOwn) {
+            others.accept(frame, nowNs);
         }
     }
 
-    /** Takes a stage's mix without this speaker. While that comes, it is played in place of the room's. */
-    public synchronized void onOtherVoices(Frame frame, long nowNs) {
-        monitoredGrant = frame.grant();
-        monitoredUntilNs = nowNs + Timing.MAX_AGE_NS;
-        play(frame, nowNs);
-    }
-
+    /** A speaker's player gets a stage voice by voice. A mix, were one to come, might have its own. */
     public synchronized void onNamed(long grant, String speaker) {
-        isInMix = speaker.equals(Names.STAGE); // until a frame says who is talking
         namedGrant = grant;
-        mayBeOwn = speaker.isEmpty() || speaker.equals(participant);
+        mayBeOwn = speaker.isEmpty() || speaker.equals(participant) || speaker.equals(Names.STAGE);
         for (Arrival each : unnamed) {
             if (each.frame.grant() == grant) {
                 onFrame(each.frame, each.atNs);
@@ -78,13 +62,5 @@ public final class OwnVoice {
     /** The device has slept, so the frames that wait are of any age. */
     public synchronized void onSleep() {
         unnamed.clear();
-    }
-
-    /** Both mixes are numbered alike. */
-    private void play(Frame frame, long nowNs) {
-        if (last == null || frame.isAfter(last.grant(), last.sequence())) {
-            last = frame;
-            others.accept(frame, nowNs);
-        }
     }
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.player;
 
+import java.util.Collections;
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
@@ -36,7 +38,6 @@ public final class Player implements AutoCloseable {
     private TokenAge tokenAge = new TokenAge();
     private @Nullable DeviceThread device;
     private @Nullable Listener listener;
-    private @Nullable Monitor monitor;
 
     /** Events of any other stay are ignored. */
     private volatile @Nullable Stay stay;
@@ -93,9 +94,6 @@ public final class Player implements AutoCloseable {
     /** Call it when the platform says that the device is on another network. */
     public void networkChanged() {
         control.post(() -> {
-            if (monitor != null) {
-                monitor.networkChanged();
-            }
             if (listener != null) {
                 listener.networkChanged();
             }
@@ -131,7 +129,6 @@ public final class Player implements AutoCloseable {
         token = newToken;
         tokenAge.onGiven(token);
         stay = next;
-        stopMonitor();
         buffer.clear();
         if (listener == null) {
             listener = Listener.join(url, token, options, next);
@@ -156,6 +153,9 @@ public final class Player implements AutoCloseable {
                 }
                 long nowNs = System.nanoTime();
                 buffer.read(block, nowNs);
+                if (present != null) {
+                    present.onPlaying(buffer.talking());
+                }
                 loudspeaker.write(block);
                 if (nowNs - savedNs > SAVE_EVERY_NS) {
                     savedNs = nowNs;
@@ -185,16 +185,8 @@ public final class Player implements AutoCloseable {
         }
     }
 
-    private void stopMonitor() {
-        if (monitor != null) {
-            monitor.close();
-            monitor = null;
-        }
-    }
-
     private void leave() {
         stay = null;
-        stopMonitor();
         if (listener != null) {
             listener.close();
             save();
@@ -226,6 +218,7 @@ public final class Player implements AutoCloseable {
     /** One stay in one room. It is called on the listener's thread. */
     private final class Stay implements ListenerEvents {
         private final @Nullable OwnVoice ownVoice;
+        private volatile List<String> talking = Collections.emptyList();
 
         Stay(String itsToken) {
             ownVoice = OwnVoice.of(itsToken, this::offer);
@@ -237,6 +230,26 @@ public final class Player implements AutoCloseable {
                 offer(frame, System.nanoTime());
             } else {
                 ownVoice.onFrame(frame, System.nanoTime());
+            }
+        }
+
+        @Override
+        public boolean wantsVoices() {
+            return true;
+        }
+
+        @Override
+        public void onVoice(Voice voice, Frame frame) {
+            if (equals(stay)) {
+                buffer.offer(voice, frame, System.nanoTime());
+            }
+        }
+
+        /** On the device's thread, with the voices that are talking in the block which it is about to get. */
+        void onPlaying(List<String> participants) {
+            if (!participants.equals(talking)) {
+                talking = participants;
+                onTalking(participants);
             }
         }
 
@@ -281,12 +294,7 @@ public final class Player implements AutoCloseable {
 
         @Override
         public void onSeated(Seating seating) {
-            tell(() -> {
-                if (ownVoice != null && monitor == null && !token.isEmpty()) {
-                    monitor = new Monitor(url, token, tokens, ownVoice);
-                }
-                save();
-            });
+            tell(Player.this::save);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk;
 
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -43,10 +44,12 @@ abstract class Callbacks {
     static final class OfListener extends Callbacks implements ListenerEvents {
         private final ListenerEvents application;
         private final boolean wantsSpeakerNames;
+        private final boolean wantsVoices;
 
         /** Make it on the application's thread, since a machine is built under its client's lock. */
         OfListener(ListenerEvents application) {
             wantsSpeakerNames = application.wantsSpeakerNames();
+            wantsVoices = application.wantsVoices();
             this.application = application;
         }
 
@@ -56,6 +59,20 @@ abstract class Callbacks {
                 application.onFrame(frame);
             } catch (Exception e) {
                 log("onFrame", e);
+            }
+        }
+
+        @Override
+        public boolean wantsVoices() {
+            return wantsVoices;
+        }
+
+        @Override
+        public void onVoice(Voice voice, Frame frame) {
+            try {
+                application.onVoice(voice, frame);
+            } catch (Exception e) {
+                log("onVoice", e);
             }
         }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk;
 
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.locate.TokenRoom;
@@ -65,9 +66,21 @@ public final class Speaker implements AutoCloseable {
      * @throws IllegalArgumentException if the packet is over {@link Frame#MAX_PAYLOAD_BYTES}
      */
     public void send(byte[] packet, int durationUs, long capturedAtNanoTime) {
+        post(packet, durationUs, capturedAtNanoTime, Track.NO_LEVEL);
+    }
+
+    /**
+     * The same with the sound's level, from 0 at full scale down to -127. On a stage, a silence is then not sent, and the relay can
+     * tell which voices are the loudest.
+     */
+    public void send(byte[] packet, int durationUs, long capturedAtNanoTime, int dbfs) {
+        post(packet, durationUs, capturedAtNanoTime, Track.level(dbfs));
+    }
+
+    private void post(byte[] packet, int durationUs, long capturedAtNanoTime, int level) {
         Frame.checkFits(packet, durationUs);
         byte[] copy = packet.clone();
-        loop.post(() -> loop.machine().send(copy, durationUs, capturedAtNanoTime));
+        loop.post(() -> loop.machine().send(copy, durationUs, capturedAtNanoTime, level));
     }
 
     /**

@@ -3,6 +3,8 @@ package com.stagecast.relay.cli.audio;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.LiveClock;
+import com.stagecast.relay.player.sound.Loudness;
+import com.stagecast.relay.player.sound.PacketMeter;
 import com.stagecast.relay.recorder.ogg.BadAudioException;
 import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.Speaker;
@@ -97,10 +99,13 @@ public final class SpeakCommand implements Callable<Integer> {
         long packets = 0;
         long spokenUs = 0;
         long readUs = 0;
+        PacketMeter meter = new PacketMeter();
+        int dbfs = Loudness.SILENCE_DBFS; // of the loudest packet that has not been sent
         Pacing pacing = live ? new Pacing.Live(System::nanoTime) : new Pacing.Recorded();
         try (Speaker speaker = Speaker.connect(join.url(), join.token(Claims.Access.SPEAKER, "caster"), floor)) {
             for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
                 readUs += packet.durationUs();
+                dbfs = Math.max(dbfs, meter.dbfs(packet.bytes()));
                 List<Pacing.Dated> due = pacing.await(packet);
                 if (!due.isEmpty() && !floor.isHeld()) {
                     floor.await(patience, progress, live ? in : null);
@@ -108,10 +113,11 @@ public final class SpeakCommand implements Callable<Integer> {
                     due = pacing.await(packet);
                 }
                 for (Pacing.Dated each : due) {
-                    speaker.send(each.packet().bytes(), each.packet().durationUs(), each.captureNs());
+                    speaker.send(each.packet().bytes(), each.packet().durationUs(), each.captureNs(), dbfs);
                     packets++;
                     spokenUs += each.packet().durationUs();
                 }
+                dbfs = due.isEmpty() ? dbfs : Loudness.SILENCE_DBFS;
                 if (pacing.isLate()) {
                     speaker.send(Encoder.silence(), Encoder.PACKET_US, System.nanoTime() - LiveClock.LATE_NS);
                 }

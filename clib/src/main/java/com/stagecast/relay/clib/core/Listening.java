@@ -1,5 +1,7 @@
 package com.stagecast.relay.clib.core;
 
+import java.util.ArrayList;
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.player.OwnVoice;
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
@@ -28,11 +30,8 @@ import java.util.function.Supplier;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A listener's or a player's stay. A speaker's player also connects to the brokers, to hear a stage's mix without its own voice. It does
- * so before there is a stage, while the token is valid, and its pass then keeps it in.
- */
-final class Listening implements Stay, ListenerEvents, SpeakerEvents {
+/** A listener's or a player's stay. Only a player takes a stage voice by voice. */
+final class Listening implements Stay, ListenerEvents {
     private static final long SAVE_EVERY_NS = 60 * Timing.SECOND;
 
     private final Services host;
@@ -43,8 +42,7 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     private final ListenerMachine machine;
     private final short[] block = JitterBuffer.newBlock();
     private final byte[] blockBytes = new byte[block.length * Short.BYTES];
-    private final Supplier<SpeakerMachine> newMonitor;
-    private @Nullable SpeakerMachine monitor;
+    private List<String> talking = new ArrayList<>();
     private long saveAtNs = Long.MAX_VALUE;
     private boolean left;
 
@@ -54,7 +52,6 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
         sleep = new SleepWatch(env);
         buffer = plays ? new JitterBuffer(new HostOpus(host)) : null;
         ownVoice = buffer == null ? null : OwnVoice.of(token, buffer::offer);
-        newMonitor = () -> new SpeakerMachine(env, relay, token, SpeakerOptions.MONITOR, this);
         machine = new ListenerMachine(env, relay, token, ListenerOptions.DEFAULT.restoring(resumption), this);
         machine.setHost(env.platform, env::isTunnelled);
     }
@@ -67,6 +64,10 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
             Objects.requireNonNull(buffer).clear();
         }
         Objects.requireNonNull(buffer).read(block, env.nowNs());
+        if (!buffer.talking().equals(talking)) {
+            talking = buffer.talking();
+            onTalking(talking);
+        }
         Samples.write(block, block.length, blockBytes);
         host.ask(Service.ANSWER, blockBytes);
     }
@@ -80,9 +81,6 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     @Override
     public void onDatagram(Address from, Reader datagram) {
         machine.onDatagram(from, datagram);
-        if (monitor != null) { // each drops what is the other's
-            monitor.onDatagram(from, datagram.wrap(datagram.array(), datagram.limit()));
-        }
     }
 
     @Override
@@ -95,7 +93,7 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
                 host.tell(Event.RESUMPTION, 0, resumption);
             }
         }
-        return Math.min(Math.min(dueNs, saveAtNs), monitor == null ? Long.MAX_VALUE : monitor.onTick());
+        return Math.min(dueNs, saveAtNs);
     }
 
     @Override
@@ -124,7 +122,6 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     public void onState(ListenerState state, Cause cause) {
         if (state == ListenerState.ENDED) {
             saveAtNs = Long.MAX_VALUE;
-            stopMonitor();
         }
         if (!left) {
             host.tell(state, cause);
@@ -134,9 +131,6 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     @Override
     public void onSeated(Seating seating) {
         saveAtNs = 0;
-        if (ownVoice != null && monitor == null) {
-            monitor = newMonitor.get();
-        }
         host.tell(Event.SEATED, 0, seating.server());
     }
 
@@ -174,21 +168,12 @@ final class Listening implements Stay, ListenerEvents, SpeakerEvents {
     }
 
     @Override
-    public void onOtherVoices(Frame frame) {
-        Objects.requireNonNull(ownVoice).onOtherVoices(frame, env.nowNs());
+    public boolean wantsVoices() {
+        return buffer != null;
     }
 
     @Override
-    public void onEnded(Reason reason) {
-        if (SpeakerMachine.isRenewable(reason)) { // a resumption has let the player in
-            host.tell(Event.WARNING, 0, reason + ": join with a new token to hear the other voices of a stage");
-        }
-    }
-
-    private void stopMonitor() {
-        if (monitor != null) {
-            monitor.close();
-            monitor = null;
-        }
+    public void onVoice(Voice voice, Frame frame) {
+        Objects.requireNonNull(buffer).offer(voice, frame, env.nowNs());
     }
 }

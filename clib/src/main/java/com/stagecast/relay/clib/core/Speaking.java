@@ -1,5 +1,7 @@
 package com.stagecast.relay.clib.core;
 
+import com.stagecast.relay.player.sound.Loudness;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.protocol.env.Address;
@@ -59,7 +61,7 @@ final class Speaking implements Stay, SpeakerEvents {
     private void encodeAndSend(List<LiveClock.Dated<byte[]>> due) {
         for (LiveClock.Dated<byte[]> each : due) {
             Samples.read(each.sound(), block, 0, block.length);
-            send(encoder.encode(block), Encoder.PACKET_US, each.captureNs());
+            machine.send(encoder.encode(block), Encoder.PACKET_US, each.captureNs(), Track.level(Loudness.dbfs(block)));
         }
     }
 

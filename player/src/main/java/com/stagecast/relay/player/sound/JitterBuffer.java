@@ -1,5 +1,8 @@
 package com.stagecast.relay.player.sound;
 
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.listen.FrameUse;
 import java.util.ArrayList;
@@ -7,7 +10,7 @@ import java.util.List;
 
 /**
  * Takes frames as they come, and gives a device sound whenever it asks. The room's own stream and each voice of its stage have a
- * {@link Track}, so a voice that is late or lost holds up no other. Safe on any thread.
+ * {@link TrackBuffer}, so a voice that is late or lost holds up no other. Safe on any thread.
  */
 public final class JitterBuffer {
     /** For the room's stream, and each voice of a full stage. */
@@ -15,16 +18,16 @@ public final class JitterBuffer {
 
     private final Opus library;
     private final DeviceClock clock = new DeviceClock();
-    private final Track stream;
+    private final TrackBuffer stream;
 
     /** The voice whose last frame came longest ago is first. */
-    private final List<VoiceTrack> voices = new ArrayList<>();
+    private final List<VoiceChannel> voices = new ArrayList<>();
 
     private final Sum sum = new Sum();
     private final short[] part = newBlock();
     private volatile FrameUse frameUse = FrameUse.PLAYED;
     private volatile List<String> talking = new ArrayList<>();
-    private Track newest;
+    private TrackBuffer newest;
 
     public JitterBuffer() {
         this(new Concentus());
@@ -32,23 +35,23 @@ public final class JitterBuffer {
 
     public JitterBuffer(Opus library) {
         this.library = library;
-        stream = new Track(library, clock);
+        stream = new TrackBuffer(library, clock);
         newest = stream;
     }
 
     /** Room for the 10 ms that {@link #read} gives. */
     public static short[] newBlock() {
-        return new short[Track.BLOCK * Pcm.CHANNELS];
+        return new short[TrackBuffer.BLOCK * Pcm.CHANNELS];
     }
 
     /** Takes a listener's next frame. */
     public synchronized void offer(Frame frame, long nowNs) {
-        offer(stream, frame, 0, nowNs);
+        offer(stream, frame, null, nowNs);
     }
 
     /** Takes the next frame of one voice. */
-    public synchronized void offer(String participant, int gainDb, Frame frame, long nowNs) {
-        offer(voiceOf(participant).track, frame, gainDb, nowNs);
+    public synchronized void offer(Voice voice, Frame frame, long nowNs) {
+        offer(channelOf(frame.grant()).track, frame, voice, nowNs);
     }
 
     public synchronized void read(short[] block, long nowNs) {
@@ -56,12 +59,12 @@ public final class JitterBuffer {
             stream.dropSound();
             voices.forEach(voice -> voice.track.dropSound());
         }
-        long blockNs = clock.startOf(Track.BLOCK, nowNs);
+        long blockNs = clock.startOf(TrackBuffer.BLOCK, nowNs);
         if (stream.read(part, blockNs, nowNs)) {
             sum.add(part, Sum.UNITY, Sum.UNITY);
         }
         boolean hasChanged = false;
-        for (VoiceTrack voice : voices) {
+        for (VoiceChannel voice : voices) {
             hasChanged |= voice.addTo(sum, part, blockNs, nowNs);
         }
         sum.takeInto(block);
@@ -78,7 +81,7 @@ public final class JitterBuffer {
     /** Drops all that has not been played, and what it has learnt of the link. */
     public synchronized void clear() {
         stream.clear();
-        voices.forEach(VoiceTrack::clear);
+        voices.forEach(VoiceChannel::clear);
         noteTalking();
     }
 
@@ -90,7 +93,7 @@ public final class JitterBuffer {
     /** Voices that talk at once each count, and the delay is that of the one whose frame came last. */
     public synchronized SoundStats stats() {
         SoundStats all = stream.stats();
-        for (VoiceTrack voice : voices) {
+        for (VoiceChannel voice : voices) {
             SoundStats its = voice.track.stats();
             all = new SoundStats(
                     all.playedNs() + its.playedNs(),
@@ -101,27 +104,27 @@ public final class JitterBuffer {
         return all;
     }
 
-    private void offer(Track track, Frame frame, int gainDb, long nowNs) {
-        track.offer(frame, gainDb, nowNs);
+    private void offer(TrackBuffer track, Frame frame, @Nullable Voice voice, long nowNs) {
+        track.offer(frame, voice, nowNs);
         frameUse = track.hasFec() ? FrameUse.PLAYED_WITH_FEC : FrameUse.PLAYED;
         newest = track;
     }
 
     /** Once there are as many as a stage can hold, a new voice takes the track that has been unused for longest. */
-    private VoiceTrack voiceOf(String participant) {
+    private VoiceChannel channelOf(long grant) {
         int at = voices.size() - 1;
-        while (at >= 0 && !voices.get(at).participant.equals(participant)) {
+        while (at >= 0 && voices.get(at).grant != grant) {
             at--;
         }
-        VoiceTrack voice;
+        VoiceChannel voice;
         if (at >= 0) {
             voice = voices.remove(at);
         } else if (voices.size() < MOST_DECODERS - 1) {
-            voice = new VoiceTrack(participant, new Track(library, clock));
+            voice = new VoiceChannel(grant, new TrackBuffer(library, clock));
         } else {
-            Track unused = voices.remove(0).track;
+            TrackBuffer unused = voices.remove(0).track;
             unused.clear();
-            voice = new VoiceTrack(participant, unused);
+            voice = new VoiceChannel(grant, unused);
             noteTalking();
         }
         voices.add(voice);
@@ -130,12 +133,12 @@ public final class JitterBuffer {
 
     private void noteTalking() {
         List<String> names = new ArrayList<>();
-        for (VoiceTrack voice : voices) {
-            if (voice.isTalking()) {
-                names.add(voice.participant);
+        for (VoiceChannel voice : voices) {
+            if (!voice.talker().isEmpty() && !names.contains(voice.talker())) {
+                names.add(voice.talker());
             }
         }
         names.sort(null);
-        talking = names.equals(talking) ? talking : names;
+        talking = names.equals(talking) ? talking : Collections.unmodifiableList(names);
     }
 }

@@ -19,8 +19,8 @@ final class Sum {
 
     private static final int RELEASE = Pcm.samplesIn(300 * Timing.MS);
 
-    private final int[] values = new int[Track.BLOCK * Pcm.CHANNELS];
-    private final int[] most = new int[Track.BLOCK];
+    private final int[] values = new int[TrackBuffer.BLOCK * Pcm.CHANNELS];
+    private final int[] most = new int[TrackBuffer.BLOCK];
     private int limiterGain = UNITY;
 
     /** A gain as a multiple of {@link #UNITY}. */

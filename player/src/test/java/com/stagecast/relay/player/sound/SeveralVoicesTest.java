@@ -1,12 +1,13 @@
 package com.stagecast.relay.player.sound;
 
+import com.stagecast.relay.protocol.listen.Track;
 import static com.stagecast.relay.player.sound.Rehearsal.FRAME_NS;
 import static com.stagecast.relay.player.sound.Rehearsal.START_NS;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.stagecast.relay.protocol.speak.Level;
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import java.nio.ByteBuffer;
@@ -101,6 +102,30 @@ class SeveralVoicesTest {
     }
 
     @Test
+    void theListenersOwnVoiceIsToldOfAndNotPlayed() {
+        say("me", 0, LOW_HZ, 4000, 0, 50);
+
+        play(100);
+
+        assertThat(talking.get(50)).containsExactly("me");
+        assertThat(blocks).allSatisfy(block -> assertThat(Loudness.dbfs(block)).isEqualTo(-127));
+    }
+
+    @Test
+    void theFramesThatLeadUpToAWordAddNoDelayToIt() {
+        say("ann", 0, LOW_HZ, 4000, 0, 20);
+        say("ann", 0, HIGH_HZ, 4000, 48, 70);
+        long wordNs = START_NS + 50 * FRAME_NS + TRANSIT_NS;
+        arrivals.replaceAll(each -> each.frame.sequence() < 48
+                ? each
+                : new Arrival("ann", 0, each.frame, Math.max(wordNs, each.atNs)));
+
+        play(150);
+
+        assertThat(amplitude(8 + 96, HIGH_HZ)).isGreaterThan(3000);
+    }
+
+    @Test
     void aNewGainAppliesFromTheFrameThatBringsIt() {
         say("ann", 0, LOW_HZ, 4000, 0, 50);
         arrivals.replaceAll(each -> new Arrival("ann", each.frame.sequence() < 20 ? 0 : -6, each.frame, each.atNs));
@@ -119,8 +144,8 @@ class SeveralVoicesTest {
 
         play(800);
 
-        assertThat(IntStream.range(8, 800).map(block -> Level.of(blocks.get(block))))
-                .allMatch(level -> level < 25);
+        assertThat(IntStream.range(8, 800).map(block -> Loudness.dbfs(blocks.get(block))))
+                .allMatch(level -> level > -25);
         assertThat(talking.get(799)).contains("guest 39");
     }
 
@@ -129,7 +154,7 @@ class SeveralVoicesTest {
         byte[] tone = ByteBuffer.allocate(9).put((byte) 0xf8).putInt(hz).putInt(amplitude).array();
         for (int i = from; i < to; i++) {
             long captureNs = START_NS + i * FRAME_NS;
-            Frame frame = new Frame(1, i, i == from, i * 20_000L, 20_000, captureNs, Lane.A, 1, tone);
+            Frame frame = new Frame(Track.grantOf(voice.hashCode()), i, i == from, i * 20_000L, 20_000, captureNs, Lane.A, 1, tone);
             arrivals.add(new Arrival(voice, gainDb, frame, captureNs + TRANSIT_NS));
         }
     }
@@ -142,7 +167,7 @@ class SeveralVoicesTest {
                 if (next.voice.isEmpty()) {
                     buffer.offer(next.frame, next.atNs);
                 } else {
-                    buffer.offer(next.voice, next.gainDb, next.frame, next.atNs);
+                    buffer.offer(new Voice(next.voice, next.gainDb, next.voice.equals("me")), next.frame, next.atNs);
                 }
             }
             blocks.add(JitterBuffer.newBlock());
@@ -154,12 +179,12 @@ class SeveralVoicesTest {
     private double amplitude(int block, int hz) {
         double sines = 0;
         double cosines = 0;
-        for (int sample = 0; sample < Track.BLOCK; sample++) {
+        for (int sample = 0; sample < TrackBuffer.BLOCK; sample++) {
             double phase = 2 * Math.PI * hz * sample / Pcm.RATE;
             sines += blocks.get(block)[sample * Pcm.CHANNELS] * Math.sin(phase);
             cosines += blocks.get(block)[sample * Pcm.CHANNELS] * Math.cos(phase);
         }
-        return 2 * Math.hypot(sines, cosines) / Track.BLOCK;
+        return 2 * Math.hypot(sines, cosines) / TrackBuffer.BLOCK;
     }
 
     /** It makes up silence for a lost packet, and has no more decoders than the C library. */
@@ -173,7 +198,7 @@ class SeveralVoicesTest {
                 @Override
                 public int decode(byte[] packet, boolean copy, short[] into, int at, int mostSamples) {
                     ByteBuffer tone = ByteBuffer.wrap(Arrays.copyOf(packet, 9));
-                    int samples = Math.min(mostSamples, 2 * Track.BLOCK);
+                    int samples = Math.min(mostSamples, 2 * TrackBuffer.BLOCK);
                     for (int i = 0; i < samples * Pcm.CHANNELS; i++) {
                         int sample = i / Pcm.CHANNELS;
                         into[at + i] =

@@ -1,5 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.wire.MalformedException;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last gate for order, copies, fencing and age, across every server that a listener ever uses. A frame behind a
- * hole waits here while the missing ones can still be fetched in time.
+ * hole waits here while the missing ones can still be fetched in time. Each voice of a stage is a {@link Stream} of its own.
  */
 final class Gate {
     private static final ThreadLocal<AudioCipher> CIPHER = ThreadLocal.withInitial(AudioCipher::new);
@@ -69,22 +71,17 @@ final class Gate {
     final Gaps gaps;
 
     private final Env env;
-    private final Sequencer sequencer = new Sequencer();
-    private final StuckMark stuck = new StuckMark();
+    private final Streams streams = new Streams();
     private final Repair repair = new Repair(jam);
-    private Mark tooOld = Mark.NONE; // the last frame that came too late, and so is not waited for
-    private Mark newest = Mark.NONE; // of the frames that came in time
-    private long newestNs;
-    private Mark cutShort = Mark.NONE; // the newest that had a deadline
-    private long announcedUntilNs;
-    private Mark announced = Mark.NONE; // by a beacon, so that no later frame need show it missing
+    private final String ownVoice;
+    private Stream current = streams.floor; // of the last frame that was played
+    private @Nullable Voice voice; // of that frame
+    private long newestNs; // when a frame last came in time that was the newest of its stream
     private long lossyUntilNs;
     private long copiesUntilNs; // while repeats come, a hole is waited out
     private long repairWaitNs; // for the datagram at hand
     private long copiedByAgeNs; // of a frame, when the close copy of the one before it has come
     private long leftNs; // of the last new frame
-    private @Nullable Frame last;
-    private long lastPlayedNs;
     private long firstLateNs = Long.MAX_VALUE; // of the frames that have come too late since one was played
     private long lastLateNs;
     private long played;
@@ -93,18 +90,27 @@ final class Gate {
     private long repaired;
     private long datagrams;
 
-    Gate(Env env) {
+    /** {@code ownVoice} is the participant of a speaker's token, or empty. */
+    Gate(Env env, String ownVoice) {
         this.env = env;
+        this.ownVoice = ownVoice;
         gaps = new Gaps(env.nowNs());
     }
 
+    /** The last frame that was let through, of whichever voice. */
     Mark mark() {
-        return sequencer.mark();
+        return current.mark();
+    }
+
+    /** The floor's grant under which that frame was spoken. */
+    long floorGrant() {
+        return Math.max(streams.floor.mark().grant(), succession.stageGrant());
     }
 
     /** When a hand-off's silence began, or {@code Long.MAX_VALUE} if there is none. */
     long handoffSilentSinceNs() {
-        return last != null && cutShort.isAfter(Mark.of(last)) ? lastPlayedNs : Long.MAX_VALUE;
+        Frame last = current.last;
+        return last != null && current.cutShort.isAfter(Mark.of(last)) ? current.lastPlayedNs : Long.MAX_VALUE;
     }
 
     boolean isLossy(long nowNs) {
@@ -142,16 +148,21 @@ final class Gate {
         if (((from.isMeasured() || heard.hasSlowedDown()) && otherByNs == 0) || nowNs - sentNs < Jam.SLOW_NS) {
             jam.onAudio(from.id, nowNs - sentNs, nowNs);
         }
-        boolean skipsOne =
-                head.previous().isAfter(heard.seen) && heard.isPlaying(nowNs) && !heard.seen.equals(Mark.NONE);
-        long missed = skipsOne ? Math.max(1, head.previous().sequence() - heard.seen.sequence()) : 0;
-        boolean lostOne = skipsOne && head.previous().isAfter(mark()); // else a standby may only have paused
+        Stream named = streams.of(head.previous().grant());
+        Mark seen = heard.seen.last(head.previous().grant());
+        boolean skipsOne = head.previous().isAfter(seen) && heard.isPlaying(nowNs) && !heard.seen.isEmpty();
+        long skipped = seen.equals(Mark.NONE) ? 1 : head.previous().sequence() - seen.sequence();
+        long missed = skipsOne ? Math.max(1, skipped) : 0;
+        boolean lostOne = skipsOne && head.previous().isAfter(named.mark()); // else a standby may only have paused
         lossyUntilNs = lostOne ? nowNs + REMEMBER_LOSS_NS : lossyUntilNs;
-        heard.seen = head.previous().isAfter(heard.seen) ? head.previous() : heard.seen;
+        if (heard.seen.add(head.previous())) {
+            heard.seen.lossUntilNs = nowNs + Timing.MAX_AGE_NS;
+        }
         // A thinned datagram stands for the frames that were left out too, or an old loss would count for seconds.
         long spansMs = head.busy() ? Math.max(head.nextMs(), head.holdMs()) : head.holdMs() + USUAL_FRAME_MS;
         heard.count((int) (spansMs / USUAL_FRAME_MS), asUsualFrames(missed), nowNs);
         long fresh = 0;
+        boolean continuesNamed = false;
         if (body.remaining() > 0) {
             datagrams++;
             repairWaitNs = repairWaitNs(heard, stampUs, sentNs, nowNs);
@@ -162,29 +173,40 @@ final class Gate {
                                     stampUs,
                                     head.previous().grant(),
                                     head.previous().sequence());
-            Mark previous = head.previous().isAfter(tooOld) ? head.previous() : Mark.NONE;
+            Mark previous = !named.isTrack() && head.previous().isAfter(named.tooOld) ? head.previous() : Mark.NONE;
+            boolean hasHadNews = false;
             while (body.remaining() > 0) {
                 Frame frame = frames.read(body, from.clock, nowNs);
-                if (frame.isAfter(head.previous().grant(), head.previous().sequence())) {
-                    previous = offer(from, head, frame, previous, fresh++ == 0, otherByNs, nowNs);
-                    inTime = !previous.equals(Mark.NONE);
-                } else {
-                    offerCopy(frame, nowNs);
+                Stream stream = streams.of(frame.grant());
+                Mark itsSeen = heard.seen.last(frame.grant());
+                boolean news = frame.isAfter(itsSeen.grant(), itsSeen.sequence());
+                boolean isCopy = stream.equals(named)
+                        ? !frame.isAfter(head.previous().grant(), head.previous().sequence())
+                        : hasHadNews && !news;
+                if (isCopy) {
+                    offerCopy(stream, frame, nowNs);
+                    continue;
                 }
+                Mark awaited = stream.isTrack() ? awaitedInTrack(stream, frame, heard.seen, nowNs) : previous;
+                Mark place = offer(stream, from, head, frame, awaited, fresh++ == 0, otherByNs, nowNs);
+                previous = stream.isTrack() ? Mark.NONE : place;
+                inTime = !place.equals(Mark.NONE);
+                hasHadNews |= news;
+                continuesNamed |= stream.equals(named);
             }
             repeats.count(fresh, lostOne && !head.busy() ? missed : 0);
         }
-        if (fresh == 0 && inTime && played > 0 && head.previous().isAfter(announced)) {
-            announced = head.previous();
-            announcedUntilNs = nowNs + Timing.MAX_AGE_NS - from.rttNs();
+        if (!continuesNamed && inTime && played > 0 && head.previous().isAfter(named.announced)) {
+            named.announced = head.previous();
+            named.announcedUntilNs = nowNs + Timing.MAX_AGE_NS - from.rttNs();
         }
         if (head.lull() && head.previous().equals(Mark.NONE)) {
-            sequencer.expectStart();
+            streams.floor.sequencer.expectStart();
         }
         if (inTime && head.feedAlive()) {
             gaps.onWord(head.speaker(), nowNs);
         }
-        boolean namesMissing = fresh == 0 && played > 0 && head.previous().isAfter(newest);
+        boolean namesMissing = fresh == 0 && played > 0 && head.previous().isAfter(named.newest);
         heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, namesMissing, from.rttNs(), nowNs);
         if (heard.isOverloaded()) {
             jam.onOverload(nowNs);
@@ -192,43 +214,78 @@ final class Gate {
         return true;
     }
 
+    /** A datagram names only the one frame before it, so once that shows a loss, any voice may have had frames in what was lost. */
+    private static Mark awaitedInTrack(Stream stream, Frame frame, Seen seen, long nowNs) {
+        Mark before = Mark.before(frame);
+        return nowNs < seen.lossUntilNs && before.isAfter(stream.tooOld) ? before : Mark.NONE;
+    }
+
     /** Short frames travel together, so one lost datagram is not to count as many. */
     private long asUsualFrames(long frames) {
+        Frame last = current.last;
         long asOne = last == null ? 1 : Math.max(1, USUAL_FRAME_MS * 1000 / last.durationUs());
         return (frames + asOne - 1) / asOne;
     }
 
     boolean hasNext(long nowNs) {
-        return sequencer.isReady(nowNs);
+        return streams.ready(nowNs) != null;
     }
 
     /** The next frame to play, which is counted as played. Null if it has been fenced or has grown too old. */
     @Nullable
     Frame next(long nowNs) {
-        Frame frame = sequencer.poll(nowNs);
-        if (frame == null) {
+        Stream stream = streams.ready(nowNs);
+        Frame frame = stream == null ? null : stream.sequencer.poll(nowNs);
+        if (stream == null || frame == null) {
             return null;
         } else if (!isInTime(frame, nowNs)) {
             late += frame.isTooOld(nowNs + HAND_OVER_NS) ? 1 : 0; // or else its speaker's turn is over
             return null;
-        } else if (!succession.admit(frame)) {
+        }
+        Track track = stream.isTrack() ? trackIn(frame) : null;
+        if (stream.isTrack() ? track == null || !succession.admit(frame, track.floorGrant()) : !succession.admit(frame)) {
             return null;
         }
+        Frame last = stream.last;
         if (last != null && last.grant() == frame.grant() && !frame.startsTake()) {
             long skipped = frame.sequence() - last.sequence() - 1;
             long betweenNs = frame.captureNs() - last.captureNs();
             // A new take's first frame may itself be lost, and then the sequence jumps further than time allows.
             lost += Math.min(skipped, Math.max(0, betweenNs / Math.max(1, frame.durationUs() * 1000L)));
         }
-        if (last != null && last.grant() == frame.grant()) {
+        // A voice begins a take whenever it is again one of the loudest, and nobody has waited for that.
+        if (last != null && last.grant() == frame.grant() && !(stream.isTrack() && frame.startsTake())) {
             gaps.onNextOfSpeaker(last, frame, nowNs);
         }
         gaps.onPlayed(nowNs);
-        last = frame;
-        lastPlayedNs = nowNs;
+        current = stream;
+        stream.last = frame;
+        stream.lastPlayedNs = nowNs;
         firstLateNs = Long.MAX_VALUE;
         played++;
-        return frame;
+        voice = track == null ? null : voiceOf(stream, track);
+        return track == null ? frame : frame.withPayload(track.packet());
+    }
+
+    /** Whose the frame is that {@link #next} gave, if it is of one voice of a stage. */
+    @Nullable
+    Voice voice() {
+        return voice;
+    }
+
+    private @Nullable Track trackIn(Frame frame) {
+        try {
+            return Track.read(frame);
+        } catch (MalformedException e) {
+            env.counters().dropped("malformed").increment();
+            return null;
+        }
+    }
+
+    private Voice voiceOf(Stream stream, Track track) {
+        String name = track.participant().isEmpty() ? stream.participant : track.participant();
+        stream.participant = name;
+        return new Voice(name, track.gainDb(), !ownVoice.isEmpty() && (name.isEmpty() || name.equals(ownVoice)));
     }
 
     /** Whether a frame may be handed to the application now. */
@@ -245,7 +302,7 @@ final class Gate {
 
     /** The capture times of waiting frames mean nothing after the clock has stood still. */
     void onSleep() {
-        sequencer.dropWaiting();
+        streams.dropWaiting();
     }
 
     boolean isWhole(long nowNs) {
@@ -255,25 +312,22 @@ final class Gate {
     /** Asks for what is missing: first one server, then the other as well. Returns when to call again. */
     long repair(@Nullable Line first, @Nullable Line second, long nowNs) {
         boolean onlyCopiesCanHelp = nowNs < copiesUntilNs && first != null && leftNs < first.rttNs();
-        Mark upTo = onlyCopiesCanHelp ? null : missingUpTo(nowNs);
+        Stream lacking = onlyCopiesCanHelp ? null : streams.lacking(nowNs);
+        Mark upTo = lacking == null ? null : lacking.missingUpTo(nowNs);
+        Mark after = lacking == null || lacking.mark().equals(Mark.NONE) ? mark() : lacking.mark();
         long askNs = upTo == null && played > 0 && first != null && first.heard.isOverdue(nowNs)
                 ? repair.onTick(mark(), Mark.LAST, first, null, nowNs)
-                : repair.onTick(mark(), upTo, first, second, nowNs);
-        return Math.min(askNs, sequencer.dueNs());
+                : repair.onTick(after, upTo, first, second, nowNs);
+        return Math.min(askNs, streams.dueNs());
     }
 
     /** Whether no frame is known to be missing. */
     boolean isInOrder(long nowNs) {
-        return missingUpTo(nowNs) == null;
-    }
-
-    private @Nullable Mark missingUpTo(long nowNs) {
-        Mark upTo = sequencer.behindLastHole();
-        return upTo == null && nowNs < announcedUntilNs && announced.isAfter(mark()) ? announced : upTo;
+        return streams.lacking(nowNs) == null;
     }
 
     ListenerStats stats(int switches, long rttNs) {
-        long ageNs = last == null ? 0 : lastPlayedNs - last.captureNs();
+        long ageNs = current.last == null ? 0 : current.lastPlayedNs - current.last.captureNs();
         long nowNs = env.nowNs();
         return new ListenerStats(
                 played,
@@ -290,33 +344,33 @@ final class Gate {
     }
 
     /** A frame that can be played waits neither past its deadline, nor until a hand-off's silence is too long. */
-    private long patienceNs(Frame frame, long nowNs) {
+    private long patienceNs(Stream stream, Frame frame, long nowNs) {
         long playableNs =
                 isInTime(frame, nowNs) ? frame.captureNs() + frame.lifeUs() * 1000L - SPARE_NS - nowNs : Long.MAX_VALUE;
-        long silenceLeftNs = LONGEST_SILENCE_NS - (nowNs - lastPlayedNs);
-        boolean endsHandoff = last != null && frame.grant() != last.grant() && silenceLeftNs > -HAND_OVER_NS;
-        long usefulNs = Math.min(playableNs, patienceOfPlayerNs(frame, nowNs));
-        return Math.min(usefulNs, endsHandoff ? silenceLeftNs : patienceForHoleNs(frame, nowNs));
+        long silenceLeftNs = LONGEST_SILENCE_NS - (nowNs - stream.lastPlayedNs);
+        boolean endsHandoff = stream.last != null && frame.grant() != stream.last.grant() && silenceLeftNs > -HAND_OVER_NS;
+        long usefulNs = Math.min(playableNs, patienceOfPlayerNs(stream, frame, nowNs));
+        return Math.min(usefulNs, endsHandoff ? silenceLeftNs : patienceForHoleNs(stream, frame, nowNs));
     }
 
     /** A player pays for each wait with seconds of added delay. So it waits for no answer where copies or FEC do nearly as well. */
-    private long patienceOfPlayerNs(Frame frame, long nowNs) {
+    private long patienceOfPlayerNs(Stream stream, Frame frame, long nowNs) {
         if (repeats.use() != FrameUse.KEPT && nowNs < copiesUntilNs) {
             return frame.captureNs() + copiedByAgeNs - nowNs;
         }
-        boolean followsOneLost = frame.grant() == mark().grant() && frame.sequence() == mark().sequence() + 2;
+        boolean followsOneLost = frame.grant() == stream.mark().grant() && frame.sequence() == stream.mark().sequence() + 2;
         return followsOneLost && repeats.use() == FrameUse.PLAYED_WITH_FEC ? SWAP_NS : Long.MAX_VALUE;
     }
 
     /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
-    private long patienceForHoleNs(Frame frame, long nowNs) {
-        long missing = frame.grant() == mark().grant() ? frame.sequence() - mark().sequence() : 0;
-        if (last == null || missing <= 0 || missing > Sequencer.MAX_WAITING) {
+    private long patienceForHoleNs(Stream stream, Frame frame, long nowNs) {
+        long missing = frame.grant() == stream.mark().grant() ? frame.sequence() - stream.mark().sequence() : 0;
+        if (stream.last == null || missing <= 0 || missing > Sequencer.MAX_WAITING) {
             return Timing.MAX_AGE_NS; // it is the first, or the sequence has jumped at the start of a take
         }
         long holeNs = missing * frame.durationUs() * 1000;
-        long pauseNs = Math.max(0, frame.captureNs() - last.captureNs() - holeNs);
-        return Math.min(Timing.MAX_AGE_NS - holeNs, LONGEST_SILENCE_NS - (nowNs - lastPlayedNs - pauseNs));
+        long pauseNs = Math.max(0, frame.captureNs() - stream.last.captureNs() - holeNs);
+        return Math.min(Timing.MAX_AGE_NS - holeNs, LONGEST_SILENCE_NS - (nowNs - stream.lastPlayedNs - pauseNs));
     }
 
     /**
@@ -331,17 +385,16 @@ final class Gate {
 
     /** Returns the frame's place, or {@link Mark#NONE} if it has come too late. */
     private Mark offer(
-            Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
+            Stream stream, Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
         Mark place = Mark.of(frame);
-        boolean news = place.isAfter(from.heard.seen);
+        boolean news = from.heard.seen.add(place);
         boolean isTooOld = frame.isTooOld(nowNs + HAND_OVER_NS);
-        if (!isTooOld && place.isAfter(newest)) {
-            newest = place;
+        if (!isTooOld && place.isAfter(stream.newest)) {
+            stream.newest = place;
             newestNs = nowNs;
-            cutShort = frame.lifeUs() < Frame.FULL_LIFE_US ? place : cutShort;
+            stream.cutShort = frame.lifeUs() < Frame.FULL_LIFE_US ? place : stream.cutShort;
         }
         if (news) {
-            from.heard.seen = place;
             from.heard.onNewFrame(frame.captureNs(), newestNs, nowNs);
         }
         boolean isNearlyTooOld = frame.isTooOld(nowNs + HAND_OVER_NS + NEARLY_NS);
@@ -350,7 +403,7 @@ final class Gate {
         }
         if (isTooOld) {
             if (news) {
-                tooOld = place;
+                stream.tooOld = place;
                 late++;
                 firstLateNs = nowNs - lastLateNs < REMEMBER_LATE_NS ? Math.min(firstLateNs, nowNs) : nowNs;
                 lastLateNs = nowNs;
@@ -358,7 +411,7 @@ final class Gate {
             return Mark.NONE;
         }
         long itsLeftNs = waitsUntilNs(frame) - nowNs;
-        long neededNs = tooOld.equals(Mark.NONE) ? 0 : LOOSE_CLOCK_NS; // after one that was too old, this may be luck
+        long neededNs = stream.tooOld.equals(Mark.NONE) ? 0 : LOOSE_CLOCK_NS; // after one that was too old, this may be luck
         if (played == 0 && itsLeftNs < neededNs && !from.isMeasured()) {
             // The next would be too old until a ping is answered, so this would be a click before a silence.
             // If that answer is overdue, another server may do better.
@@ -371,16 +424,16 @@ final class Gate {
         }
         boolean staysBusy = head.busy() && from.heard.wasBusy();
         boolean canBeFilled =
-                (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !staysBusy && !mark().equals(Mark.NONE);
+                (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !staysBusy && !stream.mark().equals(Mark.NONE);
         long waitNs = canBeFilled ? itsLeftNs : Math.min(itsLeftNs, REORDER_NS);
         Mark awaited = previous;
         if (otherByNs > nowNs
                 && Mark.before(frame).isAfter(previous)
-                && Mark.before(frame).isAfter(tooOld)) {
+                && Mark.before(frame).isAfter(stream.tooOld)) {
             awaited = Mark.before(frame); // what this server has skipped, the other is about to send
-            waitNs = previous.isAfter(mark()) ? waitNs : 0;
+            waitNs = previous.isAfter(stream.mark()) ? waitNs : 0;
         }
-        if (isFirst && startsCoverAfterStall(from, head, frame, nowNs)) {
+        if (isFirst && startsCoverAfterStall(stream, from, head, frame, nowNs)) {
             awaited = Mark.before(frame);
             waitNs = itsLeftNs;
         }
@@ -390,10 +443,10 @@ final class Gate {
             waitNs = Math.min(waitNs, repairWaitNs);
         }
         Sequencer.Verdict verdict =
-                sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(frame, nowNs)));
+                stream.sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(stream, frame, nowNs)));
         repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
-        if (stuck.isToBeTold(mark(), frame, nowNs)) {
-            from.send(new Request.Proof(0, mark()));
+        if (stream.stuck.isToBeTold(stream.mark(), frame, nowNs)) {
+            from.send(new Request.Proof(0, stream.mark()));
         }
         return place;
     }
@@ -402,26 +455,26 @@ final class Gate {
      * A standby may start with its newest frame. On a link that loses nothing, those before it are only held up, and are
      * worth waiting for if the silence leaves time to fetch them.
      */
-    private boolean startsCoverAfterStall(Line from, AudioHead head, Frame frame, long nowNs) {
+    private boolean startsCoverAfterStall(Stream stream, Line from, AudioHead head, Frame frame, long nowNs) {
         return played > 0
                 && head.previous().equals(Mark.NONE)
                 && head.nextMs() > 0
                 && !(head.busy() || from.heard.wasBusy()) // or it has shed them
                 && !isLossy(nowNs)
-                && frame.grant() == mark().grant()
+                && frame.grant() == stream.mark().grant()
                 && !frame.startsTake()
-                && frame.sequence() - mark().sequence() <= Sequencer.MAX_WAITING // or the sequence has jumped
-                && Mark.before(frame).isAfter(tooOld)
-                && patienceNs(frame, nowNs) > from.clock.bestRttNs() + REORDER_NS;
+                && frame.sequence() - stream.mark().sequence() <= Sequencer.MAX_WAITING // or the sequence has jumped
+                && Mark.before(frame).isAfter(stream.tooOld)
+                && patienceNs(stream, frame, nowNs) > from.clock.bestRttNs() + REORDER_NS;
     }
 
     /** The copy of an earlier frame of the same hole may be yet to come, so a copy waits too. */
-    private void offerCopy(Frame frame, long nowNs) {
+    private void offerCopy(Stream stream, Frame frame, long nowNs) {
         copiesUntilNs = nowNs + Timing.MAX_AGE_NS;
-        if (played > 0 && frame.isAfter(mark().grant(), mark().sequence()) && !frame.isTooOld(nowNs + HAND_OVER_NS)) {
+        if (played > 0 && frame.isAfter(stream.mark().grant(), stream.mark().sequence()) && !frame.isTooOld(nowNs + HAND_OVER_NS)) {
             Mark before = Mark.before(frame);
-            long untilNs = Math.min(waitsUntilNs(frame), nowNs + patienceNs(frame, nowNs));
-            Sequencer.Verdict verdict = sequencer.offer(frame, before.isAfter(tooOld) ? before : Mark.NONE, untilNs);
+            long untilNs = Math.min(waitsUntilNs(frame), nowNs + patienceNs(stream, frame, nowNs));
+            Sequencer.Verdict verdict = stream.sequencer.offer(frame, before.isAfter(stream.tooOld) ? before : Mark.NONE, untilNs);
             repaired += verdict == Sequencer.Verdict.TAKEN ? 1 : 0;
         }
     }

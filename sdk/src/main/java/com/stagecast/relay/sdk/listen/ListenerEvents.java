@@ -43,6 +43,20 @@ public interface ListenerEvents {
     /** Whose the frames of this grant are. It follows the first of them. The name is empty if the relay cannot tell. */
     default void onSpeakerNamed(long grant, String participant) {}
 
-    /** Which voices of the room's stage are talking has changed. It follows the frame that says so. */
+    /**
+     * Whether a stage is to come voice by voice, to {@link #onVoice}, and not as the relay's mix. A main room's comes mixed all the
+     * same, unless the token is a speaker's. It is asked once.
+     */
+    default boolean wantsVoices() {
+        return false;
+    }
+
+    /**
+     * Plays a frame of one voice of a stage. The frame's {@code grant()} stands for that voice's stay on the stage, and each voice's
+     * frames keep the promises of {@link #onFrame}. Give each a decoder and a {@link Playout} of its own, and add up their sound.
+     */
+    default void onVoice(Voice voice, Frame frame) {}
+
+    /** Which voices are talking in a stage's mix has changed. It follows the frame that says so. */
     default void onTalking(List<String> participants) {}
 }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.name.Names;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -60,12 +62,15 @@ public final class ListenerMachine implements Machine {
             Consumer<Runnable> aside) {
         this.env = env;
         this.relay = relay;
-        gate = new Gate(env);
+        boolean wantsVoices = events.wantsVoices();
+        boolean mayBeVoice = wantsVoices && TokenRoom.maySpeak(token);
+        Takes takes = mayBeVoice ? Takes.TRACKS : wantsVoices ? Takes.TRACKS_UNLESS_MAIN : Takes.ONE_STREAM;
+        gate = new Gate(env, mayBeVoice ? Names.participant(TokenRoom.participantOf(token)) : "");
         lines = new Lines(gate);
         meter = new QualityMeter(gate, events, aside);
         status = new Status(events, aside, gate.gaps);
         playback = new Playback(env, gate, lines, status, events, aside, this::onSleep);
-        search = new Search(env, gate.jam, relay, token, options, this::onSetback);
+        search = new Search(env, gate.jam, relay, token, options, takes, this::onSetback);
         navigator = new Navigator(gate, lines, search, status);
         resumer = new Resumer(env, relay.trust(), token, gate.succession, lines, search);
         names = events.wantsSpeakerNames() ? new SpeakerNames(env, status, TokenRoom.maySpeak(token)) : null;
@@ -191,7 +196,7 @@ public final class ListenerMachine implements Machine {
         meter.onTick(nowNs);
         long namesNs = names == null || status.hasEnded()
                 ? Long.MAX_VALUE
-                : names.onTick(gate.mark().grant(), lines.server(), nowNs);
+                : names.onTick(gate.floorGrant(), lines.server(), nowNs);
         return status.hasEnded() ? Long.MAX_VALUE : Math.min(dueNs, namesNs);
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -49,12 +50,13 @@ final class Playback {
             long begunNs = env.nowNs();
             Frame frame = gate.next(begunNs);
             if (frame != null) {
-                aside.accept(() -> handOver(frame));
+                Voice voice = gate.voice();
+                aside.accept(() -> handOver(voice, frame));
                 lines.onUnread(begunNs, env.nowNs());
                 if (!handedOver) {
                     gate.onNotPlayed();
                 }
-                status.onFrame(frame);
+                status.onFrame(voice == null ? frame : null);
                 if (sleptInHandOver) {
                     onSleep.run();
                 }
@@ -71,11 +73,13 @@ final class Playback {
     }
 
     /** Whatever can wait for a lock, for memory or for a class comes before this last look at the clock, or after the event. */
-    private void handOver(Frame frame) {
+    private void handOver(@Nullable Voice voice, Frame frame) {
         sleptInHandOver = sleepWatch.mayHaveSlept();
         handedOver = !sleptInHandOver && Gate.isInTime(frame, env.nowNs());
-        if (handedOver) {
+        if (handedOver && voice == null) {
             events.onFrame(frame);
+        } else if (handedOver && voice != null) {
+            events.onVoice(voice, frame);
         }
     }
 }

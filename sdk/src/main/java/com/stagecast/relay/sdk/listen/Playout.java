@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 
@@ -24,6 +25,9 @@ public final class Playout {
     /** The quickest and slowest frames are remembered for at least one such period and at most two. */
     private static final long MEMORY_NS = 4 * Timing.SECOND;
 
+    /** How far the datings of one timeline's frames may differ. */
+    private static final long SAME_TIMELINE_NS = 30 * Timing.MS;
+
     private static final int SPEED_UP_DIVISOR = 50;
 
     private final long reserveNs;
@@ -31,6 +35,7 @@ public final class Playout {
     private long sequence;
     private long mediaEndNs;
     private long soundEndNs;
+    private long originNs; // when the take's timeline began
     private long offsetNs; // from the take's timeline to the local clock
     private long quickestNs;
     private long quickestBeforeNs;
@@ -58,12 +63,16 @@ public final class Playout {
         long mediaNs = frame.mediaUs() * 1000;
         long durationNs = frame.durationUs() * 1000L;
         long transitNs = nowNs - mediaNs;
-        if (frames == 0 || frame.grant() != grant || frame.startsTake() || mediaNs < mediaEndNs - durationNs) {
+        // A voice of a stage starts a take whenever it is again one of the loudest. What is known of its link still holds.
+        boolean resumes = frame.startsTake()
+                && Track.is(frame.grant())
+                && Math.abs(frame.captureNs() - mediaNs - originNs) < SAME_TIMELINE_NS;
+        if (frames == 0 || frame.grant() != grant || (frame.startsTake() && !resumes) || mediaNs < mediaEndNs - durationNs) {
             startTake(transitNs, nowNs);
         } else {
             remember(transitNs, nowNs);
             long skippedNs = Math.max(0, mediaNs - mediaEndNs);
-            long lostNs = Math.min(skippedNs, (frame.sequence() - sequence - 1) * durationNs);
+            long lostNs = resumes ? 0 : Math.min(skippedNs, (frame.sequence() - sequence - 1) * durationNs);
             long pauseNs = skippedNs - lostNs;
             long surplusNs = offsetNs - wantedOffsetNs();
             long stepNs = pauseNs / 2 + durationNs / SPEED_UP_DIVISOR;
@@ -74,6 +83,7 @@ public final class Playout {
         grant = frame.grant();
         sequence = frame.sequence();
         mediaEndNs = mediaNs + durationNs;
+        originNs = frame.captureNs() - mediaNs;
         frames++;
         offsetNs = Math.min(offsetNs, frame.captureNs() + Timing.MAX_AGE_NS - Timing.MS - mediaNs);
         long dueNs = mediaNs + offsetNs;

@@ -33,8 +33,7 @@ final class Reception {
     /** More loss than a phone has for long. */
     private static final double STRAINING_LOSS = 0.06;
 
-    /** The last frame that this server has sent or announced, in time or not. */
-    Mark seen = Mark.NONE;
+    final Seen seen = new Seen();
 
     private long stampUs;
     private long audioNs;

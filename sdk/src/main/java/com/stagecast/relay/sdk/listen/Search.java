@@ -1,5 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
+import com.stagecast.relay.protocol.listen.TicketRequest;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
@@ -42,6 +44,7 @@ final class Search implements Locator.Events, Race.Owner {
 
     private final Env env;
     private final Jam jam;
+    private final Takes takes;
     private final Relay relay;
     private final Locator locator;
     private final Race race = new Race(this);
@@ -82,9 +85,10 @@ final class Search implements Locator.Events, Race.Owner {
     }
 
     /** The callback takes each setback's cause, and whether it is final. */
-    Search(Env env, Jam jam, Relay relay, String token, ListenerOptions options, BiConsumer<Cause, Boolean> onSetback) {
+    Search(Env env, Jam jam, Relay relay, String token, ListenerOptions options, Takes takes, BiConsumer<Cause, Boolean> onSetback) {
         this.env = env;
         this.jam = jam;
+        this.takes = takes;
         this.relay = relay;
         this.onSetback = onSetback;
         credentials = new Credentials(env, token, options.receipt());
@@ -513,10 +517,10 @@ final class Search implements Locator.Events, Race.Owner {
         if (withTicket && ticket != null) {
             return Dialer.Greeting.withTicket(
                     ticket,
-                    new Writer().text(server).bool(!credentials.hasJoined()).toBytes());
+                    new TicketRequest(server, !credentials.hasJoined(), takes).toBytes());
         }
         Dialer.Greeting greeting =
-                Dialer.Greeting.withToken(new JoinRequest(credentials.token(), credentials.receiptToShow()).toBytes());
+                Dialer.Greeting.withToken(new JoinRequest(credentials.token(), credentials.receiptToShow(), takes).toBytes());
         greeting = candidateCell.equals(cellOfSeat()) ? greeting.withReceipt() : greeting;
         return credentials.hasJoined() || lostPlace ? greeting.displaced() : greeting;
     }

@@ -111,10 +111,12 @@ final class Status {
         aside.accept(() -> events.onSpeakerNamed(grant, participant));
     }
 
-    void onFrame(Frame frame) {
-        List<String> named = Talking.read(frame.payload());
-        if (named != null || frame.grant() != talkingGrant) {
-            talkingGrant = frame.grant();
+    /** Null stands for a frame of one voice, which names its own speaker. */
+    void onFrame(@Nullable Frame frame) {
+        List<String> named = frame == null ? null : Talking.read(frame.payload());
+        long grant = frame == null ? 0 : frame.grant();
+        if (named != null || grant != talkingGrant) {
+            talkingGrant = grant;
             tellOfTalking(named != null ? named : Collections.emptyList());
         }
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.sdk.speak;
 
-import com.stagecast.relay.protocol.speak.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,15 +7,14 @@ import java.util.List;
 
 /**
  * Keeps a voice's silence off the network. It opens for what stands out from the background, and then also lets through the frames
- * just before, so that a word keeps its soft start. The frame that opens it is never delayed. Levels are {@link Level}s, so a lower
- * one is louder.
+ * just before, so that a word keeps its soft start. The frame that opens it is never delayed.
  */
 final class SilenceGate<T> {
     /** Sound this loud passes however steady it is: it may be music, or a crowd. */
-    private static final int ALWAYS_SOUND = 45;
+    private static final int ALWAYS_SOUND_DBFS = -45;
 
     /** Sound that is quieter than this is not heard even with a stage's highest gain. */
-    private static final int NEVER_SOUND = 70;
+    private static final int NEVER_SOUND_DBFS = -70;
 
     private static final int ABOVE_BACKGROUND_DB = 9;
 
@@ -33,22 +31,21 @@ final class SilenceGate<T> {
     private long heldUs;
     private long openForUs;
     private int background;
-    private int backgroundBefore = Level.SILENCE;
+    private int backgroundBefore = NEVER_SOUND_DBFS - ABOVE_BACKGROUND_DB;
     private long periodUs;
 
     private record Held<T>(T frame, int durationUs) {}
 
     /** Returns what is to be sent now, oldest first. */
-    List<T> pass(T frame, int level, int durationUs) {
-        openForUs = isSound(level, durationUs) ? AFTER_US + durationUs : openForUs;
+    List<T> pass(T frame, int dbfs, int durationUs) {
+        openForUs = isSound(dbfs, durationUs) ? AFTER_US + durationUs : openForUs;
         held.add(new Held<>(frame, durationUs));
         heldUs += durationUs;
         List<T> due = new ArrayList<>();
         if (openForUs > 0) {
             openForUs -= durationUs;
             held.forEach(each -> due.add(each.frame));
-            held.clear();
-            heldUs = 0;
+            dropHeld();
         }
         while (heldUs > BEFORE_US) {
             heldUs -= held.remove().durationUs;
@@ -56,15 +53,21 @@ final class SilenceGate<T> {
         return due;
     }
 
-    private boolean isSound(int level, int durationUs) {
+    /** The frames that it holds are not to be sent after all. */
+    void dropHeld() {
+        held.clear();
+        heldUs = 0;
+    }
+
+    private boolean isSound(int dbfs, int durationUs) {
         if (periodUs >= BACKGROUND_US) {
             backgroundBefore = background;
-            background = level;
+            background = dbfs;
             periodUs = 0;
         }
         periodUs += durationUs;
-        background = Math.max(background, level);
-        int standsOut = Math.max(background, backgroundBefore) - ABOVE_BACKGROUND_DB;
-        return level <= Math.max(ALWAYS_SOUND, Math.min(NEVER_SOUND, standsOut));
+        background = Math.min(background, dbfs);
+        int standsOut = Math.min(background, backgroundBefore) + ABOVE_BACKGROUND_DB;
+        return dbfs >= Math.min(ALWAYS_SOUND_DBFS, Math.max(NEVER_SOUND_DBFS, standsOut));
     }
 }

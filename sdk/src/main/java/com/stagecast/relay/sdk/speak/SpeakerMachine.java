@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.speak;
 
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -54,6 +55,14 @@ public final class SpeakerMachine implements Machine {
     /** A refusal may come from a broker whose catalog is behind, so it is final only when it has stood this long. */
     private static final long REFUSAL_STANDS_NS = 1500 * Timing.MS;
 
+    /** A frame that the gate has held for longer than this is from before a mute or a stall. */
+    private static final long LONGEST_HELD_NS = 100 * Timing.MS;
+
+    /** In place of a count, for a frame that is numbered and placed on the timeline when it is sent. */
+    private static final long OWN_COUNT = Long.MIN_VALUE;
+
+    private record Spoken(long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {}
+
     private final Env env;
     private final SpeakerEvents events;
     private final BrokerSearch search;
@@ -67,6 +76,7 @@ public final class SpeakerMachine implements Machine {
     private final Place place;
     private final RecentFrames recent = new RecentFrames();
     private final Lateness lateness = new Lateness();
+    private final SilenceGate<Spoken> silence = new SilenceGate<>();
     private final Writer out = new Writer();
     private @Nullable Hearing hearing;
     private String token;
@@ -80,6 +90,7 @@ public final class SpeakerMachine implements Machine {
     private long mixAgeNs;
     private int mixVoices;
     private boolean holdsBack;
+    private boolean onStage;
     private boolean mixes;
     private boolean givesWay;
     private long toldGrant;
@@ -252,12 +263,27 @@ public final class SpeakerMachine implements Machine {
      * @throws IllegalArgumentException if the payload is over {@link Frame#MAX_PAYLOAD_BYTES}
      */
     public @Nullable Frame send(byte[] payload, int durationUs, long captureNs) {
-        return send(take.nextCount(), take.mediaUs(captureNs), payload, durationUs, captureNs);
+        return send(payload, durationUs, captureNs, Track.NO_LEVEL);
+    }
+
+    /** The same with the sound's {@linkplain Track#level(int) level}. A voice of a stage then sends nothing while it is silent. */
+    public @Nullable Frame send(byte[] payload, int durationUs, long captureNs, int level) {
+        return offer(new Spoken(OWN_COUNT, 0, payload, durationUs, captureNs), level);
     }
 
     /** Sends a frame that already has a count and a place on a timeline, as an RTP packet does. */
     public @Nullable Frame send(long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {
-        Frame.checkFits(payload, durationUs);
+        return send(count, mediaUs, payload, durationUs, captureNs, Track.NO_LEVEL);
+    }
+
+    public @Nullable Frame send(long count, long mediaUs, byte[] payload, int durationUs, long captureNs, int level) {
+        return offer(new Spoken(count, mediaUs, payload, durationUs, captureNs), level);
+    }
+
+    private @Nullable Frame offer(Spoken spoken, int level) {
+        Frame.checkFits(spoken.payload, spoken.durationUs);
+        long captureNs = spoken.captureNs;
+        long count = spoken.count == OWN_COUNT ? take.nextCount() : spoken.count;
         if (count > Frame.MAX_SEQUENCE - place.base()) {
             throw new IllegalArgumentException("a count of " + count + " takes the sequence over 2^53");
         }
@@ -269,9 +295,31 @@ public final class SpeakerMachine implements Machine {
         }
         watchForSleep();
         if (grant() == 0 || captureNs < vouchedFromNs) {
+            silence.dropHeld();
             return null;
         }
-        Frame frame = take.frame(grant, place.base(), count, mediaUs, payload, durationUs, captureNs);
+        if (!onStage || level == Track.NO_LEVEL) {
+            silence.dropHeld();
+            return emit(spoken, level);
+        }
+        Frame last = null;
+        for (Spoken each : silence.pass(spoken, Track.dbfs(level), spoken.durationUs)) {
+            // What leads up to a word has that word's level, or the relay would leave it out for the voices that are talking.
+            last = captureNs - each.captureNs < LONGEST_HELD_NS && each.captureNs >= vouchedFromNs ? emit(each, level) : null;
+        }
+        if (last == null && spoken.count != OWN_COUNT) {
+            take.end(); // its counts go on through the silence
+        }
+        return last;
+    }
+
+    private Frame emit(Spoken spoken, int level) {
+        boolean isNumbered = spoken.count != OWN_COUNT;
+        long count = isNumbered ? spoken.count : take.nextCount();
+        long mediaUs = isNumbered ? spoken.mediaUs : take.mediaUs(spoken.captureNs);
+        byte[] payload = spoken.payload;
+        int durationUs = spoken.durationUs;
+        Frame frame = take.frame(grant, place.base(), count, mediaUs, payload, durationUs, spoken.captureNs, level);
         recent.add(frame, env.nowNs());
         newestMayWait = durationUs <= LONGEST_PAIRED_US && payload.length <= LARGEST_PAIRED_BYTES;
         recent.sendNewest(this::sendAudio);
@@ -539,6 +587,7 @@ public final class SpeakerMachine implements Machine {
             }
             version = status.version();
             grant = status.grant();
+            onStage = status.onStage();
             binding.onGrant(grant);
         }
         binding.onStatus(status);

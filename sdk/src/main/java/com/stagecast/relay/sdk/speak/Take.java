@@ -43,12 +43,12 @@ final class Take {
         lastGrant = 0;
     }
 
-    Frame frame(long grant, long base, long count, long mediaUs, byte[] payload, int durationUs, long captureNs) {
+    Frame frame(long grant, long base, long count, long mediaUs, byte[] payload, int durationUs, long captureNs, int level) {
         boolean starts = grant != lastGrant || base != lastBase;
         lastGrant = grant;
         lastBase = base;
         nextCount = count + 1;
         nextMediaUs = mediaUs + durationUs;
-        return new Frame(grant, base + count, starts, mediaUs, durationUs, captureNs, Lane.A, 0, payload);
+        return new Frame(grant, base + count, starts, mediaUs, durationUs, captureNs, Lane.A, level, payload);
     }
 }

@@ -2,7 +2,6 @@ package com.stagecast.relay.sdk.speak;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.protocol.speak.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -17,7 +16,7 @@ class SilenceGateTest {
     private int frames;
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 60, 75, Level.SILENCE - 4})
+    @ValueSource(ints = {50, 60, 75, 123})
     void aSteadyBackgroundIsNotSent(int level) {
         offer(100, level);
 
@@ -45,20 +44,11 @@ class SilenceGateTest {
         assertThat(offer(3000, 40)).hasSize(3000);
     }
 
-    @Test
-    void aFullScaleSineIsThreeDecibelsDown() {
-        short[] sound = new short[960];
-        assertThat(Level.of(sound)).isEqualTo(Level.SILENCE);
-
-        IntStream.range(0, 960).forEach(i -> sound[i] = (short) (Short.MAX_VALUE * Math.sin(i * Math.PI / 48)));
-        assertThat(Level.of(sound)).isEqualTo(3);
-    }
-
-    /** Frames of 20 ms, up to 4 dB quieter than the level. Returns the numbers of those that are sent meanwhile. */
+    /** Frames of 20 ms, from this many decibels below full scale to four more. Returns the numbers of those that are sent meanwhile. */
     private List<Integer> offer(int count, int level) {
         List<Integer> sent = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            sent.addAll(gate.pass(frames++, level + random.nextInt(5), 20_000));
+            sent.addAll(gate.pass(frames++, -level - random.nextInt(5), 20_000));
         }
         return sent;
     }

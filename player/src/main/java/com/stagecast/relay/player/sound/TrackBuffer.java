@@ -1,5 +1,6 @@
 package com.stagecast.relay.player.sound;
 
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Playout;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The sound of one stream of frames: a room's, or that of one voice of its stage. {@link Playout} says when each frame is due, and
  * stretching keeps the sound to that, which also takes up the drift between the speaker's device and this one.
  */
-final class Track {
+final class TrackBuffer {
     static final int BLOCK = Pcm.samplesIn(10 * Timing.MS);
     private static final long HALF_BLOCK_NS = Pcm.nsOf(BLOCK / 2);
 
@@ -39,22 +40,22 @@ final class Track {
     private long recoveredNs;
     private long concealedNs;
     private long delayNs;
-    private int gainDb;
+    private @Nullable Voice voice;
 
-    private record Waiting(Frame frame, int gainDb, long dueNs) {}
+    private record Waiting(Frame frame, @Nullable Voice voice, long dueNs) {}
 
-    Track(Opus library, DeviceClock clock) {
+    TrackBuffer(Opus library, DeviceClock clock) {
         this.clock = clock;
         decoder = new Decoder(pcm, library);
     }
 
-    void offer(Frame frame, int itsGainDb, long nowNs) {
+    void offer(Frame frame, @Nullable Voice itsVoice, long nowNs) {
         dropExpired(nowNs);
         sinceCopyNs = Decoder.copiedSamples(frame.payload()) > 0 ? 0 : sinceCopyNs + frame.durationUs() * 1000L;
         long dueNs = playout.schedule(frame, nowNs);
         if (dueNs != Playout.MISSED) {
             long latestNs = frame.captureNs() + Timing.MAX_AGE_NS - clock.lagNs() - SLACK_NS - 2 * Stretch.TOLERANCE_NS;
-            waiting.add(new Waiting(frame, itsGainDb, Math.min(dueNs + SLACK_NS, latestNs)));
+            waiting.add(new Waiting(frame, itsVoice, Math.min(dueNs + SLACK_NS, latestNs)));
         }
     }
 
@@ -96,9 +97,10 @@ final class Track {
         return sinceCopyNs < FEC_MEMORY_NS;
     }
 
-    /** The gain that came with the frame which is being played. */
-    int gainDb() {
-        return gainDb;
+    /** What came with the frame that is being played. */
+    @Nullable
+    Voice voice() {
+        return voice;
     }
 
     SoundStats stats() {
@@ -146,7 +148,7 @@ final class Track {
     private void playNext(long nowNs) {
         Waiting next = waiting.remove();
         Frame frame = next.frame;
-        gainDb = next.gainDb;
+        voice = next.voice;
         Frame before = last != null && isSameTake(last, frame) ? last : null;
         if (before == null) {
             decoder.reset();
