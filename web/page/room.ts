@@ -62,6 +62,8 @@ let turn: Turn | undefined;
 let monitor: Monitor | undefined;
 /** Whether the last status had the visitor on the stage. */
 let isVoice = false;
+/** Who is talking in what the listener plays. Until it has said, the statuses do, once a second. */
+let talking: string[] | undefined;
 /** The last that was given to a visitor who may speak. */
 let speakersPass: Pass | undefined;
 /** Ends when the visitor goes to another page, from which the browser may bring this one back as it was. */
@@ -146,27 +148,27 @@ function render(): void {
   nameInput.readOnly = client !== undefined;
   show(
     "voices",
-    describeVoices(listener?.status ?? status, (voice) => backstage?.nameOf(voice) ?? voice),
+    describeVoices(listener?.status ?? status, (voice) => backstage?.nameOf(voice) ?? voice, talking),
   );
   if (status || !client) tendMonitor(status);
   if (monitor) monitor.audio.muted = wantsSilence || !isVoice;
-  // Speakers would hear their own echo. A voice whose monitor was refused has only the mix.
+  // Speakers would hear their own echo, but a listener leaves a voice of the stage out by itself.
   const hasEcho = onAir || performance.now() < echoUntilMs;
-  if (listener) listener.audio.muted = isVoice && monitor ? monitor.state !== "ended" : hasEcho;
+  if (listener) listener.audio.muted = hasEcho && !(listener.takesVoices && (isVoice || listener.status?.stage));
 }
 
 /**
- * A voice of the stage hears the others, whether it speaks from this page or from an encoder. Its monitor connects before
- * that, since the token may have expired by then.
+ * A voice of the stage hears the others, even if it has not pressed Listen. Its monitor connects before it is on the stage,
+ * since the token may have expired by then.
  */
 function tendMonitor(status: Status | undefined): void {
   const wasVoice = isVoice;
   isVoice = status !== undefined && isOnStage(status);
-  if (!status || (isVoice && !wasVoice && monitor?.state === "ended")) {
+  if (!status || listener || (isVoice && !wasVoice && monitor?.state === "ended")) {
     monitor?.close();
     monitor = undefined;
   }
-  if (status && speakersPass) monitor ??= new Monitor(speakersPass);
+  if (status && speakersPass && !listener) monitor ??= new Monitor(speakersPass);
 }
 
 /** A client that its standby carries counts as connected, though no server is in touch to confirm that. */
@@ -237,13 +239,18 @@ async function listen(): Promise<void> {
   wantsSilence = false;
   news.listen = new RouteNews(true);
   const events = watch(listening, news.listen, () => listener);
-  listener = new Listener({ ...pass, ...events, onStream: (stream) => heard.watch(stream) });
+  const onTalking = (participants: string[]) => {
+    talking = participants;
+    render();
+  };
+  listener = new Listener({ ...pass, ...events, onTalking, onStream: (stream) => heard.watch(stream) });
 }
 
 function stopListening(): void {
   wantsSilence = listener?.state !== "ended";
   listener?.close();
   listener = undefined;
+  talking = undefined;
   latencyMs = undefined;
   heard.watch(undefined);
 }

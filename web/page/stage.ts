@@ -53,9 +53,16 @@ export function speakersHeadline(status: Status): Headline {
   return { words: status.speaker === status.participant ? "You are not on air" : "Waiting for the floor…" };
 }
 
-export function describeVoices(status: Status | undefined, nameOf: (participant: string) => string): string {
+export function describeVoices(
+  status: Status | undefined,
+  nameOf: (participant: string) => string,
+  heard?: string[],
+): string {
   return (status?.stage ?? [])
-    .map(({ participant, muted, talking }) => nameOf(participant) + (muted ? " (muted)" : talking ? " (talking)" : ""))
+    .map(({ participant, muted, talking }) => {
+      const talks = heard?.includes(participant) ?? talking;
+      return nameOf(participant) + (muted ? " (muted)" : talks ? " (talking)" : "");
+    })
     .join(", ");
 }
 

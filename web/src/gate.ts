@@ -1,5 +1,6 @@
+import { useRecent } from "./recent.js";
 import type { ServerClock } from "./server-clock.js";
-
+import { isTrack, readTrack } from "./track.js";
 import { TwinProgress } from "./twin-progress.js";
 
 export const MAX_AGE_MS = 400;
@@ -22,6 +23,12 @@ const HEADER_BYTES = 28;
 const HAS_PLACE = 2 ** 31;
 const PLACE_BYTES = 8;
 
+/** Those of two whole stages, so that a voice is forgotten only long after it has left. */
+const MOST_VOICES = 24;
+
+/** What dates a server's frames. */
+export type Clock = Pick<ServerClock, "ageMs">;
+
 export interface Frame {
   grant: bigint;
   sequence: bigint;
@@ -31,7 +38,7 @@ export interface Frame {
   /** Where it stands on its timeline, if it comes from RTP twins. */
   placeUs: number | undefined;
   /** Whose it is, if it is of one voice of a stage. */
-  voice?: { participant: string; gainDb: number };
+  voice?: { participant: string; gainDb: number; mayBeOwn: boolean };
   payload: Uint8Array;
 }
 
@@ -51,8 +58,65 @@ export function readFrame(message: ArrayBuffer): Frame | undefined {
   };
 }
 
-/** Lets each frame of a WebSocket through once, in order and in time. It outlives connections. */
+/**
+ * Lets each frame through once, in order and in time. It outlives connections. Each voice of a stage has an order of its
+ * own, and all are fenced by the floor's grants.
+ */
 export class Gate {
+  /** With a speaker's token: the listener's participant, which is empty until a status has named it. */
+  ownVoice: string | undefined;
+  readonly #floor = new Order();
+  /** By grant. The voice whose last frame came longest ago is first. */
+  readonly #voices = new Map<bigint, Order>();
+  /** The highest under which a voice has been let through, and when one last was. */
+  readonly #stage = { grant: 0n, atMs: -Infinity };
+
+  /** Nothing passes that may have been captured before this local time: an earlier listener may have played it. */
+  constructor(private readonly fromMs = -Infinity) {}
+
+  /** Whether frames may lie between the last that was let through and this one. */
+  wouldSkipTo(frame: Frame): boolean {
+    return (isTrack(frame.grant) ? this.#voices.get(frame.grant) : this.#floor)?.wouldSkipTo(frame) ?? false;
+  }
+
+  /** See {@link Order.takeComplaint}. */
+  takeComplaint(): `stuck ${string}` | undefined {
+    return [this.#floor, ...this.#voices.values()].find((order) => order.isStuck)?.takeComplaint();
+  }
+
+  admit(message: ArrayBuffer, clock: Clock): Frame | undefined {
+    const frame = readFrame(message);
+    if (!frame) return undefined;
+    const ageMs = clock.ageMs(frame.captureMs);
+    const capturedMs = performance.now() - ageMs;
+    if (ageMs >= MAX_AGE_MS || capturedMs < this.fromMs) return undefined;
+    if (isTrack(frame.grant)) return this.#admitVoice(frame, capturedMs);
+    // Two servers may disagree on whether this listener is to get a stage's mix.
+    const repeatsVoices = frame.grant === this.#stage.grant && performance.now() - this.#stage.atMs < MAX_AGE_MS;
+    if (frame.grant < this.#stage.grant || repeatsVoices) return undefined;
+    return this.#floor.admit(frame, capturedMs) ? frame : undefined;
+  }
+
+  #admitVoice(frame: Frame, capturedMs: number): Frame | undefined {
+    const track = readTrack(frame.payload);
+    if (!track || track.head.floorGrant < this.#floor.grant) return undefined;
+    const order = useRecent(this.#voices, frame.grant, MOST_VOICES, () => new Order());
+    const { floorGrant, gainDb } = track.head;
+    const participant = track.head.participant || order.participant;
+    order.participant = participant;
+    if (!order.admit(frame, capturedMs)) return undefined;
+    if (floorGrant > this.#stage.grant) this.#stage.grant = floorGrant;
+    this.#stage.atMs = performance.now();
+    const own = this.ownVoice;
+    const mayBeOwn = own !== undefined && (!own || !participant || own === participant);
+    return { ...frame, voice: { participant, gainDb, mayBeOwn }, payload: track.packet };
+  }
+}
+
+/** How far the gate has got in one order of frames: that of the floor's lone holders and mixes, or that of one voice. */
+class Order {
+  /** The voice's, once a frame has named it. */
+  participant = "";
   #grant = 0n;
   #sequence = 0n;
   /** When the last frame was captured, in local time. */
@@ -60,41 +124,39 @@ export class Gate {
   #tellAtMs = Infinity;
   readonly #twins = new TwinProgress();
 
-  /** Nothing passes that may have been captured before this local time: an earlier listener may have played it. */
-  constructor(private readonly fromMs = -Infinity) {}
+  get grant(): bigint {
+    return this.#grant;
+  }
 
-  /** Whether frames may lie between the last that was let through and this one. */
+  get isStuck(): boolean {
+    return performance.now() >= this.#tellAtMs;
+  }
+
   wouldSkipTo(frame: Frame): boolean {
     return frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence + 1n);
   }
 
   /**
-   * What to tell the server now, if anything. Brokers that lose each other may air different sources, and the one with the
+   * What to tell the server once it is stuck. Brokers that lose each other may air different sources, and the one with the
    * higher numbers may end. Whoever is left with its mark says so, and the other is then numbered above it.
    */
-  takeComplaint(): `stuck ${string}` | undefined {
-    if (performance.now() < this.#tellAtMs) return undefined;
+  takeComplaint(): `stuck ${string}` {
     this.#tellAtMs = Infinity;
     return `stuck ${this.#grant} ${this.#sequence}`;
   }
 
-  admit(message: ArrayBuffer, clock: ServerClock): Frame | undefined {
-    const frame = readFrame(message);
-    if (!frame) return undefined;
+  admit(frame: Frame, capturedMs: number): boolean {
     const isNew = frame.grant > this.#grant || (frame.grant === this.#grant && frame.sequence > this.#sequence);
-    const ageMs = clock.ageMs(frame.captureMs);
-    const capturedMs = performance.now() - ageMs;
-    if (ageMs >= MAX_AGE_MS || capturedMs < this.fromMs) return undefined;
     const isRival = frame.grant === this.#grant && frame.sequence - this.#sequence >= SOURCES_APART;
-    if (isRival && this.#capturedMs - capturedMs > LONGEST_LAG_MS) return undefined;
+    if (isRival && this.#capturedMs - capturedMs > LONGEST_LAG_MS) return false;
     if (frame.grant === this.#grant && frame.sequence + FAR_ABOVE < this.#sequence) {
       this.#tellAtMs = Math.min(this.#tellAtMs, performance.now() + STUCK_AFTER_MS);
     }
-    if (!isNew) return undefined;
+    if (!isNew) return false;
     this.#tellAtMs = Infinity;
     this.#grant = frame.grant;
     this.#sequence = frame.sequence;
     this.#capturedMs = capturedMs;
-    return this.#twins.advancesTo(frame) ? frame : undefined;
+    return this.#twins.advancesTo(frame);
   }
 }

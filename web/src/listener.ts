@@ -1,7 +1,7 @@
 import { Admission, type TokenSource } from "./admission.js";
 import { canChangeOver, changeOver } from "./changeover.js";
 import { Doors } from "./doors.js";
-import { Gate, MAX_AGE_MS } from "./gate.js";
+import { type Clock, Gate, MAX_AGE_MS } from "./gate.js";
 import { type Events, Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
@@ -9,14 +9,17 @@ import { notify } from "./notify.js";
 import { watchOrderedPulse } from "./pulse.js";
 import { QualityMeter } from "./quality.js";
 import { RelayError } from "./relay-error.js";
-import { readResumption, writeResumption } from "./resumption.js";
+import { maySpeak, readResumption, writeResumption } from "./resumption.js";
+import { openSplitter, RtpTracks } from "./rtp-tracks.js";
 import type { ServerClock } from "./server-clock.js";
 import { SocketPair } from "./socket-pair.js";
+import { SocketPlayer } from "./socket-player.js";
 import { Splice } from "./splice.js";
+import type { Tracks } from "./track.js";
 import { type Transport, Transports } from "./transports.js";
 import { watchUdp } from "./udp-watch.js";
 import { baseUrls } from "./urls.js";
-import { arrivals, delayMeter, peerConnection, play, readings } from "./webrtc.js";
+import { arrivals, delayMeter, peerConnection, play, type Receiving, readings } from "./webrtc.js";
 
 /** A dead server's listeners come back spread over this long, while its standbys carry them. */
 const SPREAD_MS = 3000;
@@ -28,8 +31,10 @@ const UNFED_MS = 1500;
 const FIRST_STANDBY_WAIT_MS = 4000;
 
 export interface ListenerEvents extends Events {
-  /** Called with the room's audio after each connection, for a level meter or a recorder. */
+  /** Called with the room's audio whenever that is another stream, for a level meter or a recorder. */
   onStream?(stream: MediaStream): void;
+  /** Which voices of the room's stage are talking has changed. It comes with the sound, unless the relay mixes the stage. */
+  onTalking?(participants: string[]): void;
 }
 
 export interface ListenerOptions extends Options, ListenerEvents {
@@ -44,7 +49,12 @@ export class Listener extends Keeper {
   #gate: Gate;
   readonly #splices = new WeakMap<Link, Splice>();
   #meter = new QualityMeter(performance.now());
-  #onStream: ListenerEvents["onStream"];
+  #events: ListenerEvents;
+  /** Plays the voices that WebRTC links bring, which the browser's own jitter buffer cannot. */
+  #voices: SocketPlayer | undefined;
+  /** Whether they came last, and not the room's own stream. */
+  #hearsVoices = false;
+  readonly #takeVoices = new WeakSet<Link>();
   readonly #urls: string[];
   readonly #transports: Transports;
   /** Where it last got in, and as whom. */
@@ -62,10 +72,11 @@ export class Listener extends Keeper {
     const restored = readResumption(options.restoring ?? "");
     const policy = { spreadMs: SPREAD_MS, quietAttempts: urls.length };
     super(new Admission(options.token, restored), new Doors(urls), policy, options);
-    this.#onStream = options.onStream;
+    this.#events = options;
     this.#restoring = restored ? (options.restoring ?? "") : "";
     this.#urls = urls;
     this.#transports = new Transports(options.transport, urls.length);
+    if (options.transport !== "websocket") void openSplitter();
     if (restored?.udpBlocked) this.#transports.beginBySocket();
     // The token goes only to URLs that the application has given now.
     this.doors.beginAt(restored?.url);
@@ -88,7 +99,7 @@ export class Listener extends Keeper {
    */
   changeRoom(token: TokenSource, events: ListenerEvents): void {
     if (!this.beginAgain(new Admission(token), events)) return;
-    this.#onStream = events.onStream;
+    this.#events = events;
     this.doors.beginAt(this.doors.entered);
     this.#seat = undefined;
     this.#restoring = "";
@@ -105,9 +116,14 @@ export class Listener extends Keeper {
     return this.#transports.udpBlocked;
   }
 
+  /** Whether it takes a stage voice by voice. With a speaker's token, it then leaves out its participant's own. */
+  get takesVoices(): boolean {
+    return this.link !== undefined && this.#takeVoices.has(this.link);
+  }
+
   /** From capture to the end of this browser's buffer. Undefined while nobody speaks. */
   async latencyMs(): Promise<number | undefined> {
-    return this.link?.latencyMs();
+    return this.#voicesOf(this.link)?.takeLatencyMs() ?? this.link?.latencyMs();
   }
 
   protected override nextTransport(): Transport {
@@ -128,17 +144,28 @@ export class Listener extends Keeper {
 
   protected override async dial(link: Link, base: URL, token: string): Promise<void> {
     link.onSurvey = (line) => line.order(this.#meter.report(link.transport, line.clock.rttMs));
-    if (link.transport === "webrtc") return play(link, base, token, () => this.#makePeer(link));
-    return this.#dialSockets(link, base, token);
+    const tracks = maySpeak(token) ? "always" : "unless-main";
+    if (tracks === "always") this.#gate.ownVoice ??= "";
+    if (link.transport === "webrtc") return play(link, base, token, () => this.#makePeer(link, tracks));
+    return this.#dialSockets(link, base, token, tracks);
   }
 
-  #makePeer(link: Link): RTCPeerConnection {
+  async #makePeer(link: Link, tracks: Tracks): Promise<Receiving> {
+    const splitter = await openSplitter();
     const peer = peerConnection(link);
     const delayMs = delayMeter(peer);
     const { receiver } = peer.addTransceiver("audio", { direction: "recvonly" });
     link.stream = new MediaStream([receiver.track]);
     link.receiver = receiver;
-    watchOrderedPulse(link, () => receiver.getSynchronizationSources()[0]?.rtpTimestamp);
+    const voices = new RtpTracks(() => link.line?.clock.rttMs ?? 0, {
+      onVoice: (message, clock) => this.#onVoice(link, message, clock),
+      onStream: () => link === this.link && this.#setHearsVoices(false),
+    });
+    if (splitter) {
+      link.onClose(voices.attach(splitter, receiver));
+      this.#takeVoices.add(link);
+    }
+    watchOrderedPulse(link, () => (receiver.getSynchronizationSources()[0]?.rtpTimestamp ?? 0) + voices.packets);
     watchUdp(link, () => arrivals(peer));
     const takeReading = readings(peer);
     link.takeReading = async () => {
@@ -149,13 +176,47 @@ export class Listener extends Keeper {
       const here = await delayMs();
       return here === undefined ? undefined : here + (link.status?.ageMs ?? 0);
     };
-    return peer;
+    return { peer, tracks: splitter && tracks };
   }
 
-  #dialSockets(link: Link, base: URL, token: string): Promise<void> {
+  #onVoice(link: Link, message: ArrayBuffer, clock: Clock): void {
+    // A link that has yet to be adopted must not take frames from the player that is heard.
+    if (this.link?.plays && this.link.transport !== "webrtc") return;
+    const frame = this.#gate.admit(message, clock);
+    const complaint = this.#gate.takeComplaint();
+    if (complaint) link.line?.order(complaint);
+    if (!frame) return;
+    this.#voices ??= new SocketPlayer(this.#talkingTeller());
+    this.#voices.play(frame, () => clock.ageMs(frame.captureMs));
+    this.#setHearsVoices(true);
+  }
+
+  #setHearsVoices(hears: boolean): void {
+    if (hears === this.#hearsVoices) return;
+    this.#hearsVoices = hears;
+    if (this.link) this.#play(this.link);
+  }
+
+  /** The player that is heard in place of this link's own stream, if any is. */
+  #voicesOf(link: Link | undefined): SocketPlayer | undefined {
+    return this.#hearsVoices && link?.transport === "webrtc" ? this.#voices : undefined;
+  }
+
+  #streamOf(link: Link | undefined): MediaStream | undefined {
+    return this.#voicesOf(link)?.stream ?? link?.stream;
+  }
+
+  /** It tells only the events of the present room. */
+  #talkingTeller(): (participants: string[]) => void {
+    const events = this.#events;
+    return (participants) => this.state !== "ended" && notify(() => events.onTalking?.(participants));
+  }
+
+  #dialSockets(link: Link, base: URL, token: string, tracks: Tracks): Promise<void> {
     const former = this.link?.plays && this.link.transport === "websocket" ? this.link : undefined;
-    const splice = (former && this.#splices.get(former)) ?? new Splice(this.#gate);
+    const splice = (former && this.#splices.get(former)) ?? new Splice(this.#gate, this.#talkingTeller());
     this.#splices.set(link, splice);
+    this.#takeVoices.add(link);
     splice.add(link);
     const { player } = splice;
     link.stream = player.stream;
@@ -166,7 +227,7 @@ export class Listener extends Keeper {
       const complaint = this.#gate.takeComplaint();
       if (complaint) pair.server.order(complaint);
     };
-    const pair = new SocketPair(link, new URL("listen?places", base), token, onAudio, this.#urls);
+    const pair = new SocketPair(link, new URL(`listen?places&tracks=${tracks}`, base), token, onAudio, this.#urls);
     if (former) pair.succeed(former);
     return pair.ready;
   }
@@ -175,7 +236,7 @@ export class Listener extends Keeper {
   protected override retire(former: Link, successor: Link): void {
     this.#leaving?.close();
     const isFed = former.plays && (former.status?.speakerState ?? "unknown") !== "unknown";
-    if (isFed && former.stream === successor.stream) {
+    if (isFed && this.#streamOf(former) === this.#streamOf(successor)) {
       const timer = setTimeout(() => former.close(), MAX_AGE_MS);
       former.onClose(() => clearTimeout(timer));
       successor.onClose(() => former.close());
@@ -189,10 +250,12 @@ export class Listener extends Keeper {
 
   protected override onStatus(link: Link, status: Status): void {
     this.#seat = { url: this.doors.entered ?? "", room: status.room, participant: status.participant };
+    if (this.#gate.ownVoice !== undefined) this.#gate.ownVoice = status.participant;
     const meter = this.#meter;
+    const ofVoices = this.#voicesOf(link)?.takeReading();
     // A peer that has been closed meanwhile may refuse to give its counters.
     link.takeReading().then(
-      (reading) => meter.add(reading, performance.now()),
+      (reading) => meter.add(ofVoices ?? reading, performance.now()),
       () => {},
     );
     this.#watchStandby(link, status, performance.now());
@@ -225,13 +288,18 @@ export class Listener extends Keeper {
     if (link) this.#meter.onConnected(performance.now());
     if (link) this.#transports.onConnected(link.transport);
     if (link && link.transport !== this.#transports.next) link.move();
+    if (link?.transport !== "webrtc") {
+      this.#voices?.close();
+      this.#voices = undefined;
+      this.#hearsVoices = false;
+    }
     if (!this.#leaving?.plays) this.#play(link);
   }
 
   #play(link: Link | undefined): void {
-    const stream = link?.stream;
+    const stream = this.#streamOf(link);
     // To set it again would restart the element.
     if (this.audio.srcObject !== stream) this.audio.srcObject = stream ?? null;
-    if (stream) notify(() => this.#onStream?.(stream));
+    if (stream) notify(() => this.#events.onStream?.(stream));
   }
 }

@@ -33,7 +33,7 @@ export class MonitorWay extends Teammate {
   protected override async dial(link: Link, base: URL, token: string): Promise<void> {
     const player = this.earpiece.player();
     let frames = 0;
-    await link.openLine(new URL("speak?monitor=true", base), token, (message, clock) => {
+    await link.openLine(new URL("speak?monitor=tracks", base), token, (message, clock) => {
       frames++;
       const frame = this.earpiece.gate.admit(message, clock);
       if (frame) player.play(frame, () => clock.ageMs(frame.captureMs));

@@ -29,7 +29,7 @@ export class Monitor {
     this.#earpiece = {
       urls: baseUrls(options.url),
       admission: new Admission(options.token),
-      gate: new Gate(),
+      gate: Object.assign(new Gate(), { ownVoice: "" }),
       ways: () => this.#ways(),
       player: () => this.#openPlayer(),
     };
@@ -82,6 +82,7 @@ export class Monitor {
   #onStatus(way: MonitorWay): void {
     const { status } = this;
     if (!status) return;
+    this.#earpiece.gate.ownVoice = status.participant;
     const former = this.#backup;
     if (isOnStage(status)) this.#backup ??= this.#open("backup");
     else if (this.#main.status) this.#backup = undefined;

@@ -45,6 +45,15 @@ export function isFor(resumption: Resumption, token: string): boolean {
   }
 }
 
+/** Whether its bearer may be a voice of a stage. */
+export function maySpeak(token: string): boolean {
+  try {
+    return parse(token.split(".")[1] ?? "").role === "speaker";
+  } catch {
+    return false;
+  }
+}
+
 /** A listener's receipt, with the byte that says how its bearer ranks among its participant's devices. */
 export function marked(receipt: string, as: "new device" | "same device"): string {
   return encode(Uint8Array.of(...decode(receipt), Number(as === "new device")));

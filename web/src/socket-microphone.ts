@@ -26,7 +26,7 @@ export function requireEncoder(): void {
 export async function encodeMicrophone(
   link: Link,
   track: MediaStreamTrack,
-  send: (packet: EncodedAudioChunk, captureMs: number) => void,
+  send: (packet: EncodedAudioChunk, captureMs: number, dbfs: number) => void,
 ): Promise<void> {
   const context = new AudioContext({ sampleRate: SAMPLE_RATE });
   link.onClose(() => void context.close());
@@ -34,9 +34,12 @@ export async function encodeMicrophone(
     throw new RelayError("unsupported_browser"); // as under a content security policy that forbids such scripts
   });
 
-  const capturedMs: number[] = [];
+  const encoding: { captureMs: number; dbfs: number }[] = [];
   const encoder = new AudioEncoder({
-    output: (packet) => send(packet, capturedMs.shift() ?? 0),
+    output: (packet) => {
+      const { captureMs = 0, dbfs = 0 } = encoding.shift() ?? {};
+      send(packet, captureMs, dbfs);
+    },
     error: () => link.lose(new RelayError("unsupported_browser")),
   });
   encoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1, bitrate: BITS_PER_SECOND });
@@ -47,9 +50,13 @@ export async function encodeMicrophone(
     channelCountMode: "explicit",
   });
   let timestamp = 0;
-  collector.port.onmessage = ({ data: { data, endS } }) => {
+  collector.port.onmessage = ({
+    data: { data, endS },
+  }: MessageEvent<{ data: Float32Array<ArrayBuffer>; endS: number }>) => {
     // A busy page reads its messages late, and that wait counts as age.
-    capturedMs.push(performance.now() - 1000 * (context.currentTime - endS) - FRAME_MS);
+    const captureMs = performance.now() - 1000 * (context.currentTime - endS) - FRAME_MS;
+    const power = data.reduce((sum, sample) => sum + sample * sample, 0) / FRAME_SAMPLES;
+    encoding.push({ captureMs, dbfs: 10 * Math.log10(power) });
     const shape = { sampleRate: SAMPLE_RATE, numberOfFrames: FRAME_SAMPLES, numberOfChannels: 1 };
     const audio = new AudioData({ ...shape, format: "f32", timestamp, data });
     timestamp += 1000 * FRAME_MS;

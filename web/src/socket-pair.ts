@@ -36,6 +36,8 @@ export class SocketPair {
   #named: { url: string; ticket: string } | undefined;
   /** The base URL of each line. */
   readonly #urls = new WeakMap<Line, string>();
+  /** A standby is asked for the audio in the same form as the server. */
+  readonly #query: string;
   #turn = 0;
   #failures = 0;
   #watchTimer: ReturnType<typeof setTimeout> | undefined;
@@ -51,6 +53,7 @@ export class SocketPair {
     this.ready = new Promise((resolve) => {
       this.#onReady = resolve;
     });
+    this.#query = url.search;
     this.#server = this.#open(url, credential, false);
     link.onClose(() => this.#close());
     watchPulse(
@@ -137,7 +140,7 @@ export class SocketPair {
       if (!this.#named) return;
       const choices = this.#choices(this.#named.url);
       const url = choices[this.#turn++ % choices.length];
-      if (url) this.#dialled = this.#open(new URL(`${url}/v1/standby?places`), this.#named.ticket, true);
+      if (url) this.#dialled = this.#open(new URL(`${url}/v1/standby${this.#query}`), this.#named.ticket, true);
     }, Math.random() * withinMs);
   }
 

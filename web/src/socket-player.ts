@@ -1,5 +1,6 @@
 import type { Frame } from "./gate.js";
 import { combined, type Reading } from "./quality.js";
+import { useRecent } from "./recent.js";
 import { RelayError } from "./relay-error.js";
 import { Talkers } from "./talkers.js";
 import { SAMPLE_RATE, TrackPlayer } from "./track-player.js";
@@ -18,8 +19,8 @@ export class SocketPlayer {
   readonly #context: AudioContext;
   readonly #output: MediaStreamAudioDestinationNode;
   readonly #room: TrackPlayer;
-  /** The voice whose last frame came longest ago is first. */
-  readonly #voices = new Map<string, TrackPlayer>();
+  /** By grant. The voice whose last frame came longest ago is first. */
+  readonly #voices = new Map<bigint, TrackPlayer>();
   readonly #talkers: Talkers;
   #limiter: AudioNode | undefined;
   #latencyMs: number | undefined;
@@ -40,7 +41,7 @@ export class SocketPlayer {
 
   /** `ageMs` is asked again once the frame is decoded. */
   play(frame: Frame, ageMs: () => number): void {
-    (frame.voice ? this.#trackOf(frame.voice.participant) : this.#room).play(frame, ageMs);
+    (frame.voice ? this.#trackOf(frame.grant) : this.#room).play(frame, ageMs);
   }
 
   /** See {@link Playhead.keepAll}. */
@@ -69,28 +70,22 @@ export class SocketPlayer {
     return [this.#room, ...this.#voices.values()];
   }
 
-  #trackOf(participant: string): TrackPlayer {
-    const track =
-      this.#voices.get(participant) ??
+  #trackOf(grant: bigint): TrackPlayer {
+    const make = () =>
       new TrackPlayer(this.#openLimiter(), true, (scheduled) => {
         this.#latencyMs = scheduled.latencyMs;
-        this.#talkers.onScheduled(participant, scheduled);
+        this.#talkers.onScheduled(scheduled);
       });
-    this.#voices.delete(participant);
-    this.#voices.set(participant, track);
-    for (const [name, unused] of this.#voices) {
-      if (this.#voices.size <= MOST_VOICES) break;
-      unused.close();
-      this.#voices.delete(name);
-    }
-    return track;
+    return useRecent(this.#voices, grant, MOST_VOICES, make, (unused) => unused.close());
   }
 
   /** It looks 6 ms ahead, so the room's own stream goes round it. */
   #openLimiter(): AudioNode {
     if (!this.#limiter) {
       this.#limiter = new DynamicsCompressorNode(this.#context, LIMITER);
-      this.#limiter.connect(new GainNode(this.#context, { gain: 10 ** (-LIMITER_MAKEUP_DB / 20) })).connect(this.#output);
+      this.#limiter
+        .connect(new GainNode(this.#context, { gain: 10 ** (-LIMITER_MAKEUP_DB / 20) }))
+        .connect(this.#output);
     }
     return this.#limiter;
   }

@@ -12,7 +12,7 @@ const STALLED_MS = 140;
  */
 export class Splice {
   /** It is closed with the last link, since it holds frames that were let through and are yet to be heard. */
-  readonly player = new SocketPlayer();
+  readonly player: SocketPlayer;
   /** Those that are open, oldest first. */
   #links: Link[] = [];
   #waiting: { link: Link; frame: Frame; dueMs: number; play(): void }[] = [];
@@ -20,7 +20,12 @@ export class Splice {
   #fedMs = -Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(private readonly gate: Gate) {}
+  constructor(
+    private readonly gate: Gate,
+    onTalking?: (participants: string[]) => void,
+  ) {
+    this.player = new SocketPlayer(onTalking);
+  }
 
   add(link: Link): void {
     this.#links.push(link);

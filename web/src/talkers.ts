@@ -16,8 +16,8 @@ export class Talkers {
     private readonly onChange: (participants: string[]) => void,
   ) {}
 
-  onScheduled(participant: string, { startS, endS, power }: Scheduled): void {
-    if (power < TALKING_POWER) return;
+  onScheduled({ participant, startS, endS, power }: Scheduled): void {
+    if (!participant || power < TALKING_POWER) return;
     const spell = this.#spells.find((each) => each.participant === participant && each.untilS >= startS);
     if (spell) {
       spell.untilS = endS + TALKS_ON_S;

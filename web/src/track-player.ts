@@ -8,8 +8,16 @@ const CHANNELS = 2;
 /** 40 dB below full scale. */
 const QUIET = 0.01;
 
+/** From the start of the frame before a hole to that of the frame behind it: two lost frames, and some jitter. */
+const LONGEST_CONCEALED_MS = 70;
+
+/** Of an Opus packet's first byte. */
+const FRAME_COUNT_BITS = 3;
+
 /** A frame that has been given its time, which is on the audio device's clock. */
 export interface Scheduled {
+  /** Empty unless it is of a voice whose name is known. */
+  participant: string;
   startS: number;
   endS: number;
   latencyMs: number;
@@ -22,7 +30,8 @@ export class TrackPlayer {
   readonly reader = new SocketReader();
   readonly playhead: Playhead;
   #decoder: AudioDecoder;
-  #decoding: { frame: Frame; ageMs: () => number }[] = [];
+  #decoding: { frame: Frame; ageMs: () => number; isLost: boolean }[] = [];
+  #last: Frame | undefined;
 
   constructor(
     private readonly output: AudioNode,
@@ -37,12 +46,29 @@ export class TrackPlayer {
   play(frame: Frame, ageMs: () => number): void {
     // A packet that is not Opus closes the decoder.
     if (this.#decoder.state === "closed") this.#decoder = this.#newDecoder();
-    this.#decoding.push({ frame, ageMs });
-    this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: frame.payload }));
+    // Opus makes sound up for a packet that is only the first byte of the one before.
+    const standIn = Uint8Array.of((this.#last?.payload[0] ?? 0) & ~FRAME_COUNT_BITS);
+    for (let lost = this.#lostBefore(frame); lost > 0; lost--) this.#decode(standIn, frame, ageMs, true);
+    this.#last = frame;
+    this.#decode(frame.payload, frame, ageMs, false);
   }
 
   close(): void {
     if (this.#decoder.state !== "closed") this.#decoder.close();
+  }
+
+  /** Voices may come by UDP. After a longer hole the queue has run dry, and sound that is made up would only add delay. */
+  #lostBefore({ voice, sequence, captureMs, durationUs }: Frame): number {
+    if (!voice || !this.#last) return 0;
+    const lost = Number(sequence - this.#last.sequence) - 1;
+    return captureMs - this.#last.captureMs < LONGEST_CONCEALED_MS && (lost * durationUs) / 1000 < LONGEST_CONCEALED_MS
+      ? lost
+      : 0;
+  }
+
+  #decode(data: Uint8Array, frame: Frame, ageMs: () => number, isLost: boolean): void {
+    this.#decoding.push({ frame, ageMs, isLost });
+    this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data }));
   }
 
   #newDecoder(): AudioDecoder {
@@ -50,7 +76,7 @@ export class TrackPlayer {
     const decoder = new AudioDecoder({
       output: (audio) => {
         const decoded = this.#decoding.shift();
-        if (decoded) this.#schedule(audio, decoded.frame, decoded.ageMs());
+        if (decoded) this.#schedule(audio, decoded.frame, decoded.ageMs(), decoded.isLost);
         audio.close();
       },
       error: () => {},
@@ -59,7 +85,7 @@ export class TrackPlayer {
     return decoder;
   }
 
-  #schedule(audio: AudioData, frame: Frame, ageMs: number): void {
+  #schedule(audio: AudioData, frame: Frame, ageMs: number, isLost: boolean): void {
     const { context } = this.output;
     const nowS = context.currentTime;
     if (context.state !== "running") return;
@@ -78,12 +104,21 @@ export class TrackPlayer {
     }
     const startS = this.playhead.place(nowS, ageMs, buffer.duration, isPause);
     if (startS === undefined) return;
-    const source = new AudioBufferSourceNode(context, { buffer });
-    source.connect(this.output);
-    source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);
+    // The listener's own voice is decoded only to tell whether it is talking.
+    if (!frame.voice?.mayBeOwn) {
+      const source = new AudioBufferSourceNode(context, { buffer });
+      source.connect(this.output);
+      source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);
+    }
     const latencyMs = ageMs + 1000 * (startS - nowS);
-    this.reader.onPlayed(frame, 1000 * startS, latencyMs);
+    if (!isLost) this.reader.onPlayed(frame, 1000 * startS, latencyMs);
     const power = squares / (buffer.length * buffer.numberOfChannels);
-    this.onScheduled({ startS, endS: startS + buffer.duration, latencyMs, power });
+    this.onScheduled({
+      participant: frame.voice?.participant ?? "",
+      startS,
+      endS: startS + buffer.duration,
+      latencyMs,
+      power,
+    });
   }
 }

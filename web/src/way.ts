@@ -9,6 +9,9 @@ import { type Team, Teammate } from "./teammate.js";
 import type { Transport } from "./transports.js";
 import { peerConnection, publish } from "./webrtc.js";
 
+/** A frame's level is its decibels relative to full scale plus 128, from 1 to this. */
+const MAX_LEVEL = 127;
+
 /** What a speaker's ways share. */
 export interface Caster extends Team {
   readonly track: MediaStreamTrack;
@@ -75,12 +78,13 @@ export class Way extends Teammate {
       () => line.heardMs,
       () => [line],
     );
-    await encodeMicrophone(link, track, (packet, captureMs) => {
+    await encodeMicrophone(link, track, (packet, captureMs, dbfs) => {
       const serverMs = line.clock.toServerMs(captureMs);
       // Undated, it would be numbered and then dropped, and the frames after it would wait for it.
       if (serverMs === 0) return;
       const message = new Uint8Array(8 + packet.byteLength);
       new DataView(message.buffer).setBigUint64(0, BigInt(Math.floor(1000 * serverMs)));
+      message[0] = Math.max(1, Math.min(MAX_LEVEL, Math.round(dbfs) + MAX_LEVEL + 1));
       packet.copyTo(message.subarray(8));
       line.send(message);
     });

@@ -1,6 +1,7 @@
 import type { Link } from "./link.js";
 import { type Reading, RtpReader } from "./quality.js";
 import { RelayError } from "./relay-error.js";
+import type { Tracks } from "./track.js";
 import type { Arrivals } from "./udp-watch.js";
 
 /** ICE and DTLS take four round trips, and the server may wait 400 ms for its standby. */
@@ -9,6 +10,12 @@ const HTTP_MS = 6000;
 
 /** How the relay refuses an offer as such. Any other answer that is not in its words comes from something in between. */
 const BAD_OFFER = [400, 413, 415, 422];
+
+/** A listener's peer connection, and how it asks for a stage's voices, if it can take them. */
+export interface Receiving {
+  peer: RTCPeerConnection;
+  tracks: Tracks | undefined;
+}
 
 /** Makes a peer connection, which the caller gives its one audio transceiver. */
 export function peerConnection(link: Link): RTCPeerConnection {
@@ -28,7 +35,7 @@ export function peerConnection(link: Link): RTCPeerConnection {
  * Sends a listener's offer on the socket that then brings its status, and waits until media can flow. `makePeer` is called
  * only once a server has been reached, so the tries of an outage use up no peer connections.
  */
-export async function play(link: Link, base: URL, token: string, makePeer: () => RTCPeerConnection): Promise<void> {
+export async function play(link: Link, base: URL, token: string, makePeer: () => Promise<Receiving>): Promise<void> {
   requireWebRtc();
   let peer: RTCPeerConnection | undefined;
   let session: URL | undefined;
@@ -43,8 +50,10 @@ export async function play(link: Link, base: URL, token: string, makePeer: () =>
     };
   });
   const ready = link.openLine(new URL("play", base), async () => {
-    peer = makePeer();
-    return `${token}\n${await offerOf(peer)}`;
+    const made = await makePeer();
+    peer = made.peer;
+    const offer = await offerOf(peer);
+    return `${token}\n${offer}${made.tracks ? `a=stagecast-tracks:${made.tracks}\r\n` : ""}`;
   });
   const answer = await answered;
   link.standbyOffered = answer.split("a=candidate:").length > 2;

@@ -21,14 +21,14 @@ public record Declaration(long app, boolean backup, long grant) {
         String grant = request.query("grant");
         String monitor = request.query("monitor");
         if (monitor != null) {
-            if (!monitor.equals("true")
+            if (!monitor.matches("true|tracks")
                     || app != null
                     || way != null
                     || grant != null
                     || !request.path().endsWith("/speak")) {
-                throw new IllegalArgumentException("monitor=true is only for /v1/speak, and takes no other parameter");
+                throw new IllegalArgumentException("monitor is true or tracks, is only for /v1/speak, and takes no other parameter");
             }
-            return new Declaration(0, false, SpeakerOptions.NO_GRANT);
+            return new Declaration(0, false, monitor.equals("true") ? SpeakerOptions.NO_GRANT : SpeakerOptions.NO_GRANT_NOR_MIX);
         }
         if (app != null && !app.matches("(?!0{16})\\p{XDigit}{16}")) {
             throw new IllegalArgumentException("app must be 16 random hexadecimal digits");

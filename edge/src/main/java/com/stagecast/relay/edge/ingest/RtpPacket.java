@@ -1,11 +1,16 @@
 package com.stagecast.relay.edge.ingest;
 
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.protocol.wire.MalformedException;
 
-/** An RTP packet in the clear, and when it came. */
-record RtpPacket(RtpHeader header, byte[] payload, long arrivalNs) {
+/** An RTP packet in the clear, when it came, and the {@linkplain Track#level(int) level} that it states. */
+record RtpPacket(RtpHeader header, byte[] payload, long arrivalNs, int level) {
+    RtpPacket(RtpHeader header, byte[] payload, long arrivalNs) {
+        this(header, payload, arrivalNs, Track.NO_LEVEL);
+    }
+
     /** How long the payload lasts if it is read as Opus, or 0 if it cannot be. */
     int durationUs() {
         try {

@@ -32,6 +32,7 @@ public final class Source implements Session, SpeakerEvents {
     private final SpeakerMachine speaker;
     private final List<Runnable> cleanups = new ArrayList<>();
     private final long twins;
+    private final boolean hearsTracks;
 
     private Consumer<Frame> otherVoices = _ -> {};
     private RtpStream stream = new RtpStream();
@@ -62,6 +63,7 @@ public final class Source implements Session, SpeakerEvents {
         this.owner = owner;
         this.ready = ready;
         twins = options.source();
+        hearsTracks = options.grant() == SpeakerOptions.NO_GRANT_NOR_MIX;
 
         speaker = new SpeakerMachine(env, relay, credential.token(), options, this);
         speaker.resume(credential.pass());
@@ -69,8 +71,8 @@ public final class Source implements Session, SpeakerEvents {
         cleanups.add(port.close());
     }
 
-    /** Sends an Opus packet that was captured at this time on the server's clock. */
-    public void send(byte[] packet, long captureNs) {
+    /** Sends an Opus packet that was captured at this time on the server's clock, with the level that its client states. */
+    public void send(byte[] packet, long captureNs, int level) {
         int durationUs = durationUs(packet);
         if (durationUs == 0) {
             speaker.skipLost();
@@ -83,7 +85,7 @@ public final class Source implements Session, SpeakerEvents {
             speaker.skipExpired(); // the brokers would drop it, and yet keep a backup waiting for it
             env.counters().dropped("ingest_too_old").increment();
         } else {
-            count(speaker.send(packet, durationUs, Math.min(captureNs, env.nowNs())));
+            count(speaker.send(packet, durationUs, Math.min(captureNs, env.nowNs()), level));
         }
         if (broughtAudio != bringsAudio()) {
             owner.client().onChanged();
@@ -113,7 +115,7 @@ public final class Source implements Session, SpeakerEvents {
             }
             if (stream.isWaiting()) {
                 speaker.holdBack();
-                count(null);
+                env.counters().dropped("ingest_no_floor").increment();
             } else if (stream.isHolding()) {
                 speaker.holdBack();
             }
@@ -183,7 +185,7 @@ public final class Source implements Session, SpeakerEvents {
         }
         RtpPacket packet = place.packet();
         long mediaUs = place.mediaUs() + (RtpPort.isOfTwins(twins) ? TwinProgress.START_US : 0);
-        count(speaker.send(place.count(), mediaUs, packet.payload(), packet.durationUs(), place.captureNs()));
+        count(speaker.send(place.count(), mediaUs, packet.payload(), packet.durationUs(), place.captureNs(), packet.level()));
     }
 
     @Override
@@ -228,7 +230,12 @@ public final class Source implements Session, SpeakerEvents {
         end(null, 0);
     }
 
-    /** Where a monitor's audio goes. */
+    /** Whether it is a monitor that takes the other voices from this server, one by one. */
+    public boolean hearsTracks() {
+        return hearsTracks;
+    }
+
+    /** Where a monitor's mix goes. */
     public void playTo(Consumer<Frame> client) {
         otherVoices = client;
     }
@@ -332,8 +339,9 @@ public final class Source implements Session, SpeakerEvents {
         }
     }
 
+    /** A voice's silence is not sent, and is no loss. */
     private void count(@Nullable Frame sent) {
-        (sent == null
+        (sent == null && !speaker.isSilenced()
                         ? env.counters().dropped("ingest_no_floor")
                         : env.counters().get("ingest_frames_total"))
                 .increment();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.ingest;
 
+import com.stagecast.relay.edge.rtp.AudioLevel;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
 import com.stagecast.relay.edge.rtp.Reception;
@@ -31,6 +32,7 @@ public final class Whip implements Connection.Events {
     private final Counters counters;
     private final Connection connection;
     private final int payloadType;
+    private final int levelId;
     private final ReplayWindow received = new ReplayWindow();
     private final Reception reception = new Reception();
     private @Nullable SrtpKeys keys;
@@ -46,6 +48,7 @@ public final class Whip implements Connection.Events {
         this.port = port;
         this.counters = counters;
         payloadType = offer.payloadType();
+        levelId = offer.levelId();
         connection = port.accept(offer, this);
     }
 
@@ -98,6 +101,7 @@ public final class Whip implements Connection.Events {
             counters.dropped("ingest_not_audio").increment();
             return;
         }
+        int level = AudioLevel.in(packet.array(), packet.position(), levelId);
         long index = started ? header.indexNear(received.highest()) : header.sequence();
         byte[] body =
                 received.isNew(index) ? srtp.open(packet.array(), packet.position(), packet.limit(), index) : null;
@@ -113,7 +117,7 @@ public final class Whip implements Connection.Events {
         received.add(index);
         reception.onPacket(header, index, source.nowNs());
         connection.ice().heard();
-        source.send(new RtpPacket(header, header.withoutPadding(body), port.arrivalNs()));
+        source.send(new RtpPacket(header, header.withoutPadding(body), port.arrivalNs(), level));
         timeRoute(source.stream().lagNs());
     }
 

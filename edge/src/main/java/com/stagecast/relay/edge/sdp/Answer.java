@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.sdp;
 
+import com.stagecast.relay.edge.rtp.AudioLevel;
 import com.stagecast.relay.edge.ice.IceCredentials;
 import com.stagecast.relay.protocol.env.Address;
 import java.net.InetAddress;
@@ -38,6 +39,9 @@ public record Answer(IceCredentials ice, byte[] fingerprint, List<Address> candi
             if (taken) {
                 mids.add(section.value("mid").orElseThrow());
                 media.addAll(isAudio ? audio(format) : video(section, format));
+                if (isAudio && ssrc.isEmpty() && offer.levelId() != AudioLevel.NO_ID) {
+                    media.add("a=extmap:" + offer.levelId() + " " + AudioLevel.URI);
+                }
                 red.ifPresent(type -> media.addAll(redundancy(type, format)));
                 media.addAll(transport(offer.isPassive()));
             }

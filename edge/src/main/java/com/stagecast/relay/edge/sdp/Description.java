@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge.sdp;
 
+import com.stagecast.relay.edge.rtp.AudioLevel;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +22,7 @@ public final class Description {
 
     private static final Pattern OPUS = Pattern.compile("(?i)\\d{1,3} opus/48000(/[12])?");
     private static final Pattern RED = Pattern.compile("(?i)\\d{1,3} red/48000(/[12])?");
+    private static final Pattern LEVEL = Pattern.compile("([1-9]|1[0-4]) " + AudioLevel.URI + "( .*)?");
     private static final Pattern MAX_PTIME = Pattern.compile("[ ;]maxptime=(\\d+)");
     private static final Pattern SHA_256 = Pattern.compile("(?i)sha-256 [0-9a-f]{2}(:[0-9a-f]{2}){31}");
     private static final Pattern ICE_TEXT = Pattern.compile("[A-Za-z0-9+/=_-]{4,256}");
@@ -30,6 +33,7 @@ public final class Description {
     private final Section audio;
     private final Section transport;
     private final int payloadType;
+    private final Takes takes;
     private final String iceFragment;
     private final String icePassword;
     private final byte[] fingerprint;
@@ -43,6 +47,11 @@ public final class Description {
                 .min(Comparator.comparing(section -> !section.sends() && !section.receives()))
                 .orElseThrow(() -> new SdpException("the description has no audio section with opus/48000"));
         payloadType = opusType(audio).orElseThrow();
+        try {
+            takes = TrackWish.parse(audio.value("stagecast-tracks").orElse(null));
+        } catch (IllegalArgumentException e) {
+            throw new SdpException("a=stagecast-" + e.getMessage());
+        }
         for (Section section : sections) {
             if (!section.disabled() || section.value("mid").isPresent()) {
                 section.require("mid", MID);
@@ -83,6 +92,20 @@ public final class Description {
                 .filter(value -> value.matches("\\d{1,3}(\\.\\d+)?"))
                 .mapToInt(value -> (int) (1000 * Double.parseDouble(value)))
                 .reduce(Frame.MAX_DURATION_US, Math::min);
+    }
+
+    /** How the peer wants to hear a stage. */
+    public Takes takes() {
+        return takes;
+    }
+
+    /** The id under which the peer would state its packets' {@link AudioLevel}, or {@link AudioLevel#NO_ID}. */
+    public int levelId() {
+        return audio.values("extmap")
+                .filter(LEVEL.asMatchPredicate())
+                .mapToInt(Description::typeOf)
+                .findFirst()
+                .orElse(AudioLevel.NO_ID);
     }
 
     public String iceFragment() {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.listen.Track;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.edge.ingest.Source;
@@ -35,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows a close
 final class BrowserSocket extends SocketHandler implements Client {
     private static final int MAX_QUESTION_CHARS = 32;
+
+    /** Of the first eight bytes of a speaker's message. The others are its level. */
+    private static final int TIME_BITS = 56;
+
     private static final String ORDER = "!";
 
     /** From a client that has ceased to trust what it knew of our clock, and can use no audio until it is answered. */
@@ -112,17 +118,23 @@ final class BrowserSocket extends SocketHandler implements Client {
             counters.dropped("socket_no_token").increment();
             channel().close();
         } else if (message.content().readableBytes() > Long.BYTES) {
-            long captureNs = message.content().readLong() * 1000;
+            long head = message.content().readLong();
+            int level = (int) Math.max(Track.NO_LEVEL, head >> TIME_BITS);
+            long captureNs = head < 0 ? 0 : (head & ((1L << TIME_BITS) - 1)) * 1000;
             byte[] packet = ByteBufUtil.getBytes(message.content());
             sockets.env.post(() -> {
                 if (session instanceof Source source) {
-                    source.send(packet, Math.max(0, captureNs));
+                    source.send(packet, Math.max(0, captureNs), level);
                     sendBeaconIfDue();
                 }
             });
         } else {
             counters.dropped("malformed").increment();
         }
+    }
+
+    private void play(Frame frame) {
+        Backlog.offer(channel(), new BinaryWebSocketFrame(Unpooled.wrappedBuffer(Bundle.message(frame))));
     }
 
     private void sendBeaconIfDue() {
@@ -237,8 +249,7 @@ final class BrowserSocket extends SocketHandler implements Client {
         session = opened;
         Places.keep(channel());
         if (opened instanceof Source source) {
-            source.playTo(frame ->
-                    Backlog.offer(channel(), new BinaryWebSocketFrame(Unpooled.wrappedBuffer(Bundle.message(frame)))));
+            source.playTo(this::play);
         }
         if (gone) {
             opened.close();
@@ -246,6 +257,9 @@ final class BrowserSocket extends SocketHandler implements Client {
             room = opened.status().room();
             if (stay == null && opened.status().speaks()) {
                 stay = new SpeakerStay(sockets, room);
+                if (opened instanceof Source source && source.hearsTracks()) {
+                    stay.playOthersTo(opened.status().participant(), this::play);
+                }
             }
             sockets.statusQueue.add(room, this);
             if (sockets.statusQueue.knowsFloor(room)) {

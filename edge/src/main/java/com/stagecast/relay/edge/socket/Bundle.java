@@ -11,8 +11,8 @@ import java.util.List;
  * Some frames as WebSocket messages, back to back. A server's messages are not masked, so the same bytes serve a whole
  * wave: they are framed here once, and only encrypted for each listener.
  */
-final class Bundle {
-    static final int HEADER_BYTES = 28;
+public final class Bundle {
+    public static final int HEADER_BYTES = 28;
 
     /** In the word of the duration: the frame's place on its twins' timeline follows the header. */
     private static final int HAS_PLACE = 1 << 31;
@@ -60,7 +60,7 @@ final class Bundle {
     }
 
     /** One frame's message, without the WebSocket's own framing. */
-    static byte[] message(Frame frame) {
+    public static byte[] message(Frame frame) {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + frame.payload().length);
         writeMessage(frame, false, out);
         return out.array();

@@ -30,7 +30,7 @@ final class SocketListener implements SeatEvents, Session {
     private final Channel channel;
     private final Client client;
     private final String behind;
-    private final boolean withPlaces;
+    private final Form form;
     private LocalListeners.@Nullable PairedHandle handle;
     private @Nullable Place place;
     private @Nullable Node standby;
@@ -43,8 +43,8 @@ final class SocketListener implements SeatEvents, Session {
     private record Place(SocketListeners.Crowd crowd, SocketPlayback playback) {}
 
     /** {@code behind} names the server that this one stands by for, if any. */
-    SocketListener(SocketListeners listeners, Channel channel, Client client, String behind, boolean withPlaces) {
-        this.withPlaces = withPlaces;
+    SocketListener(SocketListeners listeners, Channel channel, Client client, String behind, Form form) {
+        this.form = form;
         this.listeners = listeners;
         this.channel = channel;
         this.client = client;
@@ -195,8 +195,8 @@ final class SocketListener implements SeatEvents, Session {
     }
 
     private Place enter(long room) {
-        SocketListeners.Crowd crowd = listeners.enter(room);
-        place = new Place(crowd, new SocketPlayback(sockets.env, channel, crowd.wavesOf(channel), behind, withPlaces));
+        SocketListeners.Crowd crowd = listeners.enter(room, form.takes());
+        place = new Place(crowd, new SocketPlayback(sockets.env, channel, crowd.wavesOf(channel), behind, form.withPlaces()));
         return place;
     }
 

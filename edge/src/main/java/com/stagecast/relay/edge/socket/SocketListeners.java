@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Courier;
 import com.stagecast.relay.edge.session.Credential;
@@ -23,47 +24,51 @@ final class SocketListeners {
 
     final Sockets sockets;
 
-    private final Map<Long, Crowd> crowds = new HashMap<>();
+    private final Map<Feed, Crowd> crowds = new HashMap<>();
     private final Map<EventLoop, Courier> couriers = new HashMap<>();
+
+    private record Feed(long room, Takes takes) {}
 
     SocketListeners(Sockets sockets) {
         this.sockets = sockets;
     }
 
-    void seat(Address from, String shown, boolean withPlaces, Channel channel, Client client) {
+    void seat(Address from, String shown, Form form, Channel channel, Client client) {
         Credential credential = Credential.parse(shown);
-        new SocketListener(this, channel, client, "", withPlaces)
+        new SocketListener(this, channel, client, "", form)
                 .apply(events -> sockets.voice.local().seat(from, credential.token(), credential.receipt(), events));
     }
 
-    void standBy(String shown, boolean withPlaces, Channel channel, Client client) {
+    void standBy(String shown, Form form, Channel channel, Client client) {
         StandbyTicket ticket = StandbyTicket.parse(shown);
         if (ticket.server().equals(sockets.self.name())) { // a proxy has led it back, and it would unseat itself
             client.onEnded(Reason.WRONG_SERVER, 0);
             return;
         }
         String behind = sockets.voice.mesh().catalog().node(ticket.server()) == null ? NOBODY : ticket.server();
-        new SocketListener(this, channel, client, behind, withPlaces)
+        new SocketListener(this, channel, client, behind, form)
                 .apply(events -> sockets.voice.local().standBy(ticket.bytes(), events));
     }
 
-    Crowd enter(long room) {
-        Crowd crowd = crowds.computeIfAbsent(room, Crowd::new);
+    Crowd enter(long room, Takes takes) {
+        Crowd crowd = crowds.computeIfAbsent(new Feed(room, takes), Crowd::new);
         crowd.size++;
         return crowd;
     }
 
-    /** The sockets of one room. */
+    /** The sockets of one room that take its stage alike. */
     final class Crowd {
         final long room;
+        private final Feed feed;
 
         private final Map<EventLoop, Waves<SocketPlayback, SocketWave>> byThread = new HashMap<>();
         private final LocalListeners.Subscription audio;
         private int size;
 
-        private Crowd(long room) {
-            this.room = room;
-            audio = sockets.voice.local().subscribe(room);
+        private Crowd(Feed feed) {
+            this.feed = feed;
+            room = feed.room;
+            audio = sockets.voice.local().subscribe(room, feed.takes);
         }
 
         Waves<SocketPlayback, SocketWave> wavesOf(Channel channel) {
@@ -76,7 +81,7 @@ final class SocketListeners {
 
         void leave() {
             if (--size == 0) {
-                crowds.remove(room);
+                crowds.remove(feed);
                 audio.close();
             }
         }

@@ -59,7 +59,7 @@ public final class Sockets {
             Address ownVoice) {
         SocketListeners listeners = new SocketListeners(this);
         routes.webSocket("/v1/listen", request -> listening(listeners, request));
-        routes.webSocket("/v1/standby", request -> standingBy(listeners, wantsPlaces(request)));
+        routes.webSocket("/v1/standby", request -> standingBy(listeners, Form.of(request)));
         routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
         routes.webSocket(
                 "/v1/play",
@@ -75,10 +75,6 @@ public final class Sockets {
                         farEnd -> greeting(request, farEnd)));
     }
 
-    private static boolean wantsPlaces(Request request) {
-        return request.query("places") != null;
-    }
-
     private BrowserSocket speaking(Doorman doorman, Speaking speaker, Request request) {
         Declaration declared = Declaration.of(request);
         InetSocketAddress remote = request.remote();
@@ -91,14 +87,14 @@ public final class Sockets {
     /** The socket must not keep the request, which may be large. */
     private BrowserSocket listening(SocketListeners listeners, Request request) {
         Address from = Address.of(request.remote());
-        boolean withPlaces = wantsPlaces(request);
+        Form form = Form.of(request);
         return new BrowserSocket(
-                this, (token, channel, client) -> listeners.seat(from, token, withPlaces, channel, client));
+                this, (token, channel, client) -> listeners.seat(from, token, form, channel, client));
     }
 
-    private BrowserSocket standingBy(SocketListeners listeners, boolean withPlaces) {
+    private BrowserSocket standingBy(SocketListeners listeners, Form form) {
         return new BrowserSocket(
-                this, (ticket, channel, client) -> listeners.standBy(ticket, withPlaces, channel, client));
+                this, (ticket, channel, client) -> listeners.standBy(ticket, form, channel, client));
     }
 
     Seconds secondsOn(EventExecutor thread) {

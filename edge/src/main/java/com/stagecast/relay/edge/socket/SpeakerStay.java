@@ -1,5 +1,9 @@
 package com.stagecast.relay.edge.socket;
 
+import java.util.function.Consumer;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.media.voice.Leaving;
 import com.stagecast.relay.media.voice.local.LocalListeners;
@@ -13,6 +17,7 @@ final class SpeakerStay {
     private final boolean cameInDrain;
 
     private LocalListeners.@Nullable Handle stageFeed;
+    private Consumer<Frame> player = _ -> {};
 
     SpeakerStay(Sockets sockets, long room) {
         this.sockets = sockets;
@@ -32,13 +37,23 @@ final class SpeakerStay {
         return byMs != 0 && isDue && !sockets.otherMachines.urls().isEmpty();
     }
 
+    /** While this participant is on the stage, its client gets the voices as a listener would, and leaves out its own. */
+    void playOthersTo(String participant, Consumer<Frame> client) {
+        player = frame -> {
+            Room now = sockets.voice.mesh().catalog().room(room);
+            if (Track.is(frame.grant()) && now != null && now.stage().voice(participant) != null) {
+                client.accept(frame);
+            }
+        };
+    }
+
     /** Only the room's frames say which voices are talking, and a speaker does not otherwise bring them to this server. */
     void followStage() {
         Room now = sockets.voice.mesh().catalog().room(room);
         if (now == null || now.stage().isEmpty()) {
             dropStage();
         } else if (stageFeed == null) {
-            stageFeed = sockets.voice.local().subscribe(room);
+            stageFeed = sockets.voice.local().watch(room, Takes.TRACKS, frame -> player.accept(frame));
         }
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Wave;
@@ -38,6 +39,7 @@ final class Cohort extends Wave implements Tempo {
     private final VoiceServer voice;
     private final Schedule schedule;
     private final Packer packer;
+    private final int clockName;
     private final StuckMark stuck = new StuckMark();
     private final Starts starts = new Starts();
     private final Set<Sealer> players = new LinkedHashSet<>();
@@ -78,13 +80,13 @@ final class Cohort extends Wave implements Tempo {
      * @param id also gives the phase of its packets
      * @param longestUs that its players take in one packet
      */
-    record Terms(long id, long room, long longestUs) {
+    record Terms(long id, long room, long longestUs, Takes takes) {
         static Terms read(Reader in) {
-            return new Terms(in.u64(), in.varint(), Math.min(in.varint(), Frame.MAX_DURATION_US));
+            return new Terms(in.u64(), in.varint(), Math.min(in.varint(), Frame.MAX_DURATION_US), in.choice(Takes.values()));
         }
 
         Writer write(Writer out) {
-            return out.u64(id).varint(room).varint(longestUs);
+            return out.u64(id).varint(room).varint(longestUs).choice(takes);
         }
     }
 
@@ -98,6 +100,7 @@ final class Cohort extends Wave implements Tempo {
         this.numbering = numbering;
         timeline = Timeline.startingAt(env.nowNs());
         marked = timeline;
+        clockName = terms.takes() == Takes.ONE_STREAM ? 0 : env.random().nextInt();
         id = terms.id();
         room = terms.room();
         packer = new Packer(Math.floorMod(id, Packer.PHASES), terms.longestUs());
@@ -123,7 +126,7 @@ final class Cohort extends Wave implements Tempo {
      */
     void skipToNewestIfIdle() {
         if (players.isEmpty()) {
-            List<Frame> frames = schedule.backlog.inTime(env.nowNs());
+            List<Frame> frames = streamInTime(env.nowNs());
             if (!frames.isEmpty() && timeline.isBefore(frames.getLast())) {
                 follow(timeline.then(frames.getLast()));
             }
@@ -158,7 +161,7 @@ final class Cohort extends Wave implements Tempo {
     /** The frames that either server can have by now, if the present speaker's reach the other at this age. */
     Predicate<Frame> framesSoFar(long othersAgeNs) {
         long nowNs = env.nowNs();
-        List<Frame> frames = schedule.backlog.inTime(nowNs);
+        List<Frame> frames = streamInTime(nowNs);
         long grant = frames.stream().mapToLong(Frame::grant).reduce(timeline.grant(), Math::max);
         long captureNs = frames.stream().mapToLong(Frame::captureNs).reduce(nowNs - othersAgeNs, Math::max);
         return frame -> frame.grant() <= grant && frame.captureNs() <= captureNs;
@@ -226,11 +229,15 @@ final class Cohort extends Wave implements Tempo {
     protected long send(long from, long to, boolean chained, long promiseNs, long nowNs) {
         beforeSend.run();
         List<Frame> frames = schedule.backlog.frames(from, to);
+        List<Packet> packets = new ArrayList<>();
+        if (terms.takes() != Takes.ONE_STREAM) {
+            packVoices(frames, packets, nowNs);
+            frames.removeIf(frame -> TrackPackets.isOfVoice(frame) || TrackPackets.looksLikeOne(frame.payload()));
+        }
         tellIfStuck(frames, nowNs);
         frames.removeIf(frame -> !timeline.isBefore(frame) || frame.hasExpired(nowNs + Packet.ON_ITS_WAY_OUT_NS));
         frames.removeIf(skipped);
 
-        List<Packet> packets = new ArrayList<>();
         for (List<Frame> run : packer.runsOf(frames, sheds() ? Packer.UNCUT : schedule.bundle(this))) {
             marked = timeline;
             packets.add(number(run));
@@ -239,6 +246,24 @@ final class Cohort extends Wave implements Tempo {
             dispatch(packets);
         }
         return to;
+    }
+
+    /** They have no place on the timeline, which waits for the room's own stream. */
+    private void packVoices(List<Frame> frames, List<Packet> packets, long nowNs) {
+        List<Frame> voices = frames.stream()
+                .filter(frame -> TrackPackets.isOfVoice(frame) && !frame.hasExpired(nowNs + Packet.ON_ITS_WAY_OUT_NS))
+                .toList();
+        for (List<Frame> run : TrackPackets.runsOf(voices)) {
+            long expiresNs = run.stream().mapToLong(Frame::expiresNs).min().orElseThrow();
+            byte[] payload = TrackPackets.payloadOf(run, clockName, nowNs);
+            packets.add(new Packet(numbering.take(1), timeline, payload, run.size(), expiresNs));
+        }
+    }
+
+    private List<Frame> streamInTime(long nowNs) {
+        List<Frame> frames = schedule.backlog.inTime(nowNs);
+        frames.removeIf(TrackPackets::isOfVoice);
+        return frames;
     }
 
     /** The other server may have left it the mark of a source that never reached this one. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
@@ -56,8 +57,8 @@ public final class Playback {
     private int cohortsMade;
     private int lastTransmitter;
 
-    /** A room's players who have the same standby, or none, and take packets as long can be in one cohort. */
-    record Placed(long room, @Nullable Reservation standby, long longestUs) {}
+    /** A room's players who have the same standby, or none, and take a stage alike and packets as long can be in one cohort. */
+    record Placed(long room, @Nullable Reservation standby, long longestUs, Takes takes) {}
 
     public Playback(
             NodeContext context,
@@ -137,10 +138,10 @@ public final class Playback {
     void adopt(StandbyCohort taken) {
         taken.onAdopted();
         Cohort stream = taken.stream;
-        Placed placed = new Placed(stream.room, null, stream.terms.longestUs());
+        Placed placed = new Placed(stream.room, null, stream.terms.longestUs(), stream.terms.takes());
         OwnedCohort cohort = own(
                 placed,
-                voice.local().subscribe(stream.room),
+                voice.local().subscribe(stream.room, placed.takes()),
                 stream,
                 voice.mesh().catalog().node(taken.owner));
         for (Ward ward : List.copyOf(taken.wards)) {
@@ -188,7 +189,7 @@ public final class Playback {
     }
 
     private OwnedCohort cohortFor(long room, Description offer) {
-        Placed placed = new Placed(room, voice.standbys().reserve(room), offer.longestPacketUs());
+        Placed placed = new Placed(room, voice.standbys().reserve(room), offer.longestPacketUs(), offer.takes());
         List<OwnedCohort> alike = byPlace.computeIfAbsent(placed, _ -> new ArrayList<>());
         for (OwnedCohort cohort : alike) {
             if (cohort.hasPlace()) {
@@ -198,13 +199,13 @@ public final class Playback {
         // Cohorts get their phases in turn, so that each frame has its share of the packets.
         cohortsMade = (cohortsMade + 1) % Packer.PHASES;
         long id = env.random().nextLong(Long.MAX_VALUE / Packer.PHASES) * Packer.PHASES + cohortsMade;
-        LocalListeners.Subscription audio = voice.local().subscribe(room);
+        LocalListeners.Subscription audio = voice.local().subscribe(room, placed.takes());
         Cohort stream = new Cohort(
                 env,
                 voice,
                 audio.schedule(),
                 nextTransmitter(),
-                new Cohort.Terms(id, room, placed.longestUs()),
+                new Cohort.Terms(id, room, placed.longestUs(), placed.takes()),
                 Numbering.ofOwner());
         OwnedCohort cohort = own(
                 placed,

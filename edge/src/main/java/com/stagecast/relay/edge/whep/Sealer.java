@@ -82,7 +82,7 @@ final class Sealer {
         dispatch.datagrams++;
         boolean copies = repairs
                 && dispatch.spare == Dispatch.Spare.DATAGRAMS
-                && format.redType().isEmpty();
+                && (format.redType().isEmpty() || packet.hasVoices());
         copyOfLast = copies ? new Writer().raw(out.array(), 0, out.length()) : null;
         last = repairs ? packet : null;
     }
@@ -99,7 +99,7 @@ final class Sealer {
 
     private byte @Nullable [] withEarlier(Packet earlier, Packet packet) {
         int ticksAgo = packet.place().timestamp() - earlier.place().timestamp();
-        return format.redType().isEmpty()
+        return format.redType().isEmpty() || earlier.hasVoices() || packet.hasVoices()
                 ? null
                 : Red.of(format.payloadType(), earlier.payload(), ticksAgo, packet.payload());
     }

@@ -82,7 +82,7 @@ final class StandbyCohort {
         this.owner = owner.node();
         link = owner;
         claim = env.random().nextLong();
-        audio = voice.local().subscribe(terms.room());
+        audio = voice.local().subscribe(terms.room(), terms.takes());
         stream = new Cohort(env, voice, audio.schedule(), transmitter, terms, Numbering.ofStandby());
         stream.reachOtherServerBy(message -> link().send(message));
     }

@@ -20,7 +20,7 @@ final class Binding {
     }
 
     boolean isToNone() {
-        return first == SpeakerOptions.NO_GRANT;
+        return first == SpeakerOptions.NO_GRANT || first == SpeakerOptions.NO_GRANT_NOR_MIX;
     }
 
     boolean allows(long grant) {

@@ -53,6 +53,10 @@ final class SilenceGate<T> {
         return due;
     }
 
+    boolean isHolding() {
+        return !held.isEmpty();
+    }
+
     /** The frames that it holds are not to be sent after all. */
     void dropHeld() {
         held.clear();

@@ -126,7 +126,7 @@ public final class SpeakerMachine implements Machine {
         place = new Place(yields);
         take = new Take(options.firstCount());
         wokeNs = Long.MIN_VALUE;
-        hearing = isMonitor() || events.wantsOtherVoices()
+        hearing = options.grant() == SpeakerOptions.NO_GRANT || events.wantsOtherVoices()
                 ? new Hearing(new OtherVoices(env, events, this::sendToBoth))
                 : null;
     }
@@ -174,6 +174,11 @@ public final class SpeakerMachine implements Machine {
     /** The grant that frames are sent under, or 0 without the floor. */
     public long grant() {
         return place.isLive() && !ended && !isBoundElsewhere() ? grant : 0;
+    }
+
+    /** Whether the last frame was left unsent only because this is a voice, and it was silent. */
+    public boolean isSilenced() {
+        return grant() != 0 && silence.isHolding();
     }
 
     /** The grant that it is bound to, or 0 if that is any, or the next and not yet known. */

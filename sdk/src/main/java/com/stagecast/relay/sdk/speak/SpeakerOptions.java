@@ -21,6 +21,9 @@ public record SpeakerOptions(long source, boolean yields, long firstCount, Origi
     /** For a source that never takes the air, and is there to hear the other voices of a stage. */
     public static final long NO_GRANT = -2;
 
+    /** The same for one that hears them in another way, so that the relay need make it no mix. */
+    public static final long NO_GRANT_NOR_MIX = -3;
+
     public static final SpeakerOptions MONITOR = new SpeakerOptions(0, true, 0, Origin.DIRECT, NO_GRANT);
     public static final SpeakerOptions DEFAULT = new SpeakerOptions(0, false);
 
