@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import com.stagecast.relay.protocol.listen.Takes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
@@ -57,7 +58,7 @@ public final class SimSockets {
                 new BrowserSocket(
                         edge.sockets,
                         (text, channel, client) ->
-                                edge.seat(Address.ipv4(0x0b000001, 1), text, false, channel, client)),
+                                edge.seat(Address.ipv4(0x0b000001, 1), text, new Form(false, Takes.ONE_STREAM), channel, client)),
                 token,
                 events);
     }
@@ -72,7 +73,7 @@ public final class SimSockets {
         SocketListeners edge = edgeOf(cluster.node(server));
         return new Line(
                 server,
-                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.standBy(text, false, channel, client)),
+                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.standBy(text, new Form(false, Takes.ONE_STREAM), channel, client)),
                 ticket,
                 events);
     }

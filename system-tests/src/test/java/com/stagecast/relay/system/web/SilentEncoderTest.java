@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.web;
 
+import com.stagecast.relay.protocol.listen.Track;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -175,7 +176,7 @@ class SilentEncoderTest {
 
     private static void send(Show show, Source source, int ageMs) {
         SimProcess node = show.cluster.node(show.owner.name()).process();
-        source.send(new byte[] {8, 0, 0, 0, 0, 0, 0, 0}, node.nowNs() - ageMs * Timing.MS);
+        source.send(new byte[] {8, 0, 0, 0, 0, 0, 0, 0}, node.nowNs() - ageMs * Timing.MS, Track.NO_LEVEL);
     }
 
     private static final class Told implements SimSockets.Events {

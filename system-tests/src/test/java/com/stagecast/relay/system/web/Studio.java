@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.web;
 
+import com.stagecast.relay.protocol.listen.Track;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 
 import com.stagecast.relay.control.ops.Write;
@@ -172,7 +173,7 @@ final class Studio {
             if (on && source != null) {
                 SimProcess process = cluster.node(node.name()).process();
                 long captureNs = process.nowNs() - ageMs * MS;
-                process.post(() -> source.send(payload(name), captureNs));
+                process.post(() -> source.send(payload(name), captureNs, Track.NO_LEVEL));
             }
             cluster.world().after(20 * MS, this::send);
         }
