@@ -1,6 +1,6 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { createPrivateKey, sign } from "node:crypto";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, realpath, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -14,6 +14,7 @@ export const WEB = fileURLToPath(new URL("../../..", import.meta.url));
 /** Two cells, as real processes, driven through `./stagecast` alone. */
 export class Cluster {
   pageUrl = "";
+  relayUrl = "";
 
   private constructor(readonly dir: string) {}
 
@@ -22,6 +23,7 @@ export class Cluster {
     if (!options.some((option) => option.startsWith("--recorders"))) options.push("--recorders=0");
     const printed = await cluster.run("up", `--voice-servers=${voiceServers}`, ...options, ...cluster.#portOption());
     cluster.pageUrl = /room page +(\S+)/.exec(printed)?.[1] ?? "";
+    cluster.relayUrl = /stagecast:\/\/\S+/.exec(printed)?.[0] ?? "";
     return cluster;
   }
 
@@ -93,6 +95,11 @@ lane = '${lane}'
 
   async signal(node: string, signal: NodeJS.Signals): Promise<void> {
     process.kill(Number(await readFile(join(this.dir, "run", `${node}.pid`), "utf8")), signal);
+  }
+
+  /** The program that runs the nodes. */
+  async java(): Promise<string> {
+    return realpath(`/proc/${(await readFile(join(this.dir, "run", "cell-1-1.pid"), "utf8")).trim()}/exe`);
   }
 
   /** The sum of a node's metrics whose name and labels match. */

@@ -9,6 +9,7 @@ import {
   type SpeakerOptions,
 } from "../../src/index.js";
 import { PITCH_METER, skippedMs } from "./siren.js";
+import { amplitudeOf, TONE_WINDOW } from "./tones.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
   filled = 0;
@@ -56,10 +57,14 @@ export class Probe {
   /** When each of them came. */
   arrivalsMs: number[] = [];
   decodedAtMs: number[] = [];
+  tones: number[][] = [];
+  /** As the listener last told it. */
+  talking: string[] = [];
   listening: WebSocket | undefined;
   #peer: RTCPeerConnection | undefined;
   #stream: MediaStream | undefined;
   #onStream = () => {};
+  #tone: GainNode | undefined;
 
   /** A WHEP player that knows nothing of Stagecast. Returns the URL of its session. One that insists follows no redirect. */
   async playStock(url: string, token: string, insists = false): Promise<string> {
@@ -113,6 +118,9 @@ export class Probe {
       onStatus: ({ stage }) => {
         if (stage) this.talkers.push(stage.flatMap((voice) => (voice.talking ? voice.participant : [])).join());
       },
+      onTalking: (participants) => {
+        this.talking = participants;
+      },
       onStream: (stream) => {
         this.#stream = stream;
         this.#onStream();
@@ -137,6 +145,38 @@ export class Probe {
   async speak(options: SpeakerOptions): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
     this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
+  }
+
+  /** Speaks a tone that is silent until {@link setTone}, through a stream that stands for a microphone. */
+  speakTone(hz: number, options: SpeakerOptions): void {
+    const context = new AudioContext({ sampleRate: 48_000 });
+    const oscillator = new OscillatorNode(context, { frequency: hz });
+    const microphone = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
+    this.#tone = new GainNode(context, { gain: 0 });
+    oscillator.connect(this.#tone).connect(microphone);
+    oscillator.start();
+    this.speaker = new Speaker(microphone.stream, options);
+  }
+
+  setTone(amplitude: number): void {
+    this.#tone?.gain.setTargetAtTime(amplitude, 0, 0.005);
+  }
+
+  /** From now on, notes the amplitude of each of these tones in each window that is played, and then the highest sample. */
+  async watchTones(hzs: number[]): Promise<void> {
+    const context = new AudioContext({ sampleRate: 48_000 });
+    await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(RECORDER)}`);
+    const recorder = new AudioWorkletNode(context, "recorder", { processorOptions: { windowSamples: TONE_WINDOW } });
+    recorder.port.onmessage = ({ data }: MessageEvent<Float32Array>) =>
+      this.tones.push([...hzs.map((hz) => amplitudeOf(hz, data)), Math.max(...data.map(Math.abs))]);
+    let source: AudioNode | undefined;
+    this.#onStream = () => {
+      source?.disconnect();
+      source = this.#stream && context.createMediaStreamSource(this.#stream);
+      source?.connect(recorder);
+    };
+    this.#onStream();
+    recorder.connect(context.destination);
   }
 
   hearOthers(options: Options): void {

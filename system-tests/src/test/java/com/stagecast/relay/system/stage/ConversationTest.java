@@ -157,7 +157,6 @@ class ConversationTest {
         show.run(20_000);
 
         for (Guest voice : List.of(ann, bo, cy)) {
-            System.out.println("LOSS " + oneWayMs + " " + cy.heardOf(voice, sinceNs).size() + " " + cy.buffer.stats() + cy.listener.stats());
             assertThat(cy.heardOf(voice, sinceNs)).hasSizeGreaterThan(980);
         }
     }
@@ -188,11 +187,9 @@ class ConversationTest {
             show.run(200);
             assertThat(bo.heardOf(ann, startNs)).hasSize(22);
         }
-        double meanMs = bo.heardOf(ann, sinceNs).stream()
+        return bo.heardOf(ann, sinceNs).stream()
                 .mapToLong(each -> each.atNs() - each.capturedNs())
                 .average()
                 .orElseThrow() / MS;
-        System.out.println("DELAY " + meanMs);
-        return meanMs;
     }
 }

@@ -1,0 +1,135 @@
+// With OTHER_STAGES set to a command, that runs beside the conversation. It gets the cluster's folder in STAGECAST_DIR, and
+// its first line of output says that the load is on.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { after, before, type TestContext, test } from "node:test";
+import { eventually } from "./support/cluster.js";
+import { browserGuest, type Guest, javaGuest } from "./support/guests.js";
+import { Studio } from "./support/studio.js";
+import { timed, timedTest } from "./support/timed.js";
+import { TONE_WINDOW } from "./support/tones.js";
+
+const PROMISED_GAP_MS = 500;
+const WINDOW_MS = TONE_WINDOW / 48;
+const PITCHES = { ana: 300, ben: 700, cy: 1100, dee: 1700 };
+const NAMES = Object.keys(PITCHES);
+const LOUD = 0.2;
+const HEARD = LOUD / 4;
+
+let studio: Studio;
+
+before(async () => {
+  studio = await Studio.open(3, "--cells=1");
+});
+
+after(() => studio.close());
+
+/** Ana listens by WebRTC and Ben by WebSocket, both at one server. Cy is at another, and Dee has a Java player. */
+async function arrive(t: TestContext, room: string): Promise<[Guest, Guest, Guest, Guest]> {
+  return Promise.all([
+    browserGuest(t, studio, { room, name: "ana", node: "cell-1-3", transport: "webrtc" }, PITCHES),
+    browserGuest(t, studio, { room, name: "ben", node: "cell-1-3", transport: "websocket" }, PITCHES),
+    browserGuest(t, studio, { room, name: "cy", node: "cell-1-1", transport: "webrtc" }, PITCHES),
+    javaGuest(t, studio, room, "dee", PITCHES),
+  ]);
+}
+
+/** Waits until each guest has been played half a second of just these talkers, less themselves. */
+async function allHear(guests: Guest[], talkers: Guest[]): Promise<void> {
+  for (const guest of guests) {
+    const wanted = talkers.flatMap(({ name }) => (name === guest.name ? [] : name)).join();
+    let last: string[] = [];
+    await eventually(`${guest.name} to hear "${wanted}"`, async () => {
+      last = (await guest.heard(-24)).map((tones) => NAMES.filter((_, i) => (tones[i] ?? 0) > HEARD).join());
+      return last.filter((each) => each === wanted).length >= 20;
+    }).catch((error) => assert.fail(`${error.message}, and got ${last.join(" / ")}`));
+  }
+}
+
+/** The longest that any guest is without any other talker, from before the action until 3 s after it. */
+async function longestGapMs(t: TestContext, guests: Guest[], talkers: Guest[], action: () => Promise<unknown>): Promise<number> {
+  const froms = await Promise.all(guests.map(async (guest) => (await guest.heard(0)).length));
+  await action();
+  const untils = await Promise.all(guests.map(async (guest) => (await guest.heard(0)).length + 3000 / WINDOW_MS));
+  const gapsMs: number[] = [];
+  for (const [at, guest] of guests.entries()) {
+    await eventually("three seconds", async () => (await guest.heard(Math.ceil(untils[at] ?? 0))).length > 0);
+    const heard = await guest.heard(froms[at] ?? 0);
+    const gaps = talkers.filter((talker) => talker !== guest).map(({ name }) => {
+      const line = heard.map((tones) => ((tones[NAMES.indexOf(name)] ?? 0) > HEARD ? "|" : ".")).join("");
+      return Math.round(WINDOW_MS * Math.max(...line.split("|").map((run) => run.length)));
+    });
+    t.diagnostic(`${guest.name}'s longest gaps: ${gaps.join(", ")} ms`);
+    gapsMs.push(...gaps);
+  }
+  return Math.max(...gapsMs);
+}
+
+async function startOtherStages(t: TestContext): Promise<void> {
+  if (!process.env.OTHER_STAGES) return;
+  const env = { ...process.env, STAGECAST_DIR: studio.cluster.dir };
+  const load = spawn("sh", ["-c", `exec ${process.env.OTHER_STAGES}`], { env, stdio: ["ignore", "pipe", "inherit"] });
+  t.after(() => load.kill());
+  load.stdout.on("data", (line) => t.diagnostic(String(line).trim()));
+  await once(load.stdout, "data");
+}
+
+test("guests take turns, come on and go off, and each hears the others and never itself", async (t) => {
+  const room = await studio.room();
+  const guests = await arrive(t, room);
+  const [ana, ben, cy, dee] = guests;
+  await Promise.all(guests.map((guest) => guest.say(LOUD)));
+  await allHear([ben, cy, dee], [ana]);
+
+  await studio.cluster.run("stage", room, "ana", "ben", "dee");
+  await allHear(guests, [ana, ben, dee]);
+  for (const { page } of [ana, ben, cy]) {
+    await eventually("the names", async () => (await page?.evaluate(() => probe.talking.join())) === "ana,ben,dee");
+  }
+
+  await ben.say(0);
+  await studio.cluster.run("stage", room, ...NAMES);
+  await allHear(guests, [ana, cy, dee]);
+  await eventually("the names", async () => (await ben.page?.evaluate(() => probe.talking.join())) === "ana,cy,dee");
+
+  await studio.cluster.run("stage", room, "ben", "cy", "dee", "--mute=dee");
+  await allHear(guests, [cy]);
+
+  await studio.cluster.run("stage", room, "ana", "cy", "dee", "--gain=ana=20", "--gain=cy=20", "--gain=dee=20");
+  await allHear([ben], [ana, cy, dee]);
+  const peak = Math.max(...(await ben.heard(0)).map((tones) => tones.at(-1) ?? 0));
+  assert.ok(peak > 0.5 && peak < 1, `the loudest sample was ${peak}`);
+  for (const guest of [ben, cy, dee]) {
+    const own = (await guest.heard(0)).filter((tones) => (tones[NAMES.indexOf(guest.name)] ?? 0) > HEARD);
+    assert.ok(own.length < 10, `${guest.name} heard itself in ${own.length} windows`); // A click has every pitch.
+  }
+
+  await studio.cluster.run("floor", "grant", room, "dee");
+  await allHear([ana, ben, cy], [dee]);
+});
+
+timedTest("three browsers and a Java player converse through a killed broker and a killed voice server", async (t) => {
+  await startOtherStages(t);
+  const room = await studio.room();
+  await studio.cluster.run("stage", room, ...NAMES);
+  const guests = await arrive(t, room);
+  const [ana, ben, cy, dee] = guests;
+  const talkers = [ana, cy, dee];
+  await Promise.all(talkers.map((guest) => guest.say(LOUD)));
+  await allHear(guests, talkers);
+  for (const { page } of [ana, ben, cy]) {
+    await eventually("standbys", async () => page?.evaluate(() => probe.listener?.status?.standby && probe.speaker?.status?.standby));
+  }
+
+  await timed(async () => {
+    for (const node of ["core-1", "cell-1-3"]) {
+      t.diagnostic(`${node} is killed`);
+      const gapMs = await longestGapMs(t, guests, talkers, () => studio.kill(t, node));
+      assert.ok(gapMs < PROMISED_GAP_MS, `without ${node}, the gap was ${gapMs} ms`);
+    }
+  });
+
+  await Promise.all([cy.say(0), ben.say(LOUD)]);
+  await allHear(guests, [ana, ben, dee]);
+});
