@@ -48,7 +48,12 @@ async function allHear(guests: Guest[], talkers: Guest[]): Promise<void> {
 }
 
 /** The longest that any guest is without any other talker, from before the action until 3 s after it. */
-async function longestGapMs(t: TestContext, guests: Guest[], talkers: Guest[], action: () => Promise<unknown>): Promise<number> {
+async function longestGapMs(
+  t: TestContext,
+  guests: Guest[],
+  talkers: Guest[],
+  action: () => Promise<unknown>,
+): Promise<number> {
   const froms = await Promise.all(guests.map(async (guest) => (await guest.heard(0)).length));
   await action();
   const untils = await Promise.all(guests.map(async (guest) => (await guest.heard(0)).length + 3000 / WINDOW_MS));
@@ -56,10 +61,12 @@ async function longestGapMs(t: TestContext, guests: Guest[], talkers: Guest[], a
   for (const [at, guest] of guests.entries()) {
     await eventually("three seconds", async () => (await guest.heard(Math.ceil(untils[at] ?? 0))).length > 0);
     const heard = await guest.heard(froms[at] ?? 0);
-    const gaps = talkers.filter((talker) => talker !== guest).map(({ name }) => {
-      const line = heard.map((tones) => ((tones[NAMES.indexOf(name)] ?? 0) > HEARD ? "|" : ".")).join("");
-      return Math.round(WINDOW_MS * Math.max(...line.split("|").map((run) => run.length)));
-    });
+    const gaps = talkers
+      .filter((talker) => talker !== guest)
+      .map(({ name }) => {
+        const line = heard.map((tones) => ((tones[NAMES.indexOf(name)] ?? 0) > HEARD ? "|" : ".")).join("");
+        return Math.round(WINDOW_MS * Math.max(...line.split("|").map((run) => run.length)));
+      });
     t.diagnostic(`${guest.name}'s longest gaps: ${gaps.join(", ")} ms`);
     gapsMs.push(...gaps);
   }
@@ -119,7 +126,9 @@ timedTest("three browsers and a Java player converse through a killed broker and
   await Promise.all(talkers.map((guest) => guest.say(LOUD)));
   await allHear(guests, talkers);
   for (const { page } of [ana, ben, cy]) {
-    await eventually("standbys", async () => page?.evaluate(() => probe.listener?.status?.standby && probe.speaker?.status?.standby));
+    await eventually("standbys", async () =>
+      page?.evaluate(() => probe.listener?.status?.standby && probe.speaker?.status?.standby),
+    );
   }
 
   await timed(async () => {

@@ -40,9 +40,21 @@ export async function browserGuest(
 }
 
 /** Runs `Guest.java`. */
-export async function javaGuest(t: TestContext, studio: Studio, room: string, name: string, pitches: Pitches): Promise<Guest> {
+export async function javaGuest(
+  t: TestContext,
+  studio: Studio,
+  room: string,
+  name: string,
+  pitches: Pitches,
+): Promise<Guest> {
   const { cluster } = studio;
-  const program = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", join(WEB, "../target/stagecast/lib/*"), join(WEB, "test/support/Guest.java")];
+  const program = [
+    "-XX:TieredStopAtLevel=1",
+    "-XX:+UseSerialGC",
+    "-cp",
+    join(WEB, "../target/stagecast/lib/*"),
+    join(WEB, "test/support/Guest.java"),
+  ];
   const args = [cluster.relayUrl, await cluster.token(room, name, "speaker"), String(pitches[name])];
   const java = spawn(await cluster.java(), [...program, ...args], { stdio: ["pipe", "pipe", "inherit"] });
   t.after(() => java.kill("SIGKILL"));
@@ -55,5 +67,9 @@ export async function javaGuest(t: TestContext, studio: Studio, room: string, na
       tones.push([...Object.values(pitches).map((hz) => amplitudeOf(hz, sound)), Math.max(...sound.map(Math.abs))]);
     }
   });
-  return { name, say: async (amplitude) => void java.stdin.write(`${amplitude}\n`), heard: async (from) => tones.slice(from) };
+  return {
+    name,
+    say: async (amplitude) => void java.stdin.write(`${amplitude}\n`),
+    heard: async (from) => tones.slice(from),
+  };
 }

@@ -1,8 +1,8 @@
 package com.stagecast.relay.player;
 
-import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.LiveClock;
+import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;

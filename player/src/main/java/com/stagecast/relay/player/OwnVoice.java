@@ -1,13 +1,10 @@
 package com.stagecast.relay.player;
 
 import com.stagecast.relay.protocol.name.Names;
-import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package com.stagecast.relay.player;
 
-import java.util.Collections;
-import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
@@ -16,7 +14,9 @@ import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.listen.Voice;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -2,14 +2,10 @@ package com.stagecast.relay.player;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.protocol.name.Names;
-import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

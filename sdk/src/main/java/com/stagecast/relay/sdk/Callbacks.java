@@ -1,6 +1,5 @@
 package com.stagecast.relay.sdk;
 
-import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -11,6 +10,7 @@ import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.listen.SoundFigures;
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import java.util.List;

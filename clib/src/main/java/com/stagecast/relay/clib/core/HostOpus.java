@@ -26,7 +26,8 @@ final class HostOpus implements Opus {
             public int decode(byte[] packet, boolean copy, short[] into, int at, int mostSamples) {
                 Objects.checkFromIndexSize(0, mostSamples * Pcm.CHANNELS * Short.BYTES, both.length);
                 System.arraycopy(packet, 0, both, 0, packet.length);
-                int values = host.convert(Service.DECODE, both, packet.length, mostSamples, copy ? 1 : 0, number) / Short.BYTES;
+                int values = host.convert(Service.DECODE, both, packet.length, mostSamples, copy ? 1 : 0, number)
+                        / Short.BYTES;
                 Samples.read(both, into, at, values);
                 return values == 0 ? NOT_OPUS : values / Pcm.CHANNELS;
             }

@@ -1,7 +1,5 @@
 package com.stagecast.relay.clib.core;
 
-import java.util.ArrayList;
-import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.player.OwnVoice;
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.player.sound.SoundStats;
@@ -11,7 +9,6 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
-import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -21,12 +18,10 @@ import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
-import com.stagecast.relay.sdk.speak.SpeakerEvents;
-import com.stagecast.relay.sdk.speak.SpeakerMachine;
-import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sdk.listen.Voice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package com.stagecast.relay.clib.core;
 
-import com.stagecast.relay.player.sound.Loudness;
-import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.LiveClock;
+import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;

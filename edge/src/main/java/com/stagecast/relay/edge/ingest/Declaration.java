@@ -26,9 +26,11 @@ public record Declaration(long app, boolean backup, long grant) {
                     || way != null
                     || grant != null
                     || !request.path().endsWith("/speak")) {
-                throw new IllegalArgumentException("monitor is true or tracks, is only for /v1/speak, and takes no other parameter");
+                throw new IllegalArgumentException(
+                        "monitor is true or tracks, is only for /v1/speak, and takes no other parameter");
             }
-            return new Declaration(0, false, monitor.equals("true") ? SpeakerOptions.NO_GRANT : SpeakerOptions.NO_GRANT_NOR_MIX);
+            return new Declaration(
+                    0, false, monitor.equals("true") ? SpeakerOptions.NO_GRANT : SpeakerOptions.NO_GRANT_NOR_MIX);
         }
         if (app != null && !app.matches("(?!0{16})\\p{XDigit}{16}")) {
             throw new IllegalArgumentException("app must be 16 random hexadecimal digits");

@@ -1,8 +1,8 @@
 package com.stagecast.relay.edge.ingest;
 
-import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.RtpHeader;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.MalformedException;
 
 /** An RTP packet in the clear, when it came, and the {@linkplain Track#level(int) level} that it states. */

@@ -185,7 +185,8 @@ public final class Source implements Session, SpeakerEvents {
         }
         RtpPacket packet = place.packet();
         long mediaUs = place.mediaUs() + (RtpPort.isOfTwins(twins) ? TwinProgress.START_US : 0);
-        count(speaker.send(place.count(), mediaUs, packet.payload(), packet.durationUs(), place.captureNs(), packet.level()));
+        count(speaker.send(
+                place.count(), mediaUs, packet.payload(), packet.durationUs(), place.captureNs(), packet.level()));
     }
 
     @Override

@@ -1,8 +1,8 @@
 package com.stagecast.relay.edge.ingest;
 
-import com.stagecast.relay.edge.rtp.AudioLevel;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
+import com.stagecast.relay.edge.rtp.AudioLevel;
 import com.stagecast.relay.edge.rtp.Reception;
 import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.rtp.Rtcp;

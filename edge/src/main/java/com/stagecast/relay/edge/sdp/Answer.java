@@ -1,7 +1,7 @@
 package com.stagecast.relay.edge.sdp;
 
-import com.stagecast.relay.edge.rtp.AudioLevel;
 import com.stagecast.relay.edge.ice.IceCredentials;
+import com.stagecast.relay.edge.rtp.AudioLevel;
 import com.stagecast.relay.protocol.env.Address;
 import java.net.InetAddress;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package com.stagecast.relay.edge.socket;
 
-import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.protocol.listen.Track;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.edge.ingest.Source;
@@ -11,6 +9,8 @@ import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.listen.QualityReport;
+import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBuf;

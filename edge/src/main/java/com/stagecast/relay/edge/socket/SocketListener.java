@@ -196,7 +196,8 @@ final class SocketListener implements SeatEvents, Session {
 
     private Place enter(long room) {
         SocketListeners.Crowd crowd = listeners.enter(room, form.takes());
-        place = new Place(crowd, new SocketPlayback(sockets.env, channel, crowd.wavesOf(channel), behind, form.withPlaces()));
+        place = new Place(
+                crowd, new SocketPlayback(sockets.env, channel, crowd.wavesOf(channel), behind, form.withPlaces()));
         return place;
     }
 

@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.socket;
 
-import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Courier;
 import com.stagecast.relay.edge.session.Credential;
@@ -8,6 +7,7 @@ import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Waves;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;

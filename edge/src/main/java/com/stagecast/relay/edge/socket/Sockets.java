@@ -88,13 +88,11 @@ public final class Sockets {
     private BrowserSocket listening(SocketListeners listeners, Request request) {
         Address from = Address.of(request.remote());
         Form form = Form.of(request);
-        return new BrowserSocket(
-                this, (token, channel, client) -> listeners.seat(from, token, form, channel, client));
+        return new BrowserSocket(this, (token, channel, client) -> listeners.seat(from, token, form, channel, client));
     }
 
     private BrowserSocket standingBy(SocketListeners listeners, Form form) {
-        return new BrowserSocket(
-                this, (ticket, channel, client) -> listeners.standBy(ticket, form, channel, client));
+        return new BrowserSocket(this, (ticket, channel, client) -> listeners.standBy(ticket, form, channel, client));
     }
 
     Seconds secondsOn(EventExecutor thread) {

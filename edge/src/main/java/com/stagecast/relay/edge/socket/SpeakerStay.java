@@ -1,12 +1,12 @@
 package com.stagecast.relay.edge.socket;
 
-import java.util.function.Consumer;
-import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.protocol.listen.Takes;
-import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.media.voice.Leaving;
 import com.stagecast.relay.media.voice.local.LocalListeners;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.wire.Frame;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a speaker's or a monitor's socket needs of the voice server, where it has no seat. Use it on that server's thread. */

@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.whep;
 
-import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Wave;
@@ -8,6 +7,7 @@ import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.StuckMark;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameHead;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -82,7 +82,8 @@ final class Cohort extends Wave implements Tempo {
      */
     record Terms(long id, long room, long longestUs, Takes takes) {
         static Terms read(Reader in) {
-            return new Terms(in.u64(), in.varint(), Math.min(in.varint(), Frame.MAX_DURATION_US), in.choice(Takes.values()));
+            return new Terms(
+                    in.u64(), in.varint(), Math.min(in.varint(), Frame.MAX_DURATION_US), in.choice(Takes.values()));
         }
 
         Writer write(Writer out) {

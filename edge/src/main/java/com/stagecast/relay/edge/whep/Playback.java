@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.whep;
 
-import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
@@ -17,6 +16,7 @@ import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;

@@ -1,12 +1,12 @@
 package com.stagecast.relay.player.sound;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.listen.FrameUse;
+import com.stagecast.relay.sdk.listen.Voice;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes frames as they come, and gives a device sound whenever it asks. The room's own stream and each voice of its stage have a

@@ -18,7 +18,9 @@ public final class Loudness {
             squares += (long) value * value;
         }
         int dbfs = 0;
-        for (double next = FULL_POWER * sound.length / DECIBEL; squares <= next && dbfs > SILENCE_DBFS; next /= DECIBEL) {
+        for (double next = FULL_POWER * sound.length / DECIBEL;
+                squares <= next && dbfs > SILENCE_DBFS;
+                next /= DECIBEL) {
             dbfs--;
         }
         return dbfs;

@@ -1,9 +1,9 @@
 package com.stagecast.relay.player.sound;
 
-import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Playout;
+import com.stagecast.relay.sdk.listen.Voice;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,15 @@
 package com.stagecast.relay.player.sound;
 
-import com.stagecast.relay.protocol.listen.Track;
 import static com.stagecast.relay.player.sound.Rehearsal.FRAME_NS;
 import static com.stagecast.relay.player.sound.Rehearsal.START_NS;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.stagecast.relay.sdk.listen.Voice;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.sdk.listen.Voice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,9 +116,8 @@ class SeveralVoicesTest {
         say("ann", 0, LOW_HZ, 4000, 0, 20);
         say("ann", 0, HIGH_HZ, 4000, 48, 70);
         long wordNs = START_NS + 50 * FRAME_NS + TRANSIT_NS;
-        arrivals.replaceAll(each -> each.frame.sequence() < 48
-                ? each
-                : new Arrival("ann", 0, each.frame, Math.max(wordNs, each.atNs)));
+        arrivals.replaceAll(each ->
+                each.frame.sequence() < 48 ? each : new Arrival("ann", 0, each.frame, Math.max(wordNs, each.atNs)));
 
         play(150);
 
@@ -151,10 +150,15 @@ class SeveralVoicesTest {
 
     /** The empty name stands for the room's own stream. */
     private void say(String voice, int gainDb, int hz, int amplitude, int from, int to) {
-        byte[] tone = ByteBuffer.allocate(9).put((byte) 0xf8).putInt(hz).putInt(amplitude).array();
+        byte[] tone = ByteBuffer.allocate(9)
+                .put((byte) 0xf8)
+                .putInt(hz)
+                .putInt(amplitude)
+                .array();
         for (int i = from; i < to; i++) {
             long captureNs = START_NS + i * FRAME_NS;
-            Frame frame = new Frame(Track.grantOf(voice.hashCode()), i, i == from, i * 20_000L, 20_000, captureNs, Lane.A, 1, tone);
+            Frame frame = new Frame(
+                    Track.grantOf(voice.hashCode()), i, i == from, i * 20_000L, 20_000, captureNs, Lane.A, 1, tone);
             arrivals.add(new Arrival(voice, gainDb, frame, captureNs + TRANSIT_NS));
         }
     }

@@ -1,7 +1,5 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.wire.MalformedException;
-import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.AudioCipher;
 import com.stagecast.relay.protocol.listen.AudioHead;
@@ -12,8 +10,9 @@ import com.stagecast.relay.protocol.listen.FrameReader;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Sequencer;
-import com.stagecast.relay.protocol.listen.StuckMark;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +180,8 @@ final class Gate {
                 Mark itsSeen = heard.seen.last(frame.grant());
                 boolean news = frame.isAfter(itsSeen.grant(), itsSeen.sequence());
                 boolean isCopy = stream.equals(named)
-                        ? !frame.isAfter(head.previous().grant(), head.previous().sequence())
+                        ? !frame.isAfter(
+                                head.previous().grant(), head.previous().sequence())
                         : hasHadNews && !news;
                 if (isCopy) {
                     offerCopy(stream, frame, nowNs);
@@ -243,7 +243,9 @@ final class Gate {
             return null;
         }
         Track track = stream.isTrack() ? trackIn(frame) : null;
-        if (stream.isTrack() ? track == null || !succession.admit(frame, track.floorGrant()) : !succession.admit(frame)) {
+        if (stream.isTrack()
+                ? track == null || !succession.admit(frame, track.floorGrant())
+                : !succession.admit(frame)) {
             return null;
         }
         Frame last = stream.last;
@@ -348,7 +350,8 @@ final class Gate {
         long playableNs =
                 isInTime(frame, nowNs) ? frame.captureNs() + frame.lifeUs() * 1000L - SPARE_NS - nowNs : Long.MAX_VALUE;
         long silenceLeftNs = LONGEST_SILENCE_NS - (nowNs - stream.lastPlayedNs);
-        boolean endsHandoff = stream.last != null && frame.grant() != stream.last.grant() && silenceLeftNs > -HAND_OVER_NS;
+        boolean endsHandoff =
+                stream.last != null && frame.grant() != stream.last.grant() && silenceLeftNs > -HAND_OVER_NS;
         long usefulNs = Math.min(playableNs, patienceOfPlayerNs(stream, frame, nowNs));
         return Math.min(usefulNs, endsHandoff ? silenceLeftNs : patienceForHoleNs(stream, frame, nowNs));
     }
@@ -358,13 +361,16 @@ final class Gate {
         if (repeats.use() != FrameUse.KEPT && nowNs < copiesUntilNs) {
             return frame.captureNs() + copiedByAgeNs - nowNs;
         }
-        boolean followsOneLost = frame.grant() == stream.mark().grant() && frame.sequence() == stream.mark().sequence() + 2;
+        boolean followsOneLost = frame.grant() == stream.mark().grant()
+                && frame.sequence() == stream.mark().sequence() + 2;
         return followsOneLost && repeats.use() == FrameUse.PLAYED_WITH_FEC ? SWAP_NS : Long.MAX_VALUE;
     }
 
     /** After a long hole, waiting for its end would make the silence longer than the frames are worth. */
     private long patienceForHoleNs(Stream stream, Frame frame, long nowNs) {
-        long missing = frame.grant() == stream.mark().grant() ? frame.sequence() - stream.mark().sequence() : 0;
+        long missing = frame.grant() == stream.mark().grant()
+                ? frame.sequence() - stream.mark().sequence()
+                : 0;
         if (stream.last == null || missing <= 0 || missing > Sequencer.MAX_WAITING) {
             return Timing.MAX_AGE_NS; // it is the first, or the sequence has jumped at the start of a take
         }
@@ -385,7 +391,14 @@ final class Gate {
 
     /** Returns the frame's place, or {@link Mark#NONE} if it has come too late. */
     private Mark offer(
-            Stream stream, Line from, AudioHead head, Frame frame, Mark previous, boolean isFirst, long otherByNs, long nowNs) {
+            Stream stream,
+            Line from,
+            AudioHead head,
+            Frame frame,
+            Mark previous,
+            boolean isFirst,
+            long otherByNs,
+            long nowNs) {
         Mark place = Mark.of(frame);
         boolean news = from.heard.seen.add(place);
         boolean isTooOld = frame.isTooOld(nowNs + HAND_OVER_NS);
@@ -411,7 +424,8 @@ final class Gate {
             return Mark.NONE;
         }
         long itsLeftNs = waitsUntilNs(frame) - nowNs;
-        long neededNs = stream.tooOld.equals(Mark.NONE) ? 0 : LOOSE_CLOCK_NS; // after one that was too old, this may be luck
+        long neededNs =
+                stream.tooOld.equals(Mark.NONE) ? 0 : LOOSE_CLOCK_NS; // after one that was too old, this may be luck
         if (played == 0 && itsLeftNs < neededNs && !from.isMeasured()) {
             // The next would be too old until a ping is answered, so this would be a click before a silence.
             // If that answer is overdue, another server may do better.
@@ -423,8 +437,9 @@ final class Gate {
             repeats.onFrame(itsLeftNs, head.holdMs() * Timing.MS, frame.durationUs(), from.clock.bestRttNs());
         }
         boolean staysBusy = head.busy() && from.heard.wasBusy();
-        boolean canBeFilled =
-                (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs) && !staysBusy && !stream.mark().equals(Mark.NONE);
+        boolean canBeFilled = (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs)
+                && !staysBusy
+                && !stream.mark().equals(Mark.NONE);
         long waitNs = canBeFilled ? itsLeftNs : Math.min(itsLeftNs, REORDER_NS);
         Mark awaited = previous;
         if (otherByNs > nowNs
@@ -442,8 +457,8 @@ final class Gate {
         if (isLossy(nowNs) && from.clock.bestRttNs() > Repeats.NEAR_RTT_NS) {
             waitNs = Math.min(waitNs, repairWaitNs);
         }
-        Sequencer.Verdict verdict =
-                stream.sequencer.offer(frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(stream, frame, nowNs)));
+        Sequencer.Verdict verdict = stream.sequencer.offer(
+                frame, place, awaited, nowNs + Math.min(waitNs, patienceNs(stream, frame, nowNs)));
         repaired += verdict == Sequencer.Verdict.TAKEN && !news ? 1 : 0;
         if (stream.stuck.isToBeTold(stream.mark(), frame, nowNs)) {
             from.send(new Request.Proof(0, stream.mark()));
@@ -471,10 +486,13 @@ final class Gate {
     /** The copy of an earlier frame of the same hole may be yet to come, so a copy waits too. */
     private void offerCopy(Stream stream, Frame frame, long nowNs) {
         copiesUntilNs = nowNs + Timing.MAX_AGE_NS;
-        if (played > 0 && frame.isAfter(stream.mark().grant(), stream.mark().sequence()) && !frame.isTooOld(nowNs + HAND_OVER_NS)) {
+        if (played > 0
+                && frame.isAfter(stream.mark().grant(), stream.mark().sequence())
+                && !frame.isTooOld(nowNs + HAND_OVER_NS)) {
             Mark before = Mark.before(frame);
             long untilNs = Math.min(waitsUntilNs(frame), nowNs + patienceNs(stream, frame, nowNs));
-            Sequencer.Verdict verdict = stream.sequencer.offer(frame, before.isAfter(stream.tooOld) ? before : Mark.NONE, untilNs);
+            Sequencer.Verdict verdict =
+                    stream.sequencer.offer(frame, before.isAfter(stream.tooOld) ? before : Mark.NONE, untilNs);
             repaired += verdict == Sequencer.Verdict.TAKEN ? 1 : 0;
         }
     }

@@ -1,7 +1,5 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.name.Names;
-import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -11,6 +9,8 @@ import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;

@@ -1,10 +1,10 @@
 package com.stagecast.relay.sdk.listen;
 
-import org.jspecify.annotations.Nullable;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hands the frames that have passed the {@link Gate} to the application, each only if it is still in time. */
 final class Playback {

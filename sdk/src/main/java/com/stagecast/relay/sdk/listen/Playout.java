@@ -63,11 +63,15 @@ public final class Playout {
         long mediaNs = frame.mediaUs() * 1000;
         long durationNs = frame.durationUs() * 1000L;
         long transitNs = nowNs - mediaNs;
-        // A voice of a stage starts a take whenever it is again one of the loudest. What is known of its link still holds.
+        // A voice of a stage starts a take whenever it is again one of the loudest. What is known of its link still
+        // holds.
         boolean resumes = frame.startsTake()
                 && Track.is(frame.grant())
                 && Math.abs(frame.captureNs() - mediaNs - originNs) < SAME_TIMELINE_NS;
-        if (frames == 0 || frame.grant() != grant || (frame.startsTake() && !resumes) || mediaNs < mediaEndNs - durationNs) {
+        if (frames == 0
+                || frame.grant() != grant
+                || (frame.startsTake() && !resumes)
+                || mediaNs < mediaEndNs - durationNs) {
             startTake(transitNs, nowNs);
         } else {
             remember(transitNs, nowNs);

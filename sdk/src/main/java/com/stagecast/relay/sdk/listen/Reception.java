@@ -1,7 +1,6 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.AudioHead;
-import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Timing;

@@ -1,11 +1,11 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.listen.TicketRequest;
-import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.listen.TicketRequest;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Ticket;
@@ -15,7 +15,6 @@ import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.Locator;
 import com.stagecast.relay.sdk.locate.TokenRoom;
@@ -85,7 +84,14 @@ final class Search implements Locator.Events, Race.Owner {
     }
 
     /** The callback takes each setback's cause, and whether it is final. */
-    Search(Env env, Jam jam, Relay relay, String token, ListenerOptions options, Takes takes, BiConsumer<Cause, Boolean> onSetback) {
+    Search(
+            Env env,
+            Jam jam,
+            Relay relay,
+            String token,
+            ListenerOptions options,
+            Takes takes,
+            BiConsumer<Cause, Boolean> onSetback) {
         this.env = env;
         this.jam = jam;
         this.takes = takes;
@@ -516,11 +522,10 @@ final class Search implements Locator.Events, Race.Owner {
         Ticket ticket = credentials.ticket();
         if (withTicket && ticket != null) {
             return Dialer.Greeting.withTicket(
-                    ticket,
-                    new TicketRequest(server, !credentials.hasJoined(), takes).toBytes());
+                    ticket, new TicketRequest(server, !credentials.hasJoined(), takes).toBytes());
         }
-        Dialer.Greeting greeting =
-                Dialer.Greeting.withToken(new JoinRequest(credentials.token(), credentials.receiptToShow(), takes).toBytes());
+        Dialer.Greeting greeting = Dialer.Greeting.withToken(
+                new JoinRequest(credentials.token(), credentials.receiptToShow(), takes).toBytes());
         greeting = candidateCell.equals(cellOfSeat()) ? greeting.withReceipt() : greeting;
         return credentials.hasJoined() || lostPlace ? greeting.displaced() : greeting;
     }

@@ -1,9 +1,9 @@
 package com.stagecast.relay.sdk.speak;
 
-import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.Offer;
@@ -309,8 +309,11 @@ public final class SpeakerMachine implements Machine {
         }
         Frame last = null;
         for (Spoken each : silence.pass(spoken, Track.dbfs(level), spoken.durationUs)) {
-            // What leads up to a word has that word's level, or the relay would leave it out for the voices that are talking.
-            last = captureNs - each.captureNs < LONGEST_HELD_NS && each.captureNs >= vouchedFromNs ? emit(each, level) : null;
+            // What leads up to a word has that word's level, or the relay would leave it out for the voices that are
+            // talking.
+            last = captureNs - each.captureNs < LONGEST_HELD_NS && each.captureNs >= vouchedFromNs
+                    ? emit(each, level)
+                    : null;
         }
         if (last == null && spoken.count != OWN_COUNT) {
             take.end(); // its counts go on through the silence

@@ -43,7 +43,15 @@ final class Take {
         lastGrant = 0;
     }
 
-    Frame frame(long grant, long base, long count, long mediaUs, byte[] payload, int durationUs, long captureNs, int level) {
+    Frame frame(
+            long grant,
+            long base,
+            long count,
+            long mediaUs,
+            byte[] payload,
+            int durationUs,
+            long captureNs,
+            int level) {
         boolean starts = grant != lastGrant || base != lastBase;
         lastGrant = grant;
         lastBase = base;

@@ -29,7 +29,8 @@ class SilenceGateTest {
 
         assertThat(offer(1, 25)).containsExactly(198, 199, 200);
         assertThat(offer(100, 60))
-                .containsExactlyElementsOf(IntStream.rangeClosed(201, 215).boxed().toList());
+                .containsExactlyElementsOf(
+                        IntStream.rangeClosed(201, 215).boxed().toList());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.socket;
 
-import com.stagecast.relay.protocol.listen.Takes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
@@ -11,6 +10,7 @@ import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -57,8 +57,8 @@ public final class SimSockets {
                 server,
                 new BrowserSocket(
                         edge.sockets,
-                        (text, channel, client) ->
-                                edge.seat(Address.ipv4(0x0b000001, 1), text, new Form(false, Takes.ONE_STREAM), channel, client)),
+                        (text, channel, client) -> edge.seat(
+                                Address.ipv4(0x0b000001, 1), text, new Form(false, Takes.ONE_STREAM), channel, client)),
                 token,
                 events);
     }
@@ -73,7 +73,10 @@ public final class SimSockets {
         SocketListeners edge = edgeOf(cluster.node(server));
         return new Line(
                 server,
-                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.standBy(text, new Form(false, Takes.ONE_STREAM), channel, client)),
+                new BrowserSocket(
+                        edge.sockets,
+                        (text, channel, client) ->
+                                edge.standBy(text, new Form(false, Takes.ONE_STREAM), channel, client)),
                 ticket,
                 events);
     }

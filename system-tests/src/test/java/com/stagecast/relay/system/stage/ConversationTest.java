@@ -38,7 +38,8 @@ class ConversationTest {
     @Test
     void ofTwelveVoicesTheThreeLoudestAreHeardAndTheSilentSendNothing() {
         show = new TalkShow(1);
-        Guest[] all = IntStream.range(0, 12).mapToObj(i -> show.new Guest("g" + i)).toArray(Guest[]::new);
+        Guest[] all =
+                IntStream.range(0, 12).mapToObj(i -> show.new Guest("g" + i)).toArray(Guest[]::new);
         show.stage(all);
         show.run(4000);
         IntStream.range(0, 5).forEach(i -> all[i].dbfs = -40 + 7 * i);
@@ -108,8 +109,8 @@ class ConversationTest {
         List<Heard> alone = cy.heardOf(host, sinceNs);
         assertThat(alone).hasSizeGreaterThan(90);
         assertThat(cy.heardOf(ann, sinceNs))
-                .noneMatch(each ->
-                        each.atNs() >= alone.getFirst().atNs() && each.atNs() <= alone.getLast().atNs());
+                .noneMatch(each -> each.atNs() >= alone.getFirst().atNs()
+                        && each.atNs() <= alone.getLast().atNs());
         assertThat(cy.heardOf(ann, againNs)).hasSizeGreaterThan(90);
         assertThat(host.heardOf(host, sinceNs)).isEmpty();
     }
@@ -134,8 +135,14 @@ class ConversationTest {
         switch (fault) {
             case SERVER_KILLED -> show.cluster.fleet().kill(server);
             case SERVER_PAUSED -> show.cluster.fleet().pause(server);
-            case BROKER_KILLED -> show.cluster.fleet().kill(show.cluster.nodes(Role.BROKER).getFirst().node());
-            case BRIDGE_KILLED -> show.cluster.fleet().kill(show.cluster.nodes(Role.BRIDGE).getFirst().node());
+            case BROKER_KILLED ->
+                show.cluster
+                        .fleet()
+                        .kill(show.cluster.nodes(Role.BROKER).getFirst().node());
+            case BRIDGE_KILLED ->
+                show.cluster
+                        .fleet()
+                        .kill(show.cluster.nodes(Role.BRIDGE).getFirst().node());
         }
         show.run(5000);
 
@@ -188,8 +195,9 @@ class ConversationTest {
             assertThat(bo.heardOf(ann, startNs)).hasSize(22);
         }
         return bo.heardOf(ann, sinceNs).stream()
-                .mapToLong(each -> each.atNs() - each.capturedNs())
-                .average()
-                .orElseThrow() / MS;
+                        .mapToLong(each -> each.atNs() - each.capturedNs())
+                        .average()
+                        .orElseThrow()
+                / MS;
     }
 }

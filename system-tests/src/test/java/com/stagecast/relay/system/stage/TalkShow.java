@@ -166,7 +166,10 @@ final class TalkShow {
                     short value = 0;
                     if (packet.length > 0) {
                         heard.add(new Heard(
-                                guests.get(packet[1]), packet[2], ByteBuffer.wrap(packet).getLong(3), now()));
+                                guests.get(packet[1]),
+                                packet[2],
+                                ByteBuffer.wrap(packet).getLong(3),
+                                now()));
                         value = (short) (Short.MAX_VALUE * Math.pow(10, packet[2] / 20.0));
                     }
                     Arrays.fill(into, at, at + 2 * samples, value);

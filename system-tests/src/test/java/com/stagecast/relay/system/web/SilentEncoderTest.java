@@ -1,12 +1,12 @@
 package com.stagecast.relay.system.web;
 
-import com.stagecast.relay.protocol.listen.Track;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.edge.ingest.Source;
 import com.stagecast.relay.edge.socket.SimSockets;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.Slow;

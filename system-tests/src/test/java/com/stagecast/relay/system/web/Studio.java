@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.web;
 
-import com.stagecast.relay.protocol.listen.Track;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 
 import com.stagecast.relay.control.ops.Write;
@@ -18,6 +17,7 @@ import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
