@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli;
 
+import com.stagecast.relay.drill.fuzz.RandomStages;
 import com.stagecast.relay.drill.fuzz.Campaign;
 import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.RandomRecordings;
@@ -55,7 +56,10 @@ public final class FuzzCommand implements Callable<Integer> {
             description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
     private boolean sources;
 
-    @Option(names = "--recordings", description = "Records short shows with one fault each, and judges their files.")
+    @Option(names = "--stages", description = "Has conversations that are heard as tracks, on the same hosts, while their stages change.")
+private boolean stages;
+
+@Option(names = "--recordings", description = "Records short shows with one fault each, and judges their files.")
     private boolean recordings;
 
     @Option(
@@ -75,17 +79,17 @@ public final class FuzzCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) {
             throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         }
-        if (Stream.of(!files.isEmpty(), harsh, failover, sources, recordings)
+        if (Stream.of(!files.isEmpty(), harsh, failover, sources, stages, recordings)
                         .filter(chosen -> chosen)
                         .count()
                 > 1) {
             throw new IllegalArgumentException(
-                    "FILE, --harsh, --failover, --sources and --recordings exclude each other");
+                    "FILE, --harsh, --failover, --sources, --stages and --recordings exclude each other");
         }
         if (handoffs && (harsh || !files.isEmpty())) {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
-        if ((stolen || shared) && (failover || sources || recordings || !files.isEmpty())) {
+        if ((stolen || shared) && (failover || sources || stages || recordings || !files.isEmpty())) {
             throw new IllegalArgumentException(
                     "--stolen-time and --shared-link go only with the default schedules and --harsh");
         }
@@ -96,14 +100,13 @@ public final class FuzzCommand implements Callable<Integer> {
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
-        if (sources || recordings) {
-            String kind = sources ? "--sources" : "--recordings";
+        if (sources || stages || recordings) { String kind = sources ? "--sources" : stages ? "--stages" : "--recordings";
             if (handoffs) {
                 throw new IllegalArgumentException("--handoffs does not go with " + kind);
             }
             System.out.println("== random " + kind);
             Campaign campaign = Campaign.of(
-                    sources ? RandomSources::run : RandomRecordings::run, from, seeds, threads, FuzzCommand::print);
+                    sources ? RandomSources::run : stages ? RandomStages::run : RandomRecordings::run, from, seeds, threads, FuzzCommand::print);
             return sumUp(campaign, "fuzz " + kind + " --seeds 1 --from SEED") ? 0 : 1;
         }
         boolean passed = true;
