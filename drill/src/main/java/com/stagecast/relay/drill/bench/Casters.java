@@ -1,5 +1,7 @@
 package com.stagecast.relay.drill.bench;
 
+import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.drill.swarm.Swarm;
@@ -32,6 +34,8 @@ final class Casters implements AutoCloseable {
     private final Set<Integer> onAir = ConcurrentHashMap.newKeySet();
     private int started;
 
+interface Manner { Machine of(Env env, SpeakerMachine speaker, int number); }
+
     /** Each room's token comes from {@code tokens}. */
     Casters(Network network, boolean socketEach, int rooms, Cpus cpus, Relay relay, IntFunction<String> tokens)
             throws IOException {
@@ -44,12 +48,15 @@ final class Casters implements AutoCloseable {
     }
 
     /** Connects the holders of the next rooms, and returns once each has been told that it has the floor. */
-    void connect(int rooms, boolean talking) throws IOException {
+    void connect(int rooms, boolean talking) throws IOException { connect(rooms, (env, speaker, room) -> talking ? new Caster(env, speaker, room) : speaker); }
+
+/** The same for speakers who each behave in their own way. */
+void connect(int rooms, Manner manner) throws IOException {
         int total = started + rooms;
         long progressNs = System.nanoTime();
         for (int ready = onAir.size(); ready < total; ready = onAir.size()) {
             while (started < Math.min(total, ready + CONNECTING_EACH_THREAD * swarms.size())) {
-                start(started++, talking);
+                start(started++, manner);
             }
             Testbed.sleepUntil(System.nanoTime() + 2 * Timing.MS);
             progressNs = onAir.size() > ready ? System.nanoTime() : progressNs;
@@ -69,7 +76,7 @@ final class Casters implements AutoCloseable {
         swarms.forEach(Swarm::close);
     }
 
-    private void start(int room, boolean talking) {
+    private void start(int room, Manner manner) {
         String token = tokens.apply(room);
         SpeakerEvents events = new SpeakerEvents() {
             @Override
@@ -81,7 +88,7 @@ final class Casters implements AutoCloseable {
         swarm.post(() -> {
             SwarmClient client = swarm.open();
             SpeakerMachine speaker = new SpeakerMachine(client, relay, token, SpeakerOptions.DEFAULT, events);
-            client.start(talking ? new Caster(client, speaker, room) : speaker);
+            client.start(manner.of(client, speaker, room));
         });
     }
 }

@@ -238,7 +238,7 @@ final class Testbed implements AutoCloseable {
         return "room-" + room;
     }
 
-    private static <A> A write(ApiClient api, Write<A> write) {
+    static <A> A write(ApiClient api, Write<A> write) {
         return switch (api.call(write)) {
             case Answer.Ok<A> ok -> ok.value();
             case Answer.Failed<A> failed ->
