@@ -1,11 +1,11 @@
 package com.stagecast.relay.drill.bench;
 
-import com.stagecast.relay.protocol.env.Machine;
-import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.isolation.Network;
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.drill.swarm.SwarmClient;
+import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -34,7 +34,9 @@ final class Casters implements AutoCloseable {
     private final Set<Integer> onAir = ConcurrentHashMap.newKeySet();
     private int started;
 
-interface Manner { Machine of(Env env, SpeakerMachine speaker, int number); }
+    interface Manner {
+        Machine of(Env env, SpeakerMachine speaker, int number);
+    }
 
     /** Each room's token comes from {@code tokens}. */
     Casters(Network network, boolean socketEach, int rooms, Cpus cpus, Relay relay, IntFunction<String> tokens)
@@ -48,10 +50,12 @@ interface Manner { Machine of(Env env, SpeakerMachine speaker, int number); }
     }
 
     /** Connects the holders of the next rooms, and returns once each has been told that it has the floor. */
-    void connect(int rooms, boolean talking) throws IOException { connect(rooms, (env, speaker, room) -> talking ? new Caster(env, speaker, room) : speaker); }
+    void connect(int rooms, boolean talking) throws IOException {
+        connect(rooms, (env, speaker, room) -> talking ? new Caster(env, speaker, room) : speaker);
+    }
 
-/** The same for speakers who each behave in their own way. */
-void connect(int rooms, Manner manner) throws IOException {
+    /** The same for speakers who each behave in their own way. */
+    void connect(int rooms, Manner manner) throws IOException {
         int total = started + rooms;
         long progressNs = System.nanoTime();
         for (int ready = onAir.size(); ready < total; ready = onAir.size()) {

@@ -53,7 +53,8 @@ final class TalkAudience implements AutoCloseable {
             }
             Testbed.sleepUntil(System.nanoTime() + 2 * Timing.MS);
             if (System.nanoTime() - progressNs > STALLED_AFTER_NS) {
-                throw new IOException("only " + ready + " of " + trial.rooms() + " listeners got a seat: try more servers");
+                throw new IOException(
+                        "only " + ready + " of " + trial.rooms() + " listeners got a seat: try more servers");
             }
         }
     }
@@ -81,7 +82,8 @@ final class TalkAudience implements AutoCloseable {
     }
 
     private void visit(Consumer<Group> action) {
-        groups.forEach(group -> CompletableFuture.runAsync(() -> action.accept(group), group.swarm::post).join());
+        groups.forEach(group -> CompletableFuture.runAsync(() -> action.accept(group), group.swarm::post)
+                .join());
     }
 
     private void start(int room, Relay relay, String token) {

@@ -60,7 +60,9 @@ public final class TalkBench {
     /** Runs the trial in a process of its own, and returns its status. */
     public static int run(TalkTrial trial) throws IOException {
         return Bench.LOAD
-                .with("-Xmx" + (3 + trial.stages() / 1000) + "g", "-XX:SoftMaxHeapSize=" + (2 + trial.stages() / 1000) + "g")
+                .with(
+                        "-Xmx" + (3 + trial.stages() / 1000) + "g",
+                        "-XX:SoftMaxHeapSize=" + (2 + trial.stages() / 1000) + "g")
                 .running(TalkBench.class)
                 .owned()
                 .run(new ObjectMapper().writeValueAsString(trial));
@@ -71,9 +73,10 @@ public final class TalkBench {
         BoringSsl.install();
         try {
             TalkTrial trial = new ObjectMapper().readValue(args[0], TalkTrial.class);
-            System.out.print(trial.dir().isEmpty()
-                    ? playOnOwnCluster(trial)
-                    : new TalkBench(trial, new ClusterDir(Path.of(trial.dir())), _ -> 0).play());
+            System.out.print(
+                    trial.dir().isEmpty()
+                            ? playOnOwnCluster(trial)
+                            : new TalkBench(trial, new ClusterDir(Path.of(trial.dir())), _ -> 0).play());
         } catch (IOException | UncheckedIOException e) {
             System.err.println("stagecast bench: " + e.getMessage());
             System.exit(1);
@@ -96,10 +99,13 @@ public final class TalkBench {
                 if (trial.oneLane()) {
                     Objects.requireNonNull(processes.remove("broker-b-0")).destroyForcibly();
                 }
-                return new TalkBench(trial, dir, prefix -> processes.keySet().stream()
-                                .filter(name -> name.startsWith(prefix))
-                                .mapToLong(name -> nodes.cpuTime(name).toNanos())
-                                .sum())
+                return new TalkBench(
+                                trial,
+                                dir,
+                                prefix -> processes.keySet().stream()
+                                        .filter(name -> name.startsWith(prefix))
+                                        .mapToLong(name -> nodes.cpuTime(name).toNanos())
+                                        .sum())
                         .play();
             }
         }
@@ -118,14 +124,24 @@ public final class TalkBench {
         int ofStages = trial.stages() * trial.voices();
         int speakers = ofStages + trial.loneRooms();
         try (Network network = Network.loopback();
-                Casters casters = new Casters(network, false, speakers / 2, Cpus.allowed(), relay, speaker ->
-                        Testbed.token(minter, voiceName(voiceOf(speaker)), roomOf(speaker), Claims.Access.SPEAKER));
+                Casters casters = new Casters(
+                        network,
+                        false,
+                        speakers / 2,
+                        Cpus.allowed(),
+                        relay,
+                        speaker -> Testbed.token(
+                                minter, voiceName(voiceOf(speaker)), roomOf(speaker), Claims.Access.SPEAKER));
                 TalkAudience audience = new TalkAudience(network, trial)) {
             System.err.println("Seating the listeners...");
             audience.seat(relay, room -> Testbed.token(minter, "fan", room, Claims.Access.LISTENER));
             System.err.println("Connecting the voices...");
-            casters.connect(speakers, (env, machine, speaker) -> new TurnTaker(env, machine, roomOf(speaker), voiceOf(speaker), trial.voicesIn(roomOf(speaker))));
-            System.err.println("Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
+            casters.connect(
+                    speakers,
+                    (env, machine, speaker) -> new TurnTaker(
+                            env, machine, roomOf(speaker), voiceOf(speaker), trial.voicesIn(roomOf(speaker))));
+            System.err.println(
+                    "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
             Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
             return measure(casters, audience);
         }
@@ -159,14 +175,16 @@ public final class TalkBench {
         Testbed.sleepUntil(fromNs);
         casters.takeLagNs();
         Map<String, Double> cores = new LinkedHashMap<>();
-        List.of("broker-a", "broker-b", "bridge", "voice", "control").forEach(nodes -> cores.put(nodes, (double) cpuNs.applyAsLong(nodes)));
+        List.of("broker-a", "broker-b", "bridge", "voice", "control")
+                .forEach(nodes -> cores.put(nodes, (double) cpuNs.applyAsLong(nodes)));
         Testbed.sleepUntil(fromNs + spanNs);
         cores.replaceAll((nodes, before) -> (cpuNs.applyAsLong(nodes) - before) / spanNs);
         long lagNs = casters.takeLagNs();
         Testbed.sleepUntil(fromNs + spanNs + Timing.MAX_AGE_NS);
 
         long due = IntStream.range(0, trial.stages() * trial.voices())
-                .mapToLong(each -> TurnTaker.loudFrames(roomOf(each), voiceOf(each), trial.voices(), fromNs, fromNs + spanNs))
+                .mapToLong(each ->
+                        TurnTaker.loudFrames(roomOf(each), voiceOf(each), trial.voices(), fromNs, fromNs + spanNs))
                 .sum();
         Tally stages = audience.sum(true);
         Tally lone = audience.sum(false);
@@ -185,9 +203,11 @@ public final class TalkBench {
                 ms(stages.latencyUs, 50) - ms(lone.latencyUs, 50),
                 ms(stages.latencyUs, 99) - ms(lone.latencyUs, 99)));
         if (trial.dir().isEmpty()) {
-            cores.forEach((nodes, used) -> report.append(String.format(Locale.ROOT, "%s_cores=%.2f ", nodes.replace('-', '_'), used)));
+            cores.forEach((nodes, used) ->
+                    report.append(String.format(Locale.ROOT, "%s_cores=%.2f ", nodes.replace('-', '_'), used)));
             double busier = Math.max(cores.getOrDefault("broker-a", 0.0), cores.getOrDefault("broker-b", 0.0));
-            report.append(String.format(Locale.ROOT, "lane_cores_per_1000_stages=%.3f%n", 1000 * busier / trial.stages()));
+            report.append(
+                    String.format(Locale.ROOT, "lane_cores_per_1000_stages=%.3f%n", 1000 * busier / trial.stages()));
         }
         return report.toString();
     }

@@ -8,7 +8,15 @@ package com.stagecast.relay.drill.bench;
  * @param dir the folder of a running cluster that is to be loaded, or empty to start one
  */
 public record TalkTrial(
-        int stages, int voices, int brokers, int bridges, int servers, boolean oneLane, int warmUpS, int seconds, String dir) {
+        int stages,
+        int voices,
+        int brokers,
+        int bridges,
+        int servers,
+        boolean oneLane,
+        int warmUpS,
+        int seconds,
+        String dir) {
     /** Further rooms with one holder each, against which the stages' delay is compared. */
     int loneRooms() {
         return Math.max(1, stages / 50);

@@ -1,11 +1,11 @@
 package com.stagecast.relay.drill.cli;
 
-import com.stagecast.relay.drill.fuzz.RandomStages;
 import com.stagecast.relay.drill.fuzz.Campaign;
 import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.RandomRecordings;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
 import com.stagecast.relay.drill.fuzz.RandomSources;
+import com.stagecast.relay.drill.fuzz.RandomStages;
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
@@ -56,10 +56,12 @@ public final class FuzzCommand implements Callable<Integer> {
             description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
     private boolean sources;
 
-    @Option(names = "--stages", description = "Has conversations that are heard as tracks, on the same hosts, while their stages change.")
-private boolean stages;
+    @Option(
+            names = "--stages",
+            description = "Has conversations that are heard as tracks, on the same hosts, while their stages change.")
+    private boolean stages;
 
-@Option(names = "--recordings", description = "Records short shows with one fault each, and judges their files.")
+    @Option(names = "--recordings", description = "Records short shows with one fault each, and judges their files.")
     private boolean recordings;
 
     @Option(
@@ -100,13 +102,18 @@ private boolean stages;
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
-        if (sources || stages || recordings) { String kind = sources ? "--sources" : stages ? "--stages" : "--recordings";
+        if (sources || stages || recordings) {
+            String kind = sources ? "--sources" : stages ? "--stages" : "--recordings";
             if (handoffs) {
                 throw new IllegalArgumentException("--handoffs does not go with " + kind);
             }
             System.out.println("== random " + kind);
             Campaign campaign = Campaign.of(
-                    sources ? RandomSources::run : stages ? RandomStages::run : RandomRecordings::run, from, seeds, threads, FuzzCommand::print);
+                    sources ? RandomSources::run : stages ? RandomStages::run : RandomRecordings::run,
+                    from,
+                    seeds,
+                    threads,
+                    FuzzCommand::print);
             return sumUp(campaign, "fuzz " + kind + " --seeds 1 --from SEED") ? 0 : 1;
         }
         boolean passed = true;

@@ -1,14 +1,14 @@
 package com.stagecast.relay.drill.fuzz;
 
-import com.stagecast.relay.drill.scenario.Key;
-import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.judge.Voices;
+import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.speak.Origin;
@@ -49,7 +49,7 @@ public final class RandomStages {
     private final List<Talker> talkers = new ArrayList<>();
     private List<StageVoice> stage = List.of();
     private boolean stageIsSettled = true;
-private int calls;
+    private int calls;
     private int openCalls;
     private long answeredNs;
 
@@ -80,7 +80,8 @@ private int calls;
                 violations.add("no call was answered" + when);
             }
         }
-        Map<Key, Double> values = Map.of(Key.DELIVERIES, (double) judge.frames(), Key.GAP_MS, (double) judge.longestGapMs());
+        Map<Key, Double> values =
+                Map.of(Key.DELIVERIES, (double) judge.frames(), Key.GAP_MS, (double) judge.longestGapMs());
         return new SeedRun(seed, violations, values, FAULTS, calls);
     }
 
@@ -143,14 +144,17 @@ private int calls;
         judge.onCall(wanted, holder, !races && stageIsSettled);
         stageIsSettled = !races;
         openCalls++;
-        repeat("call-" + calls++, wanted.isEmpty() ? new Write.GrantFloor(ROOM, holder) : new Write.SetStage(ROOM, wanted), () -> {
-            openCalls--;
-            answeredNs = nowNs();
-            if (!races) {
-                judge.onAnswer(wanted, holder);
-            }
-            then.run();
-        });
+        repeat(
+                "call-" + calls++,
+                wanted.isEmpty() ? new Write.GrantFloor(ROOM, holder) : new Write.SetStage(ROOM, wanted),
+                () -> {
+                    openCalls--;
+                    answeredNs = nowNs();
+                    if (!races) {
+                        judge.onAnswer(wanted, holder);
+                    }
+                    then.run();
+                });
     }
 
     private void repeat(String key, Write<?> write, Runnable answered) {
@@ -221,7 +225,9 @@ private int calls;
         private void connect(int host, SpeakerOptions options) {
             SimProcess process = hosts.spawnOn(host);
             String token = cluster.token(name, ROOM, Claims.Access.SPEAKER);
-            sources.add(new Source(process, process.run(new SpeakerMachine(process, cluster.relay(), token, options, new SpeakerEvents() {}))));
+            sources.add(new Source(
+                    process,
+                    process.run(new SpeakerMachine(process, cluster.relay(), token, options, new SpeakerEvents() {}))));
         }
 
         void talk() {
@@ -230,7 +236,11 @@ private int calls;
                 turnEndsNs = nowNs() + (long) (dice.anySize(0.3, 8) * Timing.SECOND);
                 judge.onTalking(name, talks);
             }
-            byte[] packet = ByteBuffer.allocate(40).put(Encoder.silence()[0]).put((byte) number).putLong(nowNs()).array();
+            byte[] packet = ByteBuffer.allocate(40)
+                    .put(Encoder.silence()[0])
+                    .put((byte) number)
+                    .putLong(nowNs())
+                    .array();
             int level = Track.level(talks ? db : SILENCE_DB);
             long own = ++count;
             for (Source each : sources) {
@@ -257,7 +267,8 @@ private int calls;
             if (!voice.participant().isEmpty() && !voice.participant().equals(name)) {
                 throw new AssertionError(name + " was named " + voice.participant());
             }
-            judged.onTrack(name, voice.gainDb(), ByteBuffer.wrap(frame.payload()).getLong(2));
+            judged.onTrack(
+                    name, voice.gainDb(), ByteBuffer.wrap(frame.payload()).getLong(2));
         }
 
         @Override
@@ -265,7 +276,9 @@ private int calls;
             if (frame.payload().length != 40) {
                 throw new AssertionError("a listener of tracks was sent the mix");
             }
-            judged.onLoneFrame(Sources.name(frame.payload()[1]), ByteBuffer.wrap(frame.payload()).getLong(2));
+            judged.onLoneFrame(
+                    Sources.name(frame.payload()[1]),
+                    ByteBuffer.wrap(frame.payload()).getLong(2));
         }
     }
 }

@@ -113,7 +113,8 @@ public final class Voices {
         if (!isStage) {
             speaker(holder).mayHold = true;
         }
-        speakers.forEach((name, each) -> each.owedFromNs = audible.contains(name) && !each.mayHold ? each.owedFromNs : NEVER);
+        speakers.forEach(
+                (name, each) -> each.owedFromNs = audible.contains(name) && !each.mayHold ? each.owedFromNs : NEVER);
     }
 
     /** The same call has been answered, and no other is open. */

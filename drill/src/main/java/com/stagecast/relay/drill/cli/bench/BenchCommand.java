@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
             DirectoryBench.class,
             ApiBench.class,
             StagesCommand.class,
-TalkCommand.class,
+            TalkCommand.class,
             HandoffsCommand.class
         })
 public final class BenchCommand {}

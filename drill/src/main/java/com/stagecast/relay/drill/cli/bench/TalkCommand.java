@@ -40,13 +40,17 @@ final class TalkCommand implements Callable<Integer> {
     @Option(names = "--warm-up", paramLabel = "S", description = "Seconds before that.")
     private int warmUpS = 20;
 
-    @Option(names = "--dir", paramLabel = "DIR", description = "Load this running cluster instead, with rooms named room-0 and up, which stay.")
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Load this running cluster instead, with rooms named room-0 and up, which stay.")
     private String dir = "";
 
     @Override
     public Integer call() throws IOException {
         if (IntStream.of(stages, brokers, bridges, servers, seconds).anyMatch(each -> each < 1) || warmUpS < 0) {
-            throw new IllegalArgumentException("--stages, --brokers, --bridges, --servers and --seconds must be at least 1, and --warm-up at least 0");
+            throw new IllegalArgumentException(
+                    "--stages, --brokers, --bridges, --servers and --seconds must be at least 1, and --warm-up at least 0");
         }
         if (voices < 2 || voices > Stage.MAX_VOICES) {
             throw new IllegalArgumentException("--voices must be 2 to " + Stage.MAX_VOICES);
