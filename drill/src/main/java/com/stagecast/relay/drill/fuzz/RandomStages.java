@@ -145,7 +145,7 @@ public final class RandomStages {
         stageIsSettled = !races;
         openCalls++;
         repeat(
-                "call-" + calls++,
+                "change-" + calls++,
                 wanted.isEmpty() ? new Write.GrantFloor(ROOM, holder) : new Write.SetStage(ROOM, wanted),
                 () -> {
                     openCalls--;
