@@ -129,7 +129,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Room" }]
     put:
       operationId: SetStage
-      summary: Give the floor to up to four voices, which are mixed
+      summary: Give the floor to up to twelve voices
       description: >-
         The list replaces the present one. If that takes the floor from a speaker or a voice, the call answers once they can no longer be heard.
         To end the stage, revoke the floor or grant it to a speaker.
@@ -141,7 +141,7 @@ paths:
               type: object
               required: [voices]
               properties:
-                voices: { type: array, minItems: 1, maxItems: 4, items: { $ref: "#/components/schemas/StageVoice" } }
+                voices: { type: array, minItems: 1, maxItems: 12, items: { $ref: "#/components/schemas/StageVoice" } }
                 expected_grant: { $ref: "#/components/schemas/ExpectedGrant" }
                 expected_revision: { $ref: "#/components/schemas/ExpectedRevision" }
       responses:

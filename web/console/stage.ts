@@ -16,7 +16,7 @@ import { type Column, element, fill, toned } from "./table.js";
 
 const STAGE = "@stage";
 const SPEAKERS_LISTED = 10;
-const PLACES = [1, 2, 3, 4];
+const PLACES = Array.from({ length: 12 }, (_, index) => index + 1);
 
 function air({ participant, air }: Speaker, stage: Voice[]): HTMLElement {
   if (air === "none") return toned("faint", "off");
@@ -117,7 +117,7 @@ export function askForStage(shown: () => RoomNow): void {
   ask({
     dialog: "stage",
     title: `The stage of ${legible(room.name)}`,
-    explanation: `These voices get the floor together, and are mixed. ${heard}${room.cue_at_ms ? `, and ${grantee(room)} is cued` : ""}.`,
+    explanation: `These voices get the floor together. ${heard}${room.cue_at_ms ? `, and ${grantee(room)} is cued` : ""}.`,
     async change(field) {
       voices = voicesIn(field);
       const now = await readAgain(room);

@@ -70,7 +70,7 @@ test("a diagnosis names a stage's mutes, and does not look for a voice's seat", 
 });
 
 test("a fifth voice is too many", async () => {
-  await assert.rejects(cluster.run("stage", await studio.room(), ..."abcde"), /5 voices are too many/);
+  await assert.rejects(cluster.run("stage", await studio.room(), ..."abcdefghijklm"), /13 voices are too many/);
 });
 
 test("a proxy's page of HTML gets a plain message", async (t) => {

@@ -58,6 +58,16 @@ class RandomSchedulesTest {
         assertHeld(SeedRun.run(scenario));
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    @Slow
+    void eachVoiceOfAChangingStageKeepsThePromisesThroughAnyFaultOfOneHost(long seed) {
+        SeedRun run = RandomStages.run(seed);
+
+        assertHeld(run);
+        assertThat(run.values().get(Key.DELIVERIES)).isPositive();
+    }
+
     /** Without the rules for several sources, each of these is silent for seconds or repeats sound. */
     @ParameterizedTest
     @ValueSource(longs = {12, 42, 47, 67, 78, 83})

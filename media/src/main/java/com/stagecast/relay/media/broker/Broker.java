@@ -184,7 +184,8 @@ public final class Broker implements Machine {
             return true;
         }
         admitted.increment();
-        bridges.publish(roomId, frame.via(self.lane(), tenure.epoch).asMix(speaker.equals(Names.STAGE)), !room.isMain());
+        bridges.publish(
+                roomId, frame.via(self.lane(), tenure.epoch).asMix(speaker.equals(Names.STAGE)), !room.isMain());
         if (ledger != null) {
             ledger.lastFrames.onAdmitted(speaker, frame);
         }

@@ -15,13 +15,13 @@ public final class FrameBuffer implements FrameHead {
     private static final int LANE_B = 1;
     private static final int STARTS_TAKE = 2;
     private static final int CUT_SHORT = 4;
-private static final int MIX = 8;
+    private static final int MIX = 8;
     private static final byte[] EMPTY = {};
 
     private long grant;
     private long sequence;
     private boolean startsTake;
-private boolean isMix;
+    private boolean isMix;
     private long mediaUs;
     private int durationUs;
     private long captureNs;
@@ -38,7 +38,7 @@ private boolean isMix;
         lane = (flags & LANE_B) != 0 ? Lane.B : Lane.A;
         startsTake = (flags & STARTS_TAKE) != 0;
         isMix = (flags & MIX) != 0;
-grant = in.varint();
+        grant = in.varint();
         sequence = in.varint();
         mediaUs = in.varint();
         durationUs = in.count();
@@ -62,12 +62,20 @@ grant = in.varint();
     /** Marks the frame as a broker passes it on. */
     public FrameBuffer via(Lane brokerLane, long epoch) {
         lane = brokerLane;
-        brokerEpoch = epoch; isMix = false; return this; }
+        brokerEpoch = epoch;
+        isMix = false;
+        return this;
+    }
 
-/** A broker says so to the servers behind it, after {@link #via}. No copy keeps it. */
-public FrameBuffer asMix(boolean isOfAStage) { isMix = isOfAStage; return this; }
+    /** A broker says so to the servers behind it, after {@link #via}. No copy keeps it. */
+    public FrameBuffer asMix(boolean isOfAStage) {
+        isMix = isOfAStage;
+        return this;
+    }
 
-public boolean isMix() { return isMix; }
+    public boolean isMix() {
+        return isMix;
+    }
 
     public FrameBuffer under(long otherGrant) {
         grant = otherGrant;
@@ -211,7 +219,8 @@ public boolean isMix() { return isMix; }
         boolean cutShort = head.lifeUs() < Frame.FULL_LIFE_US;
         out.u8((head.lane() == Lane.B ? LANE_B : 0)
                         | (head.startsTake() ? STARTS_TAKE : 0)
-                        | (cutShort ? CUT_SHORT : 0) | (head instanceof FrameBuffer buffer && buffer.isMix ? MIX : 0))
+                        | (cutShort ? CUT_SHORT : 0)
+                        | (head instanceof FrameBuffer buffer && buffer.isMix ? MIX : 0))
                 .varint(head.grant())
                 .varint(head.sequence())
                 .varint(head.mediaUs())

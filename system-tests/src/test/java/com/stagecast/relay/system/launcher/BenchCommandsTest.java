@@ -38,6 +38,7 @@ class BenchCommandsTest {
             catalog --rooms 2000 --rate 50 --seconds 1    | listed_with_holder=2000
             recording --rooms 20 --seconds 3 --warm-up 0  | frames=[1-9].* wrong=0
             stages --stages 2 --seconds 3                 | stages=2 .* stages_per_core=[0-9]
+            talk --stages 5 --seconds 2 --warm-up 1       | stages=5 .* wrong=0
             idle --seconds 1                              | nodes=7 .* resident_mib=[1-9]
             api --rooms 100 --calls 1                     | rooms=100 call=hand_off callers=64
             handoffs --rooms 30 --rate 10 --seconds 3 --warm-up 5 | completed_per_s=[1-9].* silent_holders=0 wrong=0

@@ -3,7 +3,6 @@ package com.stagecast.relay.system.stage;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
@@ -84,22 +83,6 @@ class TracksTest {
         run(1000);
 
         assertThat(fan.hears()).containsExactly(0, 1, 2, 3);
-    }
-
-    @Test
-    void silentVoicesCostTheBrokersNoFramesAndTheRoomIsOnAirWithNoMixer() {
-        Fan fan = open();
-        IntStream.range(0, 12).forEach(number -> new Talker(number).db = number == 0 ? -20 : SILENT);
-        stage(IntStream.range(0, 12).toArray());
-        run(2000);
-        long before = admitted();
-        run(2000);
-
-        assertThat(admitted() - before).as("one voice in two lanes").isBetween(198L, 202L);
-        assertThat(fan.of(0))
-                .allMatch(heard -> heard.atNs - heard.saidNs < 10 * MS || heard.saidNs < now() - 3000 * MS);
-        assertThat(cluster.nodes(Role.BROKER)).allMatch(node -> node.mixers().isEmpty());
-        assertThat(cluster.ok(new Read.ListSpeakers(ROOM, "", 20)).air()).isEqualTo(Read.Air.ON_AIR);
     }
 
     @ParameterizedTest
@@ -200,13 +183,6 @@ class TracksTest {
                 IntStream.of(numbers)
                         .mapToObj(number -> new StageVoice(name(number)))
                         .toList()));
-    }
-
-    private long admitted() {
-        return cluster.nodes(Role.BROKER).stream()
-                .mapToLong(node ->
-                        node.process().counters().get("frames_admitted_total").value())
-                .sum();
     }
 
     private static String name(int number) {

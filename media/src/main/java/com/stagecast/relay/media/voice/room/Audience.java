@@ -56,8 +56,8 @@ public final class Audience extends Timetable.Entry {
 
     private long talkingGrant;
 
-/** The newest grant under which a mix has come. */
-private long mixGrant;
+    /** The newest grant under which a mix has come. */
+    private long mixGrant;
 
     /** The floor that its newest frame was spoken under, if this server has known it. The catalog forgets that at the next grant. */
     public @Nullable Floor heardFloor;
@@ -138,7 +138,7 @@ private long mixGrant;
 
     void offer(MergedStream to, FrameBuffer frame, long nowNs) {
         mixGrant = frame.isMix() ? Math.max(mixGrant, frame.grant()) : mixGrant;
-to.offer(frame, nowNs);
+        to.offer(frame, nowNs);
         noteHeld(nowNs);
     }
 
@@ -183,5 +183,10 @@ to.offer(frame, nowNs);
     }
 
     /** A frame that waited on its way has lost the broker's word on that. */
-private boolean isMix(FrameBuffer frame) { return frame.grant() <= mixGrant || (heardFloor != null && heardFloor.grant() == frame.grant() && heardFloor.speaker().equals(Names.STAGE)); }
+    private boolean isMix(FrameBuffer frame) {
+        return frame.grant() <= mixGrant
+                || (heardFloor != null
+                        && heardFloor.grant() == frame.grant()
+                        && heardFloor.speaker().equals(Names.STAGE));
+    }
 }
