@@ -80,13 +80,13 @@ public final class Audience extends Timetable.Entry {
         this.sender = sender;
         stream = new MergedStream(env.counters(), this::passOn);
         broadcast = new Broadcast(sender, env.random());
-        oneStream = new Outlet(this, broadcast);
+        oneStream = new Outlet(this::wake, broadcast);
     }
 
     /** The room's audio in the form that a listener takes. */
     public Outlet outlet(boolean takesTracks) {
         if (takesTracks && tracks == null) {
-            tracks = new Tracks(new Outlet(this, new Broadcast(sender, env.random())), env.counters());
+            tracks = new Tracks(new Outlet(this::wake, new Broadcast(sender, env.random())), env.counters());
             tracks.outlet.tick(broadcast.isFeedAlive(), broadcast.speaker, env.nowNs());
         }
         return takesTracks && tracks != null ? tracks.outlet : oneStream;

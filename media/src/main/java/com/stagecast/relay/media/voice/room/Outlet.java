@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One form of a room's audio, with a stage as its mix or as tracks, and the listeners of this server who take that form. */
@@ -21,7 +22,7 @@ public final class Outlet implements RoomAudio {
     /** The audio that it has had since the room's bitrate was last measured. */
     long audioBytes;
 
-    private final Audience audience;
+    private final LongConsumer wake;
     private final Broadcast broadcast;
     private final Mirrors mirrors = new Mirrors();
 
@@ -29,8 +30,9 @@ public final class Outlet implements RoomAudio {
         void onFrame(Frame frame);
     }
 
-    Outlet(Audience audience, Broadcast broadcast) {
-        this.audience = audience;
+    /** @param wake has its room tended by a time */
+    Outlet(LongConsumer wake, Broadcast broadcast) {
+        this.wake = wake;
         this.broadcast = broadcast;
     }
 
@@ -52,7 +54,7 @@ public final class Outlet implements RoomAudio {
 
     @Override
     public void wake(long byNs) {
-        audience.wake(byNs);
+        wake.accept(byNs);
     }
 
     /** Returns when the broadcast is next due. */
