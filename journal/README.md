@@ -72,6 +72,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Fencing without wall clocks](decisions/leeway.md)
 - [A broker holds over on its own lease](decisions/holdover-by-lease.md)
 - [Each cell holds a share of a room's cap](decisions/shares-of-a-cap.md)
+- [One owner for each seat of a cap](decisions/one-owner-for-a-cap.md)
 
 ## Finding and keeping a server
 

@@ -188,10 +188,10 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A listener who had just moved to a server that restarted lost its seat](joins/second-move-frees-the-seat.md)
 - [A room stayed over its cap if the registry elected as a dead cell returned](joins/cap-exceeded-after-an-election.md)
 - [A full room that moved to one other cell got twice its cap](joins/cap-exceeded-in-a-move.md)
-- [A cell that was taken for dead can fill its old share (open)](joins/idle-cell-keeps-its-share.md)
-- [Newcomers wait at a cut-off cell while another has free seats (open)](joins/waiting-at-a-cut-off-cell.md)
+- [A cell that was taken for dead can fill its old share](joins/idle-cell-keeps-its-share.md)
+- [Newcomers wait at a cut-off cell while another has free seats](joins/waiting-at-a-cut-off-cell.md)
 - [A server that is cut from its directory lets old tickets past a cap](joins/cut-off-server-takes-old-tickets.md)
-- [A listener whose seat was given away hears a moment of a full room (open)](joins/returning-ticket-hears-a-moment.md)
+- [A listener whose seat was given away hears a moment of a full room](joins/returning-ticket-hears-a-moment.md)
 - [A server that was split off with its listeners doubled a capped room](joins/split-server-doubles-a-cap.md)
 
 ## Keys and tokens

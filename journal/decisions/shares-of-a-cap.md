@@ -1,5 +1,7 @@
 # Each cell holds a share of a room's cap
 
+[Quotas](one-owner-for-a-cap.md) have since replaced all of this.
+
 **Problem.** Cells went by [the registry's last sum](rooms-that-clean-up.md#the-cap) of a capped room. In the simulation a room for four got eight when one cell was cut from the registry, and when listeners came back from a dropout after their seats had gone to another cell. A sudden crowd was held only by a guess.
 
 | Option | Why not |

@@ -16,3 +16,5 @@ And on real processes a healthy cell gave them up in a stall of 2 s, and then pu
 **What is left.** A new leader that hears the returning cell first leaves it its share, and the cell then stops saying so. A second election within 10 s loses the settlement. So does an election in that cell's directory beside one in the registry, since only their leaders remember it. A model-run test showed both on real processes. `SeatGivenAwayTest.alsoIfItDoesSoTwice` and `alsoIfThatCellsDirectory…` are expected to fail.
 
 **Test.** `SeatGivenAwayTest.alsoIfTheRegistryChanges…`. Its three cases with a surplus fail without the fix. In a model-run test on real processes, two rooms of two came back to their caps after one election, and neither did after two.
+
+**Since then,** [quotas with one owner](../../decisions/one-owner-for-a-cap.md) have replaced the shares. That ended the cases that were left open here, and their tests pass.

@@ -17,3 +17,5 @@ A new leader waits to hear from every cell about every older room, unless the ce
 **Tests.** `CapThroughFaultsTest.thoseWhoWaitDoNotFill…` and `norWhileTheRegistryElects` fail without the fix. `butOnceItHasMoved…` guards the other side, and the two `norIfThatCellWasCutOff…` are expected to fail.
 So are `norIfThatCellsWholeDirectoryRestarts…` and `norIfANewLeader…`, in which 8 hear in a room for 4. The first holds its cap without either the restart or the cut from the registry, and the second without the election.
 On real processes, with the registry's leader paused, three rooms of three held their cap and all their listeners moved.
+
+**Since then,** [quotas with one owner](../../decisions/one-owner-for-a-cap.md) have replaced the shares. That ended the cases that were left open here, and their tests pass.

@@ -1,4 +1,4 @@
-# A cell that was taken for dead can fill its old share (open)
+# A cell that was taken for dead can fill its old share
 
 **Found by** a trace of the simulation, while [a cap's settlement](cap-exceeded-after-an-election.md) was being mended.
 
@@ -11,3 +11,5 @@
 **Cost.** None, since nothing was changed.
 
 **Test.** `CapThroughFaultsTest.anIdleCellThatWasTakenForDead…` is expected to fail.
+
+**Since then,** [quotas with one owner](../../decisions/one-owner-for-a-cap.md) have replaced the shares. That ended the cases that were left open here, and their tests pass.

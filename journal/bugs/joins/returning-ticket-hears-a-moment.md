@@ -1,4 +1,4 @@
-# A listener whose seat was given away hears a moment of a full room (open)
+# A listener whose seat was given away hears a moment of a full room
 
 **Found by** a model-written checker of clients' records, on real processes.
 
@@ -9,3 +9,5 @@
 **Fix.** None, so there is no cost. Holding audio until the ruling would make every failover wait for the directory, and fail without one. [Servers cannot rule by themselves](../../decisions/shares-of-a-cap.md#what-is-left), since they do not know whether the room is full. Neither was built.
 
 **Test.** `RoomLimitsTest.aTicketWhoseSeatWasGivenAwayPlaysNoFrameBeforeTheDirectoryRules`, which is expected to fail.
+
+**Since then,** [quotas with one owner](../../decisions/one-owner-for-a-cap.md) have replaced the shares. That ended the cases that were left open here, and their tests pass.

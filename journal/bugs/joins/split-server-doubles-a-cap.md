@@ -23,3 +23,5 @@
 **Tests.** `SeatGivenAwayTest.aServerThatWasTakenForDead…` and `alsoOfThoseWhoMovedToItMeanwhile`. The eight cases with too few free seats fail without the fix. The other five guard those who come back to a free one.
 
 **On real processes** 6 now hear after the heal, where 12 did. That was run once with a host for each node, and once on the three hosts of `init`.
+
+**Since then,** [quotas with one owner](../../decisions/one-owner-for-a-cap.md) have replaced the shares. That ended the cases that were left open here, and their tests pass.

@@ -1,4 +1,4 @@
-# Newcomers wait at a cut-off cell while another has free seats (open)
+# Newcomers wait at a cut-off cell while another has free seats
 
 **Found by** a model-run test of the core on real processes. 20d58d71 has it too.
 
@@ -11,3 +11,5 @@
 **Cost.** None, since nothing was changed.
 
 **Test.** `CapThroughFaultsTest.newcomersWhomACutOffCell…` is expected to fail.
+
+**Since then,** [quotas with one owner](../../decisions/one-owner-for-a-cap.md) have replaced the shares. That ended the cases that were left open here, and their tests pass.

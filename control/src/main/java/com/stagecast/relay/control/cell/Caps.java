@@ -1,277 +1,238 @@
 package com.stagecast.relay.control.cell;
 
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.seating.CellSeats;
-import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
-import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /**
- * Keeps the cell within its seats, and rooms within their {@code max_listeners}. Whoever has a seat here keeps it, through a failover
- * too. Everybody else needs a free one, with a ticket or without.
+ * Keeps each capped room within this cell's quota. It counts committed assignments, so a new leader needs no server's report to know
+ * that a room is full. An assignment is forgotten once every server is known to have been without its listener for a while.
  */
-final class Caps implements Shares.Seating {
-    /** Joins that need a larger share wait out the registry's election, but no longer. */
-    private static final long REGISTRY_AWAY_NS = 2 * Timing.SECOND;
-    /** A room of one cell needs a share only for the sake of listeners who are still moving there, so it waits for one round trip. */
-    private static final long REGISTRY_SLOW_NS = 500 * Timing.MS;
+final class Caps {
+    private static final long ROUNDS_HELD = Seat.Cap.HELD_FOR_NS / Upkeep.ROUND_NS;
+    private static final long ROUNDS_DROPPED = Request.LEASE_MS * Timing.MS / Upkeep.ROUND_NS - ROUNDS_HELD;
+    private static final int MOST_FREED_PER_ROUND = 4096;
 
-    final Shares shares;
-    final Movers movers;
     private final Mesh mesh;
     private final String cell;
     private final Directory directory;
-    private final Lookout lookout;
-    private final ArrivingRooms arriving;
     private final CellSeats table;
-    private final PossibleSeats possible;
-    private final SeatsInDoubt inDoubt = new SeatsInDoubt();
-    private final KeptSeats kept = new KeptSeats();
-    /** By room, those who came by ticket and so are listed, but for whom there may be no seat. */
-    private final Map<Long, Set<Seat>> onTrial = new HashMap<>();
+    private final Committer committer;
+    private final Long2ObjectMap<Count> counts = new Long2ObjectLinkedOpenHashMap<>();
 
-    private int allOnTrial;
-    private boolean knowsAllSeats;
-    private boolean hasBeenCurrent;
-    private boolean awaitsOlderClaims = true;
-    private boolean maySellOut = true;
-    /** Those of servers that are down count too, so that a failover never finds the cell sold out to others. */
-    private long cellSeats;
+    /** The assignments that nobody claims, oldest first, with the round since which. */
+    private final SequencedMap<Seat, Long> vacated = new LinkedHashMap<>();
 
-    Caps(
-            NodeContext context,
-            Mesh mesh,
-            Lookout lookout,
-            ArrivingRooms arriving,
-            Directory directory,
-            CellSeats table,
-            Committer committer,
-            boolean mayInherit) {
+    /** Those whose server has gone, and so has told no standby. They are vacated once any such standby has lapsed. */
+    private final SequencedMap<Seat, Long> dropped = new LinkedHashMap<>();
+
+    /** The log may forget these at any moment, so they prove no seat. */
+    private final Set<Seat> beingFreed = new HashSet<>();
+
+    private List<Long> fullRooms = List.of();
+    private long round;
+    private int commandsInFlight;
+    private boolean hasFoundRooms;
+
+    private static final class Count {
+        /** Admitted, and perhaps still on their way through the log. */
+        final Set<Seat> uncommitted = new HashSet<>();
+
+        Seat.Cap cap = Seat.Cap.NONE;
+        boolean hasFoundUnclaimed;
+    }
+
+    Caps(Mesh mesh, String cell, Directory directory, CellSeats table, Committer committer) {
         this.mesh = mesh;
+        this.cell = cell;
         this.directory = directory;
-        this.lookout = lookout;
-        this.arriving = arriving;
         this.table = table;
-        cell = context.self().cell();
-        shares = new Shares(context.env(), mesh, directory, committer, this, mayInherit);
-        possible = new PossibleSeats(directory, table);
-        movers = new Movers(context.env(), mesh);
+        this.committer = committer;
     }
 
-    /** A claim that is pending and hears already is to be listed meanwhile. */
-    Ruling rule(Seat.Report report) {
+    /** Whether the claim's room has a seat for it. If so, that is counted from now on, and the caller must commit it. */
+    boolean admits(Seat.Report report) {
+        if (report.cap().version() == 0) {
+            return true;
+        }
         Seat seat = report.seat();
-        boolean isCapped = report.cap().listeners() != 0;
-        if (report.highest() == 0 || (!isOnTrial(seat) && table.listed(seat) != null)) {
-            return Ruling.ADMITTED;
+        Count count = counts.computeIfAbsent(seat.room(), _ -> new Count());
+        count.cap = count.cap.orNewer(report.cap());
+        if (report.highest() == 0 || (holds(seat) && !isVoid(seat, count, report.hears() || report.mayTakeReserved()))) {
+            return true;
         }
-        Ruling ruling = Ruling.ADMITTED;
-        if (!hasKeptItsSeat(report) && !kept.contains(seat)) {
-            ruling = byCell(report);
-            ruling = ruling == Ruling.ADMITTED && isCapped ? byRoom(report) : ruling;
-        } else if (isCapped && mayBeGivenAway(seat)) {
-            ruling = byRoom(report);
-        } else if (isCapped) {
-            shares.state(seat.room());
+        int limit = count.cap.seats() - (report.mayTakeReserved() ? 0 : count.cap.reserved());
+        if (taken(seat.room(), count) >= limit) {
+            return false;
         }
-        if (ruling == Ruling.ADMITTED) {
-            endTrial(seat);
-            if (isCapped) {
-                possible.onAdmitted(seat);
-            }
-        } else if (ruling == Ruling.PENDING
-                && report.hears()
-                && onTrial.computeIfAbsent(seat.room(), _ -> new HashSet<>()).add(seat)) {
-            allOnTrial++;
-        }
-        return ruling;
+        count.uncommitted.add(seat);
+        vacated.putLast(seat, round); // until it is listed
+        beingFreed.remove(seat);
+        return true;
     }
 
-    /** A dropout ends a standby at about the same time as the seat, but can end the seat alone. */
-    private boolean hasKeptItsSeat(Seat.Report report) {
-        return switch (report.standing()) {
-            case ADMITTED -> true;
-            case STOOD_BY -> !table.hasLapsed(report.seat()) && !isOnTrial(report.seat());
-            case NEW -> false;
-        };
+    /** Whether a session may be opened by ticket. If so, the seat is held for a while longer. */
+    boolean confirm(Seat seat) {
+        Count count = counts.get(seat.room());
+        boolean isHeld = directory.committedGeneration(seat) != 0 && !beingFreed.contains(seat) && (count == null || !isVoid(seat, count, false));
+        if (isHeld && vacated.containsKey(seat)) {
+            vacated.putLast(seat, round);
+        }
+        return isHeld;
+    }
+
+    /** Those of the rooms that several cells share, for the doors. */
+    List<Long> fullRooms() {
+        return fullRooms;
+    }
+
+    void onAssigned(Seat seat) {
+        Count count = counts.isEmpty() ? null : counts.get(seat.room());
+        if (count != null) {
+            count.uncommitted.remove(seat);
+        }
+    }
+
+    void onPresence(Seat seat) {
+        if (counts.isEmpty() || !counts.containsKey(seat.room())) {
+            return;
+        } else if (table.listed(seat) == null) {
+            vacated.putLast(seat, round);
+        } else {
+            vacated.remove(seat);
+            dropped.remove(seat);
+        }
+    }
+
+    void onDropped(Seat seat) {
+        if (!counts.isEmpty() && vacated.remove(seat) != null) {
+            dropped.putLast(seat, round);
+        }
+    }
+
+    /** Time counts only while nobody can be hearing without a claim on record. */
+    void onRound(boolean leads, Lookout lookout) {
+        if (!hasFoundRooms && mesh.catalog().hasCaughtUp()) {
+            hasFoundRooms = true;
+            directory.rooms().filter(room -> Seat.Cap.of(mesh.catalog(), room, cell).version() != 0)
+                    .forEach(room -> counts.putIfAbsent(room, new Count()));
+        }
+        if (counts.isEmpty()) {
+            fullRooms = List.of();
+            return;
+        }
+        boolean accountsForAll = leads && lookout.accountsForAll();
+        counts.keySet().removeIf((long room) -> mesh.catalog().hasEnded(room));
+        List<Long> full = new ArrayList<>();
+        counts.forEach((id, count) -> {
+            Room room = mesh.catalog().room(id);
+            count.cap = room == null ? count.cap : count.cap.orNewer(Seat.Cap.of(mesh.catalog(), id, cell));
+            if (count.cap.isShared() && taken(id, count) >= count.cap.seats() && full.size() < DirectoryMessage.Full.MOST_ROOMS) {
+                full.add(id);
+            }
+            if (accountsForAll) {
+                findUnclaimed(id, count);
+                endSurplus(id, count.cap.seats());
+            }
+        });
+        fullRooms = full;
+        if (accountsForAll) {
+            round++;
+            free();
+        } else if (leads) {
+            lookout.askRegistry();
+        }
+    }
+
+    private boolean holds(Seat seat) {
+        return !beingFreed.contains(seat)
+                && (directory.committedGeneration(seat) != 0
+                        || counts.get(seat.room()).uncommitted.contains(seat));
     }
 
     /**
-     * Once a leader has had every report, it holds no seat of a capped room that it neither lists nor has set aside. A server that
-     * was taken for dead does not know that, so its word for such a seat is not enough.
+     * Whether an assignment that nobody claims may date from an earlier quota.
+     *
+     * @param isVouchedFor whether its listener hears already, or is known to be moving here
      */
-    private boolean mayBeGivenAway(Seat seat) {
-        return hasBeenCurrent && !inDoubt.contains(seat) && !kept.contains(seat);
+    private boolean isVoid(Seat seat, Count count, boolean isVouchedFor) {
+        int quota = count.cap.seats();
+        return quota > 0
+                && (table.listedCount(seat.room()) >= quota || (!isVouchedFor && count.cap.reserved() == quota))
+                && table.listed(seat) == null;
     }
 
-    private Ruling byCell(Seat.Report report) {
-        if (report.hears() && maySellOut && awaitsOlderClaims) {
-            return Ruling.PENDING;
+    private int taken(long room, Count count) {
+        return directory.size(room) + count.uncommitted.size();
+    }
+
+    /** An earlier leader's listeners may have left since. */
+    private void findUnclaimed(long room, Count count) {
+        if (!count.hasFoundUnclaimed) {
+            count.hasFoundUnclaimed = true;
+            directory.seats(room).stream().filter(seat -> table.listed(seat) == null).forEach(seat -> dropped.putIfAbsent(seat, round));
         }
-        boolean isSoldOut = cellSeats > 0 && table.listedCount() + kept.unlisted() - allOnTrial >= cellSeats;
-        return isSoldOut ? Ruling.REFUSED : Ruling.ADMITTED;
     }
 
-    private Ruling byRoom(Seat.Report report) {
-        Seat seat = report.seat();
-        long room = seat.room();
-        // Somebody who hears is put out only for the sake of listeners who are surely there.
-        int others =
-                report.hears() ? seated(room) : known(room) - (isOnTrial(seat) || inDoubt.isUnlisted(seat) ? 1 : 0);
-        int possibly = report.hears() || knowsAllSeats ? 0 : possible.count(room) - (possible.isAssigned(seat) ? 1 : 0);
-        // For newcomers, a cell takes no more than its equal part of a room in seats that may be empty.
-        boolean mayNotAsk = possibly >= shares.of(room)
-                && (long) (possibly - others) * report.cap().cells()
-                        > report.cap().listeners();
-        others = Math.max(others, possibly);
-        if (others >= report.cap().listeners()) {
-            return Ruling.REFUSED;
-        } else if (report.hears() && (awaitsOlderClaims || inDoubt.unlisted(room) > 0)) {
-            shares.state(room);
-            return Ruling.PENDING;
+    /** A quota shrinks only when the registry is restored from a backup. Those who came first stay. */
+    private void endSurplus(long room, int quota) {
+        if (quota == 0 || table.listedCount(room) <= quota) {
+            return;
         }
-        Ruling ruling = mayNotAsk ? Ruling.REFUSED : shares.request(report, others, report.hears());
-        if (ruling != Ruling.ADMITTED && !report.hears() && report.rejoins()) {
-            ruling = movers.contains(seat)
-                    ? shares.request(report, others, true)
-                    : movers.awaitsAnswer(seat) ? Ruling.PENDING : ruling;
-        }
-        boolean mayGoAhead = shares.unansweredNs() >= REGISTRY_SLOW_NS && !arriving.mayHaveSeatsElsewhere(room);
-        if (report.cap().cells() == 1 && (mesh.catalog().cells().size() == 1 || mayGoAhead)) {
-            shares.stopWaiting(seat);
-            return Ruling.ADMITTED;
-        }
-        boolean waitsInVain = (!report.hears() || shares.isKnown(room)) && shares.unansweredNs() >= REGISTRY_AWAY_NS;
-        return ruling == Ruling.PENDING && waitsInVain ? Ruling.REFUSED : ruling;
-    }
-
-    @Override
-    public int taken(long room) {
-        return Math.max(known(room), knowsAllSeats ? 0 : Math.min(possible.count(room), shares.of(room)));
-    }
-
-    @Override
-    public int wantedAnyway(long room) {
-        return arriving.contains(room) ? capOf(room) : 0;
-    }
-
-    private int known(long room) {
-        return table.listedCount(room) + inDoubt.unlisted(room);
-    }
-
-    @Override
-    public int seated(long room) {
-        return Math.max(
-                0,
-                table.listedCount(room) - onTrial.getOrDefault(room, Set.of()).size());
-    }
-
-    /** Those who came first stay. */
-    @Override
-    public void keepOnly(long room, int listeners) {
         Notices givenAway = new Notices(mesh, new DirectoryMessage.GivenAway(List.of()));
         table.page(room, "", Integer.MAX_VALUE).stream()
                 .map(participant -> new Seat(room, participant))
-                .filter(seat -> !isOnTrial(seat))
                 .map(seat -> Map.entry(seat, Objects.requireNonNull(table.listed(seat))))
                 .sorted(Comparator.comparingLong(listed -> listed.getValue().generation()))
-                .skip(listeners)
+                .skip(quota)
                 .forEach(listed -> givenAway.add(
                         listed.getValue().lease().server(),
                         listed.getKey().at(listed.getValue().generation())));
         givenAway.flush();
     }
 
-    private boolean isOnTrial(Seat seat) {
-        return allOnTrial > 0 && onTrial.getOrDefault(seat.room(), Set.of()).contains(seat);
-    }
-
-    void endTrial(Seat seat) {
-        Set<Seat> ofRoom = allOnTrial == 0 ? null : onTrial.get(seat.room());
-        if (ofRoom != null && ofRoom.remove(seat)) {
-            allOnTrial--;
+    /** Commands that fail may still be applied, so their seats are freed again, in order behind them. */
+    private void free() {
+        while (!dropped.isEmpty() && round - dropped.firstEntry().getValue() >= ROUNDS_DROPPED) {
+            vacated.putLast(dropped.pollFirstEntry().getKey(), round);
         }
-    }
-
-    /** 0 if it has none. */
-    private int capOf(long id) {
-        Room room = mesh.catalog().room(id);
-        return room == null ? 0 : room.options().maxListeners();
-    }
-
-    void onDropped(Seat seat) {
-        if (capOf(seat.room()) != 0 || seat.room() > mesh.catalog().version()) {
-            inDoubt.add(seat);
-            onPresence(seat);
-            shares.state(seat.room());
+        if (commandsInFlight > 0) {
+            return;
         }
-    }
-
-    void onLostInRestart(Seat seat) {
-        if (!isOnTrial(seat)) {
-            kept.add(seat);
-            onDropped(seat);
-            onPresence(seat);
+        while (beingFreed.size() < MOST_FREED_PER_ROUND
+                && !vacated.isEmpty()
+                && round - vacated.firstEntry().getValue() > ROUNDS_HELD) {
+            Seat seat = vacated.pollFirstEntry().getKey();
+            if (table.listed(seat) == null && !dropped.containsKey(seat)) {
+                beingFreed.add(seat);
+                table.distrustAssignment(seat);
+            }
         }
-    }
-
-    void onPresence(Seat seat) {
-        if (!kept.isEmpty()) {
-            kept.setListed(seat, table.listed(seat) != null);
+        for (List<Seat> seats : DirectoryMessage.inParts(List.copyOf(beingFreed), seat -> seat)) {
+            commandsInFlight++;
+            committer.submit(new Command.Forget(seats), applied -> {
+                commandsInFlight--;
+                if (applied) {
+                    seats.stream().filter(beingFreed::remove).forEach(this::onAssigned);
+                }
+            });
         }
-        if (isOnTrial(seat) && table.listed(seat) == null) {
-            endTrial(seat);
-        }
-        if (!inDoubt.isEmpty()) {
-            inDoubt.setListed(seat, table.listed(seat) != null);
-        }
-    }
-
-    void onRound(boolean isCurrent) {
-        knowsAllSeats = isCurrent;
-        cellSeats = mesh.catalog().nodes(Role.VOICE, cell).stream()
-                .mapToLong(Node::seats)
-                .sum();
-        awaitsOlderClaims = !lookout.hasAllReports() || lookout.expectsUnknownListeners();
-        maySellOut = lookout.statedClaims() + allOnTrial >= cellSeats;
-        onTrial.entrySet().removeIf(room -> room.getValue().isEmpty() || table.listedCount(room.getKey()) == 0);
-        allOnTrial = onTrial.values().stream().mapToInt(Set::size).sum();
-        kept.onRound();
-        possible.onRound();
-        arriving.forEach(shares::state);
-        shares.onRound();
-        movers.onRound();
-        if (shares.sinceAnswerNs() >= REGISTRY_AWAY_NS && (!lookout.hearsAFedServer() || lookout.hasMissedAClosure())) {
-            shares.forfeit();
-        }
-        if (isCurrent && !hasBeenCurrent && !lookout.accountsForAll()) {
-            // A server may have been cut off with the last leader. Any assignment that nobody has claimed may be its
-            // listener's.
-            directory.seats().stream().filter(seat -> !table.isSeated(seat)).forEach(this::onDropped);
-        }
-        hasBeenCurrent |= isCurrent;
-        if (inDoubt.isEmpty() || (lookout.accountsForAll() && kept.isEmpty())) {
-            inDoubt.clear();
-        } else {
-            lookout.askRegistry();
-        }
-    }
-
-    /** Returns when to call again. */
-    long onTick() {
-        return Math.min(shares.onTick(hasBeenCurrent), movers.onTick());
     }
 }

@@ -41,6 +41,7 @@ final class Desk {
     private final Lookout lookout;
     private final BooleanSupplier isFull;
     private final Caps caps;
+    private final CellLimit limit;
     private final Map<String, Account> accounts = new HashMap<>();
     private final Set<String> opening = new HashSet<>();
     private final Writer out = new Writer();
@@ -79,8 +80,10 @@ final class Desk {
             Committer committer,
             Lookout lookout,
             Caps caps,
+            CellLimit limit,
             BooleanSupplier isFull) {
         this.caps = caps;
+        this.limit = limit;
         this.env = env;
         this.directory = directory;
         this.table = table;
@@ -99,6 +102,7 @@ final class Desk {
                         server,
                         seats.stream().filter(seat -> !table.isSeated(seat)).toList(),
                         DirectoryMessage.Unheld::new);
+            case DirectoryMessage.Check(List<Seat.At> seats) -> onCheck(server, seats);
             default -> throw new MalformedException("not a message for a directory");
         }
     }
@@ -131,6 +135,9 @@ final class Desk {
         if (!committer.isStalled()) { // A server that is not answered sends its newcomers elsewhere.
             announce(server);
         }
+        if (!caps.fullRooms().isEmpty()) {
+            send(server, new DirectoryMessage.Full(caps.fullRooms()));
+        }
         Account account = accountOf(server);
         if (account != null) {
             List<Seat.At> oldest = account.lease.replaced(1);
@@ -139,6 +146,12 @@ final class Desk {
             }
             account.oldestNotice = oldest;
         }
+    }
+
+    private void onCheck(Link server, List<Seat.At> seats) {
+        DirectoryMessage.Checked answer = new DirectoryMessage.Checked(new ArrayList<>(), new ArrayList<>());
+        seats.forEach(asked -> (caps.confirm(asked.seat()) ? answer.held() : answer.freed()).add(asked.generation()));
+        send(server, answer);
     }
 
     private void onOpen(Link server, DirectoryMessage.Open open) {
@@ -194,11 +207,9 @@ final class Desk {
         List<Seat.At> givenAway = new ArrayList<>();
         for (Seat.Report report : batch.seats()) {
             Seat seat = report.seat();
-            Ruling ruling = caps.rule(report);
-            if (ruling == Ruling.PENDING && !report.hears()) {
-                verdicts.add(Verdict.PENDING);
-                continue;
-            } else if (ruling == Ruling.REFUSED) {
+            Ruling ruling = limit.rule(report);
+            if (ruling == Ruling.REFUSED || !caps.admits(report)) {
+                limit.endTrial(seat);
                 if (report.hears()) {
                     givenAway.add(seat.at(report.highest()));
                 }
@@ -211,7 +222,7 @@ final class Desk {
                     takesNewcomers = !isFull.getAsBoolean();
                 }
                 if (committed == 0 && Boolean.FALSE.equals(takesNewcomers)) {
-                    caps.endTrial(seat);
+                    limit.endTrial(seat);
                     verdicts.add(Verdict.FULL);
                     continue;
                 }
@@ -235,7 +246,10 @@ final class Desk {
             committer.submit(new Command.Assign(taken.uncommitted), applied -> {
                 taken.isCommitting = false;
                 if (applied) {
-                    taken.uncommitted.forEach(assigned -> table.onAssigned(assigned.seat()));
+                    for (Seat.At assigned : taken.uncommitted) {
+table.onAssigned(assigned.seat());
+caps.onAssigned(assigned.seat());
+}
                     taken.uncommitted = List.of();
                     send(server, taken.answer);
                 }

@@ -1,7 +1,6 @@
 package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.counts.CountLog;
-import com.stagecast.relay.control.counts.ShareMessage;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.seating.CellSeats;
@@ -31,14 +30,15 @@ final class Era implements CellSeats.Watcher {
     final PresenceLog presence = new PresenceLog();
 
     private final Mesh mesh;
+    private final Lookout lookout;
     private final Caps caps;
+    private final CellLimit limit;
     private final Desk desk;
     private final Upkeep upkeep;
     private final FormerHolders formerHolders;
     private final Notices replaced;
     private final Notices contested;
     private final Notices moved;
-    private final Allowance nudges = new Allowance(2 * NOTICE_INTERVAL_NS, 4 * NOTICE_INTERVAL_NS);
     private long forgetAtNs;
     private long noticesAtNs;
 
@@ -48,9 +48,8 @@ final class Era implements CellSeats.Watcher {
             Directory directory,
             Committer committer,
             Lookout lookout,
-            ArrivingRooms arriving,
-            Stewardship stewardship,
-            boolean mayInheritShares) {
+            Stewardship stewardship) {
+        this.lookout = lookout;
         replaced = new Notices(mesh, new DirectoryMessage.Replaced(List.of()));
         contested = new Notices(mesh, new DirectoryMessage.Contested(List.of()));
         moved = new Notices(mesh, new DirectoryMessage.Moved(List.of()));
@@ -58,7 +57,8 @@ final class Era implements CellSeats.Watcher {
         id = directory.era();
         table = new CellSeats(directory, this);
         counts = new CountLog(id);
-        caps = new Caps(context, mesh, lookout, arriving, directory, table, committer, mayInheritShares);
+        caps = new Caps(mesh, context.self().cell(), directory, table, committer);
+        limit = new CellLimit(mesh.catalog(), context.self().cell(), lookout, table);
         desk = new Desk(
                 context.env(),
                 directory,
@@ -66,6 +66,7 @@ final class Era implements CellSeats.Watcher {
                 committer,
                 lookout,
                 caps,
+ limit,
                 () -> Headroom.isFull(context, mesh.catalog(), stewardship, directory));
         upkeep = new Upkeep(
                 context.env().counters(),
@@ -84,33 +85,12 @@ final class Era implements CellSeats.Watcher {
         desk.onMessage(server, message);
     }
 
-    void onShares(Link from, ShareMessage message, long nowNs) {
-        boolean hasNews = switch (message) {
-            case ShareMessage.WhoSits(long asker, List<Seat> seats) -> {
-                from.send(new ShareMessage.Sitting(
-                                asker,
-                                seats.stream()
-                                        .filter(seat -> table.listed(seat) != null)
-                                        .toList())
-                        .write());
-                yield false;
-            }
-            case ShareMessage.Sitting sitting -> {
-                caps.movers.onConfirmed(sitting.seats());
-                yield !sitting.seats().isEmpty();
-            }
-            default -> caps.shares.onMessage(message);
-        };
-        if (hasNews && nudges.trySpend(nowNs)) {
-            mesh.links(Role.VOICE).forEach(desk::announce); // They offer their pending claims again.
-        }
-    }
-
     /** @param leads an era outlasts an election that the same member wins, and rests during it */
     void onRound(boolean leads, boolean isCurrent, long nowNs) {
         upkeep.onRound(leads, nowNs);
         desk.onRound();
-        caps.onRound(isCurrent);
+        caps.onRound(leads, lookout);
+        limit.onRound();
         table.onRound();
         counts.onRound(nowNs);
         formerHolders
@@ -120,12 +100,11 @@ final class Era implements CellSeats.Watcher {
         if (nowNs >= forgetAtNs) {
             forgetAtNs = nowNs + Upkeep.SWEEP_NS;
             presence.forget(mesh.catalog()::hasEnded);
-            caps.shares.forgetEndedRooms();
         }
     }
 
     /** Returns when to call again. */
-    long onTick(boolean leads, long nowNs) {
+    long onTick(long nowNs) {
         boolean hasNotices =
                 !replaced.servers().isEmpty() || !contested.servers().isEmpty();
         if (hasNotices && nowNs >= noticesAtNs) {
@@ -135,13 +114,14 @@ final class Era implements CellSeats.Watcher {
             contested.flush();
         }
         return Math.min(
-                Math.min(upkeep.onTick(nowNs), leads ? caps.onTick() : Long.MAX_VALUE),
+                upkeep.onTick(nowNs),
                 hasNotices ? noticesAtNs : Long.MAX_VALUE);
     }
 
     @Override
     public void onPresence(Seat.At session, boolean present) {
         caps.onPresence(session.seat());
+        limit.onPresence(session.seat());
         presence.record(new PresenceLog.Event(
                 session.seat().room(), session.seat().participant(), session.generation(), present));
     }
@@ -158,7 +138,8 @@ final class Era implements CellSeats.Watcher {
 
     @Override
     public void onLostInRestart(Seat seat) {
-        caps.onLostInRestart(seat);
+        caps.onDropped(seat);
+        limit.onLostInRestart(seat);
     }
 
     @Override

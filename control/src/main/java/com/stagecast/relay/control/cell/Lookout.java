@@ -194,17 +194,6 @@ final class Lookout {
         return names(Role.VOICE).mapToLong(this::statedClaims).sum();
     }
 
-    /** Whether a server has seen a drain of the cell, or a capped room leave it, that this member's catalog lacks. */
-    boolean hasMissedAClosure() {
-        return heartbeats.values().stream()
-                .anyMatch(last -> last.word().closedAt() > mesh.catalog().version());
-    }
-
-    boolean hearsAFedServer() {
-        return names(Role.VOICE)
-                .anyMatch(server -> hears(server) && vitals(server).fed());
-    }
-
     /** Asks what {@link #accountsForAll} cannot learn in the cell. */
     void askRegistry() {
         for (String server : unaccounted()) {

@@ -2,7 +2,6 @@ package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.counts.CountLog;
 import com.stagecast.relay.control.counts.CountMessage;
-import com.stagecast.relay.control.counts.ShareMessage;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Duty;
@@ -59,16 +58,9 @@ public final class RoomServer implements Machine, CellRecords {
     private final Committer committer;
     private final Stewardship stewardship;
     private final Lookout lookout;
-    private final ArrivingRooms arriving;
     private long roundAtNs;
     private @Nullable Era era;
     private boolean isBeginningEra;
-
-    /**
-     * Whether the cell has had audio ever since this member last saw a leader at work. If not, the registry may have taken the cell
-     * for dead, and given away the shares that are in the log.
-     */
-    private boolean mayInheritShares;
 
     public RoomServer(NodeContext context, ReplicatedLog.Opener opener) {
         this.context = context;
@@ -80,11 +72,9 @@ public final class RoomServer implements Machine, CellRecords {
         log = opener.open(directory);
         committer = new Committer(env, log);
         lookout = new Lookout(context, mesh, server -> era == null ? null : era.table.lease(server));
-        arriving = new ArrivingRooms(mesh, cell, directory);
         stewardship = new Stewardship(context, mesh, log, List.of(VOICE_SERVERS, Duty.toEachNode(Role.REGISTRY)));
         mesh.on(Topic.DIRECTORY, this::onMessage);
         mesh.on(Topic.COUNTS, this::onCounts);
-        mesh.on(Topic.SHARES, this::onShares);
         mesh.histories().claim(log::historyStart);
         mesh.tellWhetherInGroup(log::isInGroup);
         mesh.on(Topic.FOUNDING, (from, in) -> {
@@ -116,9 +106,6 @@ public final class RoomServer implements Machine, CellRecords {
             }
 
             lookout.onRound();
-            arriving.onRound();
-            boolean isLed = log.isLeader() ? ownEra() != null : isAnother(log.leader());
-            mayInheritShares = (mayInheritShares || isLed) && lookout.hearsAFedServer();
             if (era != null) {
                 era.onRound(log.isLeader(), isCurrent(), now);
             }
@@ -129,7 +116,7 @@ public final class RoomServer implements Machine, CellRecords {
                     .set(era == null ? 0 : era.table.leases().size());
         }
         long next = Math.min(
-                era == null ? Long.MAX_VALUE : era.onTick(log.isLeader(), now),
+                era == null ? Long.MAX_VALUE : era.onTick(now),
                 Math.min(roundAtNs, stewardship.onTick(now)));
         next = Math.min(next, uplink.onTick(now));
         return Math.min(Math.min(next, committer.flush(now)), mesh.onTick());
@@ -229,10 +216,6 @@ public final class RoomServer implements Machine, CellRecords {
         return new Entry(seat.participant(), claim.generation(), claim.lease().server(), claim.hears(), isRecent);
     }
 
-    private boolean isAnother(@Nullable String member) {
-        return member != null && !member.equals(context.self().name());
-    }
-
     private Testimony testimony() {
         return ownEra() != null && lookout.hasEveryReport() ? Testimony.WHOLE : Testimony.NONE;
     }
@@ -255,7 +238,7 @@ public final class RoomServer implements Machine, CellRecords {
         committer.submitAtOnce(new Command.BeginEra(id), _ -> {
             isBeginningEra = false;
             if (directory.era() == id) {
-                era = new Era(context, mesh, directory, committer, lookout, arriving, stewardship, mayInheritShares);
+                era = new Era(context, mesh, directory, committer, lookout, stewardship);
             }
         });
     }
@@ -273,16 +256,6 @@ public final class RoomServer implements Machine, CellRecords {
             case CountMessage.Page _ -> throw new MalformedException("only directories have counts");
             case CountMessage.Ask ask when ask.confirms() -> catchUp(() -> tellCounts(from, ask, unaccounted()));
             case CountMessage.Ask ask -> tellCounts(from, ask, List.of());
-        }
-    }
-
-    private void onShares(Link from, Reader in) {
-        if (from.role() != Role.REGISTRY) {
-            throw new MalformedException("only the registry allots shares");
-        }
-        Era own = ownEra();
-        if (own != null && log.isLeader()) {
-            own.onShares(from, ShareMessage.read(in), env.nowNs());
         }
     }
 

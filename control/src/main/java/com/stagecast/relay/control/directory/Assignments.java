@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.directory;
 
+import java.util.stream.Stream;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.Table;
@@ -61,6 +62,10 @@ final class Assignments {
 
     Set<Long> rooms() {
         return rows.rooms();
+    }
+
+    Stream<Seat> seats(long room) {
+        return rows.rowsOf(room).intStream().mapToObj(rows::seat);
     }
 
     int size() {

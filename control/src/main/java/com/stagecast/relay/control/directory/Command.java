@@ -23,11 +23,6 @@ public sealed interface Command {
     /** Starts a leader's {@linkplain Directory#era era}. */
     record BeginEra(long era) implements Command {}
 
-    /** Sets the cell's shares of these rooms' {@code max_listeners}. */
-    record KeepShares(Map<Long, Integer> seatsByRoom) implements Command {}
-
-    record ForgetShares() implements Command {}
-
     /** Changes nothing. What is read once it has been applied is not stale. */
     record Read() implements Command {}
 
@@ -44,18 +39,7 @@ public sealed interface Command {
             case EndRooms(List<Long> rooms) -> out.u8(4).list(rooms, Writer::varint);
             case BeginEra(long era) -> out.u8(5).varint(era);
             case Read() -> out.u8(6);
-            case KeepShares(Map<Long, Integer> shares) ->
-                out.u8(240).list(List.copyOf(shares.entrySet()), Command::writeShare);
-            case ForgetShares() -> out.u8(241);
         };
-    }
-
-    static void writeShare(Writer out, Map.Entry<Long, Integer> share) {
-        out.varint(share.getKey()).varint(share.getValue());
-    }
-
-    static Map.Entry<Long, Integer> readShare(Reader in) {
-        return Map.entry(in.varint(), in.count());
     }
 
     static Command read(Reader in) {
@@ -66,10 +50,11 @@ public sealed interface Command {
             case 4 -> new EndRooms(in.list(Reader::varint));
             case 5 -> new BeginEra(in.varint());
             case 6 -> new Read();
-            case 240 ->
-                new KeepShares(in.list(Command::readShare).stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)));
-            case 241 -> new ForgetShares();
+            case 240 -> { // Release 0.5.0 kept shares of rooms' caps here.
+                in.list(share -> List.of(share.varint(), share.varint()));
+                yield new Read();
+            }
+            case 241 -> new Read();
             default -> throw new MalformedException("unknown directory command");
         };
     }

@@ -35,6 +35,8 @@ public final class Directory implements ReplicatedState {
     private static final int ASSIGNED_TABLE = 1;
     private static final int INHERITED_TABLE = 2;
     private static final int ROOMS_WITH_REJOINS_TABLE = 3;
+
+    /** Release 0.5.0 kept shares of rooms' caps in it. Its rows are dropped. */
     private static final int SHARES_TABLE = 240;
 
     private final Assignments assigned = new Assignments();
@@ -43,7 +45,6 @@ public final class Directory implements ReplicatedState {
     private final Assignments inherited = new Assignments();
 
     private final Set<Long> roomsWithRejoins = new TreeSet<>();
-    private final Map<Long, Integer> shares = new TreeMap<>();
     private final Supplier<Testimony> ofServers;
     private long era;
 
@@ -81,14 +82,13 @@ public final class Directory implements ReplicatedState {
     }
 
     public Stream<Long> rooms() {
-        return Stream.of(assigned.rooms(), inherited.rooms(), shares.keySet())
+        return Stream.of(assigned.rooms(), inherited.rooms())
                 .flatMap(Set::stream)
                 .distinct();
     }
 
-    /** By room, how many of its {@code max_listeners} the cell may seat. */
-    public Map<Long, Integer> shares() {
-        return Collections.unmodifiableMap(shares);
+    public List<Seat> seats(long room) {
+        return Stream.concat(assigned.seats(room), inherited.seats(room)).toList();
     }
 
     public int size() {
@@ -132,7 +132,6 @@ public final class Directory implements ReplicatedState {
     @Override
     public void onRecovered(long wallMs) {
         era = 0;
-        shares.clear();
     }
 
     @Override
@@ -166,7 +165,7 @@ public final class Directory implements ReplicatedState {
                 .with(ASSIGNED_TABLE, assigned.table())
                 .with(INHERITED_TABLE, inherited.table())
                 .with(ROOMS_WITH_REJOINS_TABLE, Table.of(roomsWithRejoins, Writer::varint, Reader::varint))
-                .with(SHARES_TABLE, Table.ofMap(shares, Command::writeShare, Command::readShare));
+                .with(SHARES_TABLE, new Table<>(List::of, Writer::varint, Reader::varint, _ -> {}));
     }
 
     private static boolean isOldFormat(int format) {
@@ -188,8 +187,6 @@ public final class Directory implements ReplicatedState {
             case Command.ForgetInherited() -> inherited.replaceAll(List.of());
             case Command.EndRooms(List<Long> rooms) -> rooms.forEach(this::endRoom);
             case Command.BeginEra(long begun) -> era = begun;
-            case Command.KeepShares(Map<Long, Integer> changed) -> shares.putAll(changed);
-            case Command.ForgetShares() -> shares.clear();
             case Command.Read() -> {}
         }
     }
@@ -203,6 +200,7 @@ public final class Directory implements ReplicatedState {
     }
 
     private void forget(Seat seat) {
+        inherited.remove(seat);
         assigned.remove(seat);
         if (!assigned.rooms().contains(seat.room())) {
             roomsWithRejoins.remove(seat.room());
@@ -213,7 +211,6 @@ public final class Directory implements ReplicatedState {
         assigned.removeRoom(room);
         inherited.removeRoom(room);
         roomsWithRejoins.remove(room);
-        shares.remove(room);
     }
 
     private long coveredUpTo(Seat seat) {

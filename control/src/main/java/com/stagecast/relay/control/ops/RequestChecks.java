@@ -22,6 +22,9 @@ public final class RequestChecks {
     /** With the longest names of a room and its speaker, this still fits a catalog entry. */
     public static final int MAX_CELL_LIST_BYTES = 750;
 
+    /** What a capped room keeps of that for its quotas: enough for three cells with the longest names. */
+    public static final int QUOTA_BYTES = 160;
+
     private static final int MAX_OVERVIEW_PAGE = 50;
 
     private static final int MAX_EMPTY_TIMEOUT_S = (int) Duration.ofDays(30).toSeconds();
@@ -90,7 +93,7 @@ public final class RequestChecks {
             case Write.CreateRoom w ->
                 new Write.CreateRoom(
                         Names.room(w.room()),
-                        cells(w.cells()),
+                        cells(w.cells(), w.maxListeners() == 0 ? 0 : QUOTA_BYTES),
                         w.handoff(),
                         Places.region(w.region()),
                         w.tier(),
@@ -104,7 +107,7 @@ public final class RequestChecks {
             case Write.StartRecording w ->
                 new Write.StartRecording(Names.room(w.room()), revision(w.expectedRevision()));
             case Write.StopRecording w -> new Write.StopRecording(Names.room(w.room()), revision(w.expectedRevision()));
-            case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells()));
+            case Write.AssignCells w -> new Write.AssignCells(Names.room(w.room()), cells(w.cells(), 0));
             case Write.GrantFloor w -> {
                 require(
                         w.cueMs() >= 0 && w.cueMs() <= Notice.MAX_CUE_MS,
@@ -215,11 +218,11 @@ public final class RequestChecks {
         return node;
     }
 
-    private static List<String> cells(List<String> cells) {
+    private static List<String> cells(List<String> cells, int keptBytes) {
         List<String> names = cells.stream().map(Names::cell).distinct().toList();
         require(
-                names.stream().mapToInt(name -> name.length() + 1).sum() <= MAX_CELL_LIST_BYTES,
-                "a room's cells take more than " + MAX_CELL_LIST_BYTES + " characters; name none to allow all");
+                names.stream().mapToInt(name -> name.length() + 1).sum() <= MAX_CELL_LIST_BYTES - keptBytes,
+                "a room's cells take more than " + (MAX_CELL_LIST_BYTES - keptBytes) + " characters; name none to allow all");
         return names;
     }
 

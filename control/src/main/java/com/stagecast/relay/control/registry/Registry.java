@@ -10,7 +10,7 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.registry.audience.Allotter;
+import com.stagecast.relay.control.registry.audience.QuotaKeeper;
 import com.stagecast.relay.control.registry.audience.EmptyRooms;
 import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.registry.calls.Admissions;
@@ -106,7 +106,7 @@ public final class Registry implements Machine, Operations {
     private final Warden warden;
     private final Producer producer;
     private final Turnout turnout;
-    private final Allotter allotter;
+    private final QuotaKeeper quotas;
     private final EmptyRooms emptyRooms;
     private final CellSurvey survey;
     private final Rolls rolls;
@@ -137,7 +137,8 @@ public final class Registry implements Machine, Operations {
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         rolls = new Rolls(env, mesh, state.speakers());
         turnout = new Turnout(env, mesh, rolls);
-        allotter = new Allotter(env, mesh, log, rolls);
+        brokers = new BrokerWatch(env, mesh);
+        quotas = new QuotaKeeper(env, mesh, rolls, brokers, turnout);
         proposer = new Proposer(
                 env,
                 log,
@@ -146,9 +147,8 @@ public final class Registry implements Machine, Operations {
                         mesh.catalog(),
                         log,
                         new Placer(mesh.catalog(), state.placement(), distances),
-                        turnout));
+                        turnout, quotas));
         leases = new Leases(env, mesh.catalog(), proposer);
-        brokers = new BrokerWatch(env, mesh);
         voters = new Voters(env, state, brokers, mesh.hearing());
         emptyRooms = new EmptyRooms(env, mesh, state, turnout, rolls, proposer);
         coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
@@ -209,11 +209,6 @@ public final class Registry implements Machine, Operations {
         checkpoints = new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited);
         mesh.on(Topic.CHECKPOINTS, checkpoints::onMessage);
         mesh.on(Topic.COUNTS, turnout::onMessage);
-        mesh.on(Topic.SHARES, (from, in) -> {
-            if (!lineage.isBehind()) {
-                allotter.onMessage(from, in);
-            }
-        });
         mesh.on(Topic.RECORDING, recorders::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
@@ -366,6 +361,7 @@ public final class Registry implements Machine, Operations {
             warden.tend(leading);
             voters.forgetTheDeparted();
             lapses.tend(now, leading, proposer);
+            quotas.tend(now, leading, proposer::propose);
             if (leading) {
                 producer.tend(now);
                 emptyRooms.tend(now);
@@ -385,7 +381,6 @@ public final class Registry implements Machine, Operations {
             leader = named;
             barrier.reset(leading);
             emptyRooms.reset(leading);
-            allotter.reset(leading);
             toLeader.onNewLeader(leader, leading);
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);

@@ -67,7 +67,7 @@ public final class CellSeats {
         /** The number of a room's listed participants has changed. */
         default void onCount(long room, int listed) {}
 
-        /** The lease of a seat's server has ended, and no other server has seated its listener. */
+        /** The lease of a server that claimed the seat has run out. */
         default void onDropped(Seat seat) {}
 
         /**
@@ -106,11 +106,7 @@ public final class CellSeats {
 
     /** Ends leases. One pass over the cell for each death is cheaper than an index that every join must keep. */
     public void end(Predicate<ServerLease> isOver) {
-        end(isOver, seat -> {
-            if (!isSeated(seat)) {
-                watcher.onDropped(seat);
-            }
-        });
+        end(isOver, watcher::onDropped);
     }
 
     private void end(Predicate<ServerLease> isOver, Consumer<Seat> onDropped) {
@@ -174,6 +170,16 @@ public final class CellSeats {
     public boolean isDurable(Seat.At session) {
         return directory.covers(session)
                 && (beingForgotten.isEmpty() || !beingForgotten.contains(rows.find(session.seat())));
+    }
+
+    /** The log is about to forget the assignment of a seat that nobody claims. */
+    public void distrustAssignment(Seat seat) {
+        int row = rows.find(seat);
+        if (row == SeatRows.NONE) {
+            row = findOrAdd(seat);
+            departures.add(row);
+        }
+        beingForgotten.add(row);
     }
 
     /** The seat's assignment has just been committed, and so after any order to forget it. */

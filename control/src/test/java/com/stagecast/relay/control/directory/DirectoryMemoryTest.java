@@ -86,7 +86,7 @@ class DirectoryMemoryTest {
         Consumer<DirectoryMessage> send = open(128, 128);
 
         send.accept(new DirectoryMessage.Heartbeat(
-                Vitals.UNKNOWN, 1, lease, true, hasUnlisted, serverEnv.nowNs() / 1000, List.of(), 0));
+                Vitals.UNKNOWN, 1, lease, true, hasUnlisted, serverEnv.nowNs() / 1000, List.of()));
         world.runFor(10 * MS);
 
         assertThat(leader.isCurrent()).isEqualTo(!hasUnlisted);

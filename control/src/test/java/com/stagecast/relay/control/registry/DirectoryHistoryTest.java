@@ -193,7 +193,7 @@ class DirectoryHistoryTest {
             world.runFor(SECOND / 10);
         };
         Consumer<Boolean> beat = isCaughtUp -> tell.accept(new DirectoryMessage.Heartbeat(
-                Vitals.of(context.env(), true, 0), 1, leases.getLast(), isCaughtUp, false, 0, List.of(), 0));
+                Vitals.of(context.env(), true, 0), 1, leases.getLast(), isCaughtUp, false, 0, List.of()));
 
         beat.accept(true);
         assertThat(image.testForLoss().get()).as("under the lost lease").isEqualTo(ReplicatedState.Testimony.NONE);
@@ -229,7 +229,7 @@ class DirectoryHistoryTest {
         run(OLD, 0);
 
         Writer heartbeat = new DirectoryMessage.Heartbeat(
-                        Vitals.of(context.env(), true, 0), 0, 0, false, false, 0, List.of(), 0)
+                        Vitals.of(context.env(), true, 0), 0, 0, false, false, 0, List.of())
                 .write(new Writer());
         server.links(Role.DIRECTORY).forEach(link -> link.send(heartbeat));
         world.runFor(SECOND);

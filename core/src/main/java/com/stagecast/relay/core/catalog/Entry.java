@@ -52,6 +52,9 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     }
 
     private static void writeRoom(Writer out, Room room) {
+        if (room.quotas().version() != 0) {
+            room.quotas().write(out.u8(152));
+        }
         if (!room.options().equals(RoomOptions.NONE)) {
             room.options().write(out.u8(151));
         }
@@ -66,6 +69,11 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
     }
 
     private static Room readRoom(int tag, Reader in) {
+        if (tag == 152) {
+            Quotas quotas = Quotas.read(in);
+            Room room = readRoom(in.u8(), in);
+            return room.with(room.options().with(quotas));
+        }
         if (tag == 151) {
             RoomOptions options = RoomOptions.read(in);
             return readRoom(in.u8(), in).with(options);
@@ -106,7 +114,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in, Tier.STANDARD);
             case 41 -> Slot.read(in, Tier.MAIN);
-            case 4, 20, 140, 151, 160 -> readRoom(tag, in);
+            case 4, 20, 140, 151, 152, 160 -> readRoom(tag, in);
             case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());

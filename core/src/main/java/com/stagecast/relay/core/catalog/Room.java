@@ -51,8 +51,27 @@ public record Room(
         return tier == Tier.MAIN;
     }
 
+    public boolean isCapped() {
+        return options.maxListeners() != 0;
+    }
+
+    public Quotas quotas() {
+        return options.quotas();
+    }
+
+    /** Whether its listeners may be placed in this cell, now or after a move of its quotas. */
     public boolean allows(String cell) {
         return cells.isEmpty() || cells.contains(cell);
+    }
+
+    /** Whether this cell takes its listeners now. */
+    public boolean seatsIn(String cell) {
+        return allows(cell) && (!isCapped() || quotas().seatsIn(cell) > 0);
+    }
+
+    /** Whether its listeners may still hear in this cell. */
+    public boolean playsIn(String cell) {
+        return !isCapped() || quotas().of(cell) != null;
     }
 
     /** With another floor, and no notice. */

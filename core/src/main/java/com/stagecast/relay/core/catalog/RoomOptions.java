@@ -10,18 +10,23 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param emptyTimeoutS for how long it may have no listener and no speaker before it is ended, or 0 for ever
  * @param maxListeners 0 for any number
  */
-public record RoomOptions(long recording, int emptyTimeoutS, int maxListeners) {
-    public static final RoomOptions NONE = new RoomOptions(0, 0, 0);
+public record RoomOptions(long recording, int emptyTimeoutS, int maxListeners, Quotas quotas) {
+    public static final RoomOptions NONE = new RoomOptions(0, 0, 0, Quotas.NONE);
 
     public RoomOptions withRecording(long id) {
-        return new RoomOptions(id, emptyTimeoutS, maxListeners);
+        return new RoomOptions(id, emptyTimeoutS, maxListeners, quotas);
     }
 
+    public RoomOptions with(Quotas newQuotas) {
+        return new RoomOptions(recording, emptyTimeoutS, maxListeners, newQuotas);
+    }
+
+    /** Leaves out the quotas, which an entry has under a tag of their own. */
     void write(Writer out) {
         out.varint(recording).varint(emptyTimeoutS).varint(maxListeners);
     }
 
     static RoomOptions read(Reader in) {
-        return new RoomOptions(in.varint(), in.count(), in.count());
+        return new RoomOptions(in.varint(), in.count(), in.count(), Quotas.NONE);
     }
 }

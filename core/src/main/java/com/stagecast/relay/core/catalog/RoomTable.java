@@ -117,8 +117,12 @@ public final class RoomTable extends AbstractCollection<Room> {
         return unusual.stream().map(this::unpack).filter(room -> !room.stage().isEmpty());
     }
 
+    public Stream<Room> capped() {
+        return unusual.stream().map(this::unpack).filter(Room::isCapped);
+    }
+
     private static boolean isUnusual(Room room) {
-        return !room.cells().isEmpty() || !room.stage().isEmpty();
+        return room.isCapped() || !room.cells().isEmpty() || !room.stage().isEmpty();
     }
 
     long weight() {

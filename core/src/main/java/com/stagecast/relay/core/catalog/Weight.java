@@ -40,7 +40,7 @@ public final class Weight {
     static long of(@Nullable Entry entry) {
         return switch (entry) {
             case null -> 0;
-            case Room room -> ofRoom(room.name(), room.cells());
+            case Room room -> ofRoom(room.name(), room.cells()) + room.quotas().bytes();
             case RemovedParticipant removed -> ofRemoval(removed.participant());
             case Denial denial -> 2 * ofRemoval(denial.name()); // the node's own deny-list has it too
             default -> NODE;

@@ -42,7 +42,6 @@ public sealed interface DirectoryMessage {
      * @param hasUnlisted whether it plays to somebody who came by ticket, and for whom the directory had no room
      * @param recordedUs on its own clock: all whom it took in by ticket before then are on record
      * @param partners the {@linkplain #tagOf tags} of the only other servers that its stock WHEP players can hear
-     * @param closedAt the catalog's version when it last saw its cell drained or a capped room assigned away, or 0
      */
     record Heartbeat(
             Vitals vitals,
@@ -51,8 +50,7 @@ public sealed interface DirectoryMessage {
             boolean isCaughtUp,
             boolean hasUnlisted,
             long recordedUs,
-            List<Integer> partners,
-            long closedAt)
+            List<Integer> partners)
             implements DirectoryMessage {
         /** So many tags leave room in a datagram for the rest. */
         public static final int MAX_PARTNERS = 256;
@@ -102,7 +100,6 @@ public sealed interface DirectoryMessage {
      */
     record Verdict(Ruling ruling, boolean hasEarlierSeat, long seated, long latest) {
         public static final Verdict UNOPPOSED = new Verdict(Ruling.ADMITTED, false, 0, 0);
-        public static final Verdict PENDING = new Verdict(Ruling.PENDING, false, 0, 0);
         public static final Verdict FULL = new Verdict(Ruling.REFUSED, false, 0, 0);
 
         private static final int MAX_BYTES = 2 + 2 * Long.BYTES;
@@ -131,6 +128,17 @@ public sealed interface DirectoryMessage {
     /** Those of some {@link Covers} whose seat no server holds. */
     record Unheld(List<Seat.At> seats) implements DirectoryMessage {}
 
+    /** Asks whether these seats of capped rooms are still assigned. Each has the question's number in place of a generation. */
+    record Check(List<Seat.At> seats) implements DirectoryMessage {}
+
+    /** The numbers of a {@link Check}, by their answers. */
+    record Checked(List<Long> held, List<Long> freed) implements DirectoryMessage {}
+
+    /** Rooms that have filled this cell's quota, and may have seats in another. It answers each heartbeat while there are any. */
+    record Full(List<Long> rooms) implements DirectoryMessage {
+        public static final int MOST_ROOMS = 120;
+    }
+
     /** Asks a bridge, or the registry, about a voice server that a member does not hear. */
     record Missing(String server) implements DirectoryMessage {}
 
@@ -152,8 +160,7 @@ public sealed interface DirectoryMessage {
                     boolean isCaughtUp,
                     boolean hasUnlisted,
                     long recordedUs,
-                    List<Integer> partners,
-                    long closedAt) ->
+                    List<Integer> partners) ->
                 vitals.write(out.u8(1))
                         .choice(vitals.canary())
                         .varint(claims)
@@ -161,8 +168,7 @@ public sealed interface DirectoryMessage {
                         .bool(isCaughtUp)
                         .bool(hasUnlisted)
                         .u64(recordedUs)
-                        .list(partners, (to, tag) -> to.varint(tag))
-                        .varint(closedAt);
+                        .list(partners, (to, tag) -> to.varint(tag));
             case Leading(long lease, long recordedUs, long received) ->
                 out.u8(2).varint(lease).u64(recordedUs).varint(received);
             case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
@@ -185,6 +191,9 @@ public sealed interface DirectoryMessage {
             case Covers(List<Seat.At> seats) -> out.u8(13).list(seats, (to, seat) -> seat.write(to));
             case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
             case GivenAway(List<Seat.At> seats) -> out.u8(15).list(seats, (to, seat) -> seat.write(to));
+            case Check(List<Seat.At> seats) -> out.u8(30).list(seats, (to, seat) -> seat.write(to));
+            case Checked(List<Long> held, List<Long> freed) -> out.u8(31).list(held, Writer::varint).list(freed, Writer::varint);
+            case Full(List<Long> rooms) -> out.u8(32).list(rooms, Writer::varint);
             case Missing(String server) -> out.u8(9).text(server);
             case Sighting(String server, boolean seen, boolean isSure) ->
                 out.u8(10).text(server).bool(seen).bool(isSure);
@@ -201,8 +210,7 @@ public sealed interface DirectoryMessage {
                         in.bool(),
                         in.bool(),
                         in.u64(),
-                        in.list(Reader::count),
-                        in.varint());
+                        in.list(Reader::count));
             case 2 -> new Leading(in.varint(), in.u64(), in.varint());
             case 3 -> new Open(in.u64(), in.varint());
             case 4 -> new Opened(in.u64(), in.varint());
@@ -221,6 +229,9 @@ public sealed interface DirectoryMessage {
             case 13 -> new Covers(in.list(Seat.At::read));
             case 14 -> new Unheld(in.list(Seat.At::read));
             case 15 -> new GivenAway(in.list(Seat.At::read));
+            case 30 -> new Check(in.list(Seat.At::read));
+            case 31 -> new Checked(in.list(Reader::varint), in.list(Reader::varint));
+            case 32 -> new Full(in.list(Reader::varint));
             default -> throw new MalformedException("unknown directory message");
         };
     }

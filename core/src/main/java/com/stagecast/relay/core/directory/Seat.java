@@ -2,6 +2,10 @@ package com.stagecast.relay.core.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.core.catalog.Quotas;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -33,24 +37,49 @@ public final class Seat {
         }
     }
 
-    /** A room's {@code max_listeners}, or 0, and the number of cells that share them. */
-    public record Cap(int listeners, int cells) {
-        public static final Cap NONE = new Cap(0, 0);
+    /**
+     * A cell's quota of a room's {@code max_listeners}.
+     *
+     * @param version of the catalog that says so, or 0 if the room has no cap
+     * @param isShared whether other cells have seats of the room too
+     */
+    public record Cap(long version, int seats, int reserved, boolean isShared) {
+        public static final Cap NONE = new Cap(0, 0, 0, false);
+
+        /** A seat stays its listener's for this long after its last claim. So a ticket that is younger still proves one. */
+        public static final long HELD_FOR_NS = 2 * Timing.SECOND;
+
+        public static Cap of(Catalog catalog, long roomId, String cell) {
+            Room room = catalog.room(roomId);
+            if (room == null || !room.isCapped()) {
+                return NONE;
+            }
+            Quotas.Quota quota = room.quotas().of(cell);
+            return quota == null
+                    ? new Cap(catalog.version(), 0, 0, false)
+                    : new Cap(catalog.version(), quota.seats(), quota.reserved(), quota.seats() < room.quotas().seats());
+        }
+
+        public Cap orNewer(Cap other) {
+            return other.version > version ? other : this;
+        }
 
         int bytes() {
-            return Writer.varintBytes(listeners) + (listeners == 0 ? 0 : Writer.varintBytes(cells));
+            return version == 0
+                    ? 1
+                    : Writer.varintBytes(version) + Writer.varintBytes(seats) + Writer.varintBytes(reserved) + 1;
         }
 
         void write(Writer out) {
-            out.varint(listeners);
-            if (listeners != 0) {
-                out.varint(cells);
+            out.varint(version);
+            if (version != 0) {
+                out.varint(seats).varint(reserved).bool(isShared);
             }
         }
 
         static Cap read(Reader in) {
-            int listeners = in.count();
-            return listeners == 0 ? NONE : new Cap(listeners, in.count());
+            long version = in.varint();
+            return version == 0 ? NONE : new Cap(version, in.count(), in.count(), in.bool());
         }
     }
 
@@ -72,12 +101,12 @@ public final class Seat {
      * @param seated of a session that its client has taken up, which ends all lower ones in the cell
      * @param covered of a standby that plays
      * @param joining of a join that may yet be refused or given up
-     * @param rejoins whether a joining device has shown its receipt
+     * @param mayTakeReserved whether a joining device has shown that it comes from a cell which its capped room has left
      * @param standing the best among its claims
      * @param cap by the server's catalog, which has the room even when the directory's does not
      */
     public record Report(
-            Seat seat, long seated, long covered, long joining, boolean rejoins, Standing standing, Cap cap) {
+            Seat seat, long seated, long covered, long joining, boolean mayTakeReserved, Standing standing, Cap cap) {
         public Report(Seat seat, long seated, long covered, long joining) {
             this(seat, seated, covered, joining, false, Standing.NEW, Cap.NONE);
         }
@@ -97,7 +126,7 @@ public final class Seat {
 
         public void write(Writer out) {
             seat.at(seated).write(out);
-            out.varint(covered).varint(joining).bool(rejoins).choice(standing);
+            out.varint(covered).varint(joining).bool(mayTakeReserved).choice(standing);
             cap.write(out);
         }
 

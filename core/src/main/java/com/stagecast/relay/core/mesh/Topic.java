@@ -46,8 +46,6 @@ public enum Topic {
     RECORDING,
     /** Changes in the rooms' counts of listeners, from a directory to the registry. */
     COUNTS,
-    /** Each cell's share of a room's {@code max_listeners}, between its directory and the registry. */
-    SHARES,
     /** For how long a bridge has passed on no frame of some recorded rooms, which a broker asks that has taken them over. */
     LULLS
 }

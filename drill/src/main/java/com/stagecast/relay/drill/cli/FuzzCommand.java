@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.cli;
 
+import com.stagecast.relay.drill.fuzz.RandomCaps;
 import com.stagecast.relay.drill.fuzz.Campaign;
 import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.RandomRecordings;
@@ -64,6 +65,9 @@ public final class FuzzCommand implements Callable<Integer> {
     @Option(names = "--recordings", description = "Records short shows with one fault each, and judges their files.")
     private boolean recordings;
 
+    @Option(names = "--caps", description = "Keeps a capped room full under piled-up faults, and counts who hears.")
+    private boolean caps;
+
     @Option(
             names = "--bursts",
             split = ",",
@@ -81,17 +85,17 @@ public final class FuzzCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) {
             throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         }
-        if (Stream.of(!files.isEmpty(), harsh, failover, sources, stages, recordings)
+        if (Stream.of(!files.isEmpty(), harsh, failover, sources, stages, recordings, caps)
                         .filter(chosen -> chosen)
                         .count()
                 > 1) {
             throw new IllegalArgumentException(
-                    "FILE, --harsh, --failover, --sources, --stages and --recordings exclude each other");
+                    "FILE, --harsh, --failover, --sources, --stages, --recordings and --caps exclude each other");
         }
         if (handoffs && (harsh || !files.isEmpty())) {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
-        if ((stolen || shared) && (failover || sources || stages || recordings || !files.isEmpty())) {
+        if ((stolen || shared) && (failover || sources || stages || recordings || caps || !files.isEmpty())) {
             throw new IllegalArgumentException(
                     "--stolen-time and --shared-link go only with the default schedules and --harsh");
         }
@@ -102,14 +106,14 @@ public final class FuzzCommand implements Callable<Integer> {
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
-        if (sources || stages || recordings) {
-            String kind = sources ? "--sources" : stages ? "--stages" : "--recordings";
+        if (sources || stages || recordings || caps) {
+            String kind = sources ? "--sources" : stages ? "--stages" : caps ? "--caps" : "--recordings";
             if (handoffs) {
                 throw new IllegalArgumentException("--handoffs does not go with " + kind);
             }
             System.out.println("== random " + kind);
             Campaign campaign = Campaign.of(
-                    sources ? RandomSources::run : stages ? RandomStages::run : RandomRecordings::run,
+                    sources ? RandomSources::run : stages ? RandomStages::run : caps ? RandomCaps::run : RandomRecordings::run,
                     from,
                     seeds,
                     threads,

@@ -85,6 +85,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     private boolean gone;
     private long room;
     private long renewAtNs;
+    private long askedToRenewNs;
     private long beaconAtNs;
 
     /** Asks for the session, on the voice server's thread. */
@@ -296,7 +297,11 @@ final class BrowserSocket extends SocketHandler implements Client {
         if (session == null || last == null || gone) {
             return;
         }
+        if (session.status().mustMove()) { // A capped room's next cell wants a receipt that was signed in the move.
+            renewAtNs = Math.min(renewAtNs, askedToRenewNs + RENEW_AGAIN_NS);
+        }
         if (sockets.env.nowNs() >= renewAtNs) {
+            askedToRenewNs = sockets.env.nowNs();
             renewAtNs = sockets.env.nowNs() + RENEW_AGAIN_NS;
             namedMachines = List.of(); // The status that named them may have been dropped.
             session.renew(this::onRenewed);

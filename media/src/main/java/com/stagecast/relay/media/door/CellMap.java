@@ -72,7 +72,7 @@ final class CellMap {
         List<Ranked> ranked = new ArrayList<>(cells.size());
         for (Open open : cells) {
             Cell cell = open.cell();
-            if (room.allows(cell.name())) {
+            if (room.seatsIn(cell.name())) {
                 long bits = scatter ? random.nextLong() : Placement.affinity(room.id(), cell.name());
                 double rank = -Math.log(((bits >>> 11) + 0.5) * 0x1p-53) / cell.weight();
                 ranked.add(new Ranked(open, group(open, preferredCell, dead), rank));

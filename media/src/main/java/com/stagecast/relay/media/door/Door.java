@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.door;
 
+import java.util.function.LongPredicate;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -53,6 +54,7 @@ public final class Door {
     private final String cell;
     private final Node self;
     private final Peers peers;
+    private final LongPredicate isFull;
     private final DeadCells deadCells;
     private final TimeService time;
     private final RandomGenerator random; // Hints are no secret, and the environment's generator is costly.
@@ -67,7 +69,9 @@ public final class Door {
     private final Counter toldToWait;
     private @Nullable CellMap map;
 
-    public Door(NodeContext context, Mesh mesh, Peers peers) {
+    /** @param isFull whether a room has filled this cell's quota */
+    public Door(NodeContext context, Mesh mesh, Peers peers, LongPredicate isFull) {
+        this.isFull = isFull;
         env = context.env();
         catalog = mesh.catalog();
         cell = context.self().cell();
@@ -152,13 +156,16 @@ public final class Door {
         boolean referred = locate.step() == Locate.Step.REFERRED;
         List<Route.Referral> referrals = referred ? List.of() : refer(room, locate, client, cells);
         Cell own = catalog.cell(cell);
-        if (own == null || !room.allows(cell)) {
+        if (own == null || !room.seatsIn(cell)) {
             return new Route.Seats(cell, Reason.WRONG_SERVER, List.of(), referrals);
         }
         if (own.drainByMs() != 0) {
             return new Route.Seats(cell, Reason.DRAINING, List.of(), referrals);
         }
         boolean hasTicket = hasTicket(locate);
+        if (isFull.test(room.id()) && !hasTicket && !cell.equals(locate.receiptCell())) {
+            return new Route.Seats(cell, Reason.OVERLOADED, List.of(), referrals);
+        }
         Placement placement = narrow.apply(peers.placement(!hasTicket));
 
         // Clients ask all over the cell, so each that we see stands for one at every door. They are counted in halves,

@@ -17,6 +17,7 @@ public final class Claim {
     boolean takesSeat = true;
     boolean isOutranked;
     boolean needsEarlierSeat;
+    boolean mayTakeReserved;
     Seat.Standing standing = Seat.Standing.NEW;
 
     /** A later claim on the same seat, as when a listener joins again. */
@@ -90,6 +91,11 @@ public final class Claim {
     /** Has a join that has just begun refused, unless the directory finds its participant seated in the cell. */
     public void requireEarlierSeat() {
         needsEarlierSeat = true;
+    }
+
+    /** Says that a join which has just begun comes from a cell that its capped room has left. */
+    public void allowReservedSeat() {
+        mayTakeReserved = true;
     }
 
     /** Says that the listener of a claim that has just been made kept a standby here for a while. */

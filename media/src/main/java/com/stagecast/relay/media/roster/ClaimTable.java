@@ -32,10 +32,10 @@ final class ClaimTable {
         long seated = 0;
         long covered = 0;
         long joining = 0;
-        boolean rejoins = false;
+        boolean mayTakeReserved = false;
         Seat.Standing standing = Seat.Standing.NEW;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
-            rejoins |= claim.kind == Claim.Kind.REJOIN;
+            mayTakeReserved |= claim.mayTakeReserved;
             standing = claim.standing.compareTo(standing) > 0 ? claim.standing : standing;
             switch (claim.kind) {
                 case SEATED -> seated = Math.max(seated, claim.generation);
@@ -43,7 +43,7 @@ final class ClaimTable {
                 case FIRST_JOIN, REJOIN -> joining = Math.max(joining, claim.generation);
             }
         }
-        return new Seat.Report(seat, seated, covered, joining, rejoins, standing, cap);
+        return new Seat.Report(seat, seated, covered, joining, mayTakeReserved, standing, cap);
     }
 
     /** How many seats are claimed. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.roster;
 
+import java.util.function.Consumer;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
@@ -53,7 +54,8 @@ final class Outbox {
     private final Env env;
     private final Mesh mesh;
     private final ClaimTable claims;
-    private final Closures closures;
+    private final String cell;
+    private final TicketChecks checks;
     private final Hearer hearer;
 
     /** With each, whether the leader was last told that it is claimed. */
@@ -78,6 +80,8 @@ final class Outbox {
     private List<Integer> partners = List.of();
     private @Nullable Link leader;
     private long availableUntilNs;
+    private List<Long> fullRooms = List.of();
+    private long fullUntilNs;
     private long nonce;
     private long lease;
     private long lastNumber;
@@ -120,9 +124,10 @@ final class Outbox {
         this.env = env;
         this.mesh = mesh;
         this.claims = claims;
-        closures = new Closures(mesh, cell);
+        this.cell = cell;
         this.hearer = hearer;
         nonce = env.random().nextLong();
+        checks = new TicketChecks(nonce >>> 24);
     }
 
     boolean isAvailable() {
@@ -160,6 +165,18 @@ final class Outbox {
                 .toList();
     }
 
+    void check(Seat seat, Consumer<Boolean> isHeld) {
+        if (isAvailable()) {
+            checks.add(seat, env.nowNs(), isHeld);
+        } else {
+            isHeld.accept(false);
+        }
+    }
+
+    boolean isFull(long room) {
+        return env.nowNs() < fullUntilNs && fullRooms.contains(room);
+    }
+
     void onCover(Seat.At seat) {
         covers.add(seat);
     }
@@ -181,6 +198,11 @@ final class Outbox {
             case DirectoryMessage.GivenAway(List<Seat.At> lost)
             when from == leader -> lost.forEach(hearer::onGivenAway);
             case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(hearer::onUnheld);
+            case DirectoryMessage.Checked answer when from == leader -> checks.onAnswer(answer);
+            case DirectoryMessage.Full(List<Long> rooms) when from == leader -> {
+                fullRooms = rooms;
+                fullUntilNs = env.nowNs() + 3 * HEARTBEAT_NS;
+            }
             default -> env.counters().dropped("stale_directory_message").increment();
         }
     }
@@ -213,6 +235,7 @@ final class Outbox {
             beat(now, fed);
         }
         long next = Math.min(heartbeatAtNs, maySend() ? batchAtNs : Long.MAX_VALUE);
+        next = Math.min(next, checks.onTick(now, this::send));
         return unanswered.isEmpty() ? next : Math.min(next, resendAtNs);
     }
 
@@ -226,8 +249,7 @@ final class Outbox {
                         saidCaughtUp,
                         !unlisted.isEmpty(),
                         recordedNs(now) / 1000,
-                        partners,
-                        closures.version())
+                        partners)
                 .write(out);
         mesh.links(Role.DIRECTORY).forEach(member -> member.send(out));
         DirectoryMessage.inParts(List.copyOf(covers), Seat.At::seat)
@@ -316,7 +338,7 @@ final class Outbox {
         return unanswered.isEmpty() ? lastNumber + 1 : unanswered.firstEntry().getKey();
     }
 
-    private boolean isCaughtUp() {
+    boolean isCaughtUp() {
         return firstUnanswered() > caughtUpAt;
     }
 
@@ -341,7 +363,7 @@ final class Outbox {
             if (seat == null) {
                 break;
             }
-            Seat.Report report = claims.report(seat, capOf(seat.room()));
+            Seat.Report report = claims.report(seat, Seat.Cap.of(mesh.catalog(), seat.room(), cell));
             bytes += DirectoryMessage.bytesOf(report);
             if (bytes > DirectoryMessage.MAX_SEAT_BYTES) {
                 break;
@@ -350,17 +372,6 @@ final class Outbox {
             taken.add(report);
         }
         return taken;
-    }
-
-    private Seat.Cap capOf(long id) {
-        Room room = mesh.catalog().room(id);
-        if (room == null || room.options().maxListeners() == 0) {
-            return Seat.Cap.NONE;
-        }
-        int cells = room.cells().isEmpty()
-                ? mesh.catalog().cells().size()
-                : room.cells().size();
-        return new Seat.Cap(room.options().maxListeners(), cells);
     }
 
     private void sendNew(List<Seat.Report> reports) {

@@ -42,6 +42,9 @@ public final class Roster {
     /** A join's time is rounded to the millisecond, and so is the clock that it is counted back from. */
     private static final long DATING_ERROR_MS = 2;
 
+    /** A standby may have been pinged this long after its seat. */
+    private static final long KEPT_NS = 3 * Timing.SECOND;
+
     private final Env env;
     private final ClusterClock clusterClock;
     private final Keyring keys;
@@ -53,9 +56,16 @@ public final class Roster {
     private final ClaimTable claims = new ClaimTable();
     private final SequencedMap<Claim, Long> committingSinceNs = new LinkedHashMap<>();
     private final SequencedMap<Claim, Long> leftAtNs = new LinkedHashMap<>();
+    /**
+     * Seats of capped rooms that stay claimed after their listeners have gone. With no directory, those can then come back here. And a
+     * standby that is out of touch has lapsed before the seat is given away.
+     */
+    private final SequencedMap<Claim, Long> keptSinceNs = new LinkedHashMap<>();
+
     private List<Claim> toSign = new ArrayList<>();
     private Consumer<Seat.At> onUnheld = _ -> {};
     private int signing;
+    private boolean maySeatsBeLost;
     private long fedUntilNs = Long.MAX_VALUE;
 
     public Roster(NodeContext context, Mesh mesh) {
@@ -197,7 +207,29 @@ public final class Roster {
         }
     }
 
-    /** Says who hears that answer. */
+    /** Asks whether a seat of a capped room is still its listener's. Without a directory, it is only if this server claims it. */
+    public void checkTicket(Seat seat, Consumer<Boolean> isHeld) {
+        if (claims.on(seat).stream().anyMatch(claim -> claim.state == Claim.State.HELD || claim.state == Claim.State.LEFT)) {
+            isHeld.accept(true);
+        } else {
+            outbox.check(seat, isHeld);
+        }
+    }
+
+    /** Whether a room has filled this cell's quota, and may have seats in another. */
+    public boolean isFull(long room) {
+        return outbox.isFull(room);
+    }
+
+    /**
+     * Whether this server has lacked both its directory and its audio, and has yet to have its seats confirmed. It may have been taken
+     * for dead, and those of capped rooms given away.
+     */
+    public boolean maySeatsBeLost() {
+        return maySeatsBeLost;
+    }
+
+    /** Says who hears the answers to {@link #checkCover}. */
     public void setOnUnheld(Consumer<Seat.At> hearer) {
         onUnheld = hearer;
     }
@@ -238,10 +270,14 @@ public final class Roster {
             refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
         releaseLeftBefore(now - DirectoryMessage.MAX_LAG_NS);
+        while (!keptSinceNs.isEmpty() && isAvailable() && now - keptSinceNs.firstEntry().getValue() >= KEPT_NS) {
+            leftAtNs.put(keptSinceNs.pollFirstEntry().getKey(), now);
+        }
         if (!toSign.isEmpty()) {
             sign();
         }
         boolean feedAlive = now < fedUntilNs && catalog.version() > 0;
+        maySeatsBeLost = (maySeatsBeLost || (!feedAlive && !outbox.isAvailable())) && claims.size() > 0 && !outbox.isCaughtUp();
         return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable(), standbys));
     }
 
@@ -255,8 +291,15 @@ public final class Roster {
             return;
         }
         claim.state = Claim.State.LEFT;
+        String standby = claim.standbyName();
         vacate(claim);
-        leftAtNs.put(claim, env.nowNs());
+        Room room = isAvailable() && (standby == null || peers.isLive(standby)) ? null : catalog.room(claim.seat().room());
+        if (room != null && room.isCapped()) {
+            claims.on(claim.seat()).stream().filter(keptSinceNs::containsKey).forEach(this::release);
+            keptSinceNs.put(claim, env.nowNs());
+        } else {
+            leftAtNs.put(claim, env.nowNs());
+        }
     }
 
     /** Gives a seat up. Doing so again changes nothing. */
@@ -272,6 +315,7 @@ public final class Roster {
         vacate(claim);
         committingSinceNs.remove(claim);
         leftAtNs.remove(claim);
+        keptSinceNs.remove(claim);
         claims.remove(claim);
         outbox.changed(claim.seat(), true);
     }
@@ -358,7 +402,7 @@ public final class Roster {
             refuse(
                     join,
                     Reason.OVERLOADED,
-                    room != null && room.options().maxListeners() != 0 ? "room_full" : "directory_full");
+                    room != null && room.isCapped() ? "room_full" : "directory_full");
         } else if (join.needsEarlierSeat && !verdict.hasEarlierSeat()) {
             refuse(join, Reason.OVERLOADED, "seat_lost");
         } else if (join.generation < report.joining()) {

@@ -1,5 +1,9 @@
 package com.stagecast.relay.media.stream;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
@@ -61,6 +65,7 @@ public final class Publisher {
     /** The links of each room's leases, which is all that a frame has to fetch from memory. */
     private final Long2ObjectMap<Link[]> linksByRoom = new Long2ObjectOpenHashMap<>();
 
+    private final LongSet cappedRooms = new LongOpenHashSet();
     private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
     private final FrameBatches urgent;
     private final FrameBatches bulk;
@@ -99,6 +104,7 @@ public final class Publisher {
         long untilNs;
         int listeners;
         int forms;
+        long fencedAtNs = Long.MAX_VALUE;
 
         Lease(Outlet outlet) {
             this.outlet = outlet;
@@ -134,6 +140,12 @@ public final class Publisher {
         bulk = new FrameBatches(
                 env, leaseAskedNs, removals, (link, frames) -> onSending(link).sendBulk(0, env, frames));
         linksByRoom.defaultReturnValue(new Link[0]);
+        mesh.feed().watch(change -> {
+            boolean mayFence = change.entry() instanceof Room room
+                    ? room.quotas().phase() != Quotas.Phase.STEADY && cappedRooms.contains(room.id())
+                    : change.entry() == null && !cappedRooms.isEmpty();
+            sweepAtNs = mayFence ? 0 : sweepAtNs;
+        });
     }
 
     /** Calls back with each room that has gained or lost a subscriber. */
@@ -203,7 +215,12 @@ public final class Publisher {
             Room known = catalog.room(room);
             if (known == null) {
                 env.counters().dropped("unknown_room").increment();
+            } else if (!mayFeed(known, from) && !Arrays.asList(subscribers(room)).contains(from)) {
+                env.counters().dropped("cell_without_quota").increment();
             } else {
+                if (known.isCapped()) {
+                    cappedRooms.add(room);
+                }
                 Lease lease = lease(room, outlet);
                 lease.untilNs = now + LEASE_NS;
                 lease.listeners = listeners;
@@ -218,6 +235,29 @@ public final class Publisher {
                 }
             }
         }
+    }
+
+    /**
+     * A cell that has no quota of a capped room gets it only for its recorders. So its bridge must know that, and will then feed no voice
+     * server.
+     */
+    private static boolean mayFeed(Room room, Link link) {
+        return room.playsIn(link.cell())
+                || link.role() == Role.RECORDER
+                || (link.role() == Role.BRIDGE && link.catalogVersion() >= room.quotas().version());
+    }
+
+    /** A bridge has a moment to learn of a change, so that recorders miss nothing. */
+    private void fence(long now) {
+        cappedRooms.retainAll(leasesByRoom.keySet());
+        cappedRooms.forEach((long id) -> {
+            Room room = catalog.room(id);
+            for (Lease lease : leasesByRoom.get(id)) {
+                long graceNs = lease.outlet.link.role() == Role.BRIDGE ? Quotas.FENCE_NS - 2 * SWEEP_INTERVAL_NS : 0;
+                boolean isBarred = room != null && !mayFeed(room, lease.outlet.link);
+                lease.fencedAtNs = isBarred ? Math.min(lease.fencedAtNs, now + graceNs) : Long.MAX_VALUE;
+            }
+        });
     }
 
     private void sendBookmark(Link to, long room) {
@@ -334,8 +374,9 @@ public final class Publisher {
         sweepAtNs = now + SWEEP_INTERVAL_NS;
         homecoming.onTick(now);
         bookmarks.forgetEndedRooms();
+        fence(now);
         leasesByRoom.long2ObjectEntrySet().removeIf(room -> {
-            if (room.getValue().removeIf(lease -> now >= lease.untilNs)) {
+            if (room.getValue().removeIf(lease -> now >= Math.min(lease.untilNs, lease.fencedAtNs))) {
                 onLeasesChanged(room.getLongKey(), room.getValue());
             }
             return room.getValue().isEmpty();

@@ -97,13 +97,13 @@ public final class VoiceServer implements Machine {
         packets = options.packets();
         grayness = new Grayness(env.counters());
         threadPace = new ThreadPace(sender.pace);
-        audiences = new Audiences(env, mesh, sender);
+        audiences = new Audiences(env, mesh, sender, roster::maySeatsBeLost);
         Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
         seats = new Seats(env, audiences, roster, rules, new Credentials(context, mesh));
         round = new Round(env, seats, rules);
         deadAir = new DeadAir(env.counters(), audiences, roster.peers(), mesh.catalog());
         admission = new Admission(context, mesh, roster, rules, seats, sender.pace, sender.headroom);
-        door = new Door(context, mesh, roster.peers());
+        door = new Door(context, mesh, roster.peers(), roster::isFull);
         Function<Shard.Way, Hub> hub = way -> new RemoteListeners(env, admission, seats, door, way);
         Shard.Way direct = new Shard.Way(Mailbox.DIRECT, null, mesh::onDatagram);
         connections = new Connections(env, sender.pace, admission.gate(), hub.apply(direct), Mailbox.DIRECT);

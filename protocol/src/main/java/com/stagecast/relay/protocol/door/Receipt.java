@@ -39,8 +39,31 @@ public record Receipt(long room, long generation, Stamp stamp, Certificate signe
      *
      * @param token its {@link Receipt#digest}
      * @param renewedS Unix time
+     * @param move 0, or the {@linkplain #markOf mark} of the move in which its bearer was asked to leave the cell
      */
-    public record Stamp(long token, long renewedS) {
+    public record Stamp(long token, long renewedS, int move) {
+        /** The mark is written above the time, as one number. */
+        private static final int TIME_BITS = 40;
+
+        public Stamp(long token, long renewedS) {
+            this(token, renewedS, 0);
+        }
+
+        /** Tells one move of a capped room from the others that a receipt can live to see. */
+        public static int markOf(long move) {
+            return 1 + (int) (move % 8191);
+        }
+
+        public Stamp markedFor(long move) {
+            return new Stamp(token, renewedS, markOf(move));
+        }
+
+        static Stamp read(Reader in) {
+            long token = in.u64();
+            long renewed = in.varint();
+            return new Stamp(token, renewed & ((1L << TIME_BITS) - 1), (int) (renewed >>> TIME_BITS));
+        }
+
         public static Stamp at(long wallMs, long token) {
             return new Stamp(token, Math.max(0, wallMs) / 1000);
         }
@@ -50,7 +73,7 @@ public record Receipt(long room, long generation, Stamp stamp, Certificate signe
         }
 
         Writer write(Writer out) {
-            return out.u64(token).varint(renewedS);
+            return out.u64(token).varint((long) move << TIME_BITS | renewedS);
         }
     }
 
@@ -98,7 +121,7 @@ public record Receipt(long room, long generation, Stamp stamp, Certificate signe
         return new Receipt(
                 in.varint(),
                 in.varint(),
-                new Stamp(in.u64(), in.varint()),
+                Stamp.read(in),
                 Certificate.read(in),
                 in.raw(SigningKey.SIGNATURE_BYTES),
                 in.remaining() == 0 ? Bearer.UNSAID : in.bool() ? Bearer.RESTORED : Bearer.SAME_DEVICE);

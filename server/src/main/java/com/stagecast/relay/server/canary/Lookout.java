@@ -96,6 +96,6 @@ final class Lookout {
 
     private boolean isOpenHere(Room room) {
         Cell here = catalog.cell(cell);
-        return here != null && here.drainByMs() == 0 && room.allows(cell);
+        return here != null && here.drainByMs() == 0 && room.seatsIn(cell);
     }
 }

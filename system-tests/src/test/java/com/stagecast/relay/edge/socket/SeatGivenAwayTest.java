@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.socket;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +15,6 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,8 +51,8 @@ class SeatGivenAwayTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 4", "2, 4", "3, 3", "6, 0"})
-    void aCellThatWasTakenForDeadKeepsOnlyTheSeatsThatNobodyElseTook(int newcomers, int kept) {
+    @ValueSource(ints = {0, 2, 3, 6})
+    void aCellThatWasTakenForDeadEndsTheSeatsThatHaveGoneToAnother(int newcomers) {
         create(6);
         join(4, ONE);
         cutOff(Set.of(Role.BROKER, Role.REGISTRY));
@@ -61,13 +61,13 @@ class SeatGivenAwayTest {
         cutOff(Set.of());
         run(15);
 
-        assertThat(listed()).hasSize(newcomers + kept).containsAll(names(second));
-        assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
+        assertThat(listed()).isEqualTo(names(second));
+        assertThat(listenersOn(server(ONE, 0))).isZero();
     }
 
     @ParameterizedTest
-    @CsvSource({"6, 0, 0", "6, 0, 5", "3, 3, 0", "2, 4, 0"})
-    void alsoIfTheRegistryChangesItsLeaderJustAsThatCellReturns(int newcomers, int kept, int afterSeconds) {
+    @CsvSource({"6, 0", "6, 5", "3, 0", "2, 0"})
+    void alsoIfTheRegistryChangesItsLeaderJustAsThatCellReturns(int newcomers, int afterSeconds) {
         create(6);
         join(4, ONE);
         cutOff(Set.of(Role.BROKER, Role.REGISTRY));
@@ -79,12 +79,11 @@ class SeatGivenAwayTest {
         cluster.fleet().kill(leader);
         run(25);
 
-        assertThat(listed()).hasSize(newcomers + kept).containsAll(names(second));
-        assertThat(listenersOn(server(ONE, 0))).isEqualTo(kept);
+        assertThat(listed()).isEqualTo(names(second));
+        assertThat(listenersOn(server(ONE, 0))).isZero();
     }
 
     @Test
-    @KnownIssue("those who are listed")
     void alsoIfThatCellsDirectoryChangesItsLeaderToo() {
         create(6);
         join(4, ONE);
@@ -100,9 +99,7 @@ class SeatGivenAwayTest {
         assertThat(listed()).as("those who are listed").hasSize(6);
     }
 
-    /** The other cell is the last to speak to the first new leader, which so leaves the returning one its share. */
     @Test
-    @KnownIssue("those who are listed")
     void alsoIfItDoesSoTwice() {
         create(6);
         join(4, ONE);
@@ -130,7 +127,7 @@ class SeatGivenAwayTest {
         SimSockets.Line standby = sockets.standBy(server(ONE, 1), first.ticket, first);
         run(3);
         first.line.close();
-        run(1);
+        run(3);
         List<Player> second = join(1, ONE);
 
         killDirectorysLeader();
@@ -143,20 +140,16 @@ class SeatGivenAwayTest {
 
     @ParameterizedTest
     @CsvSource({
-        "cell-1, 0, 4, 15, false",
-        "cell-1, 2, 4, 15, false",
-        "cell-1, 3, 3, 15, false",
-        "cell-1, 6, 0, 15, false",
-        "cell-1, 6, 0, 100, false",
-        "cell-1, 2, 4, 15, true",
-        "cell-1, 6, 0, 15, true",
-        "cell-2, 2, 4, 15, false",
-        "cell-2, 3, 3, 15, false",
-        "cell-2, 6, 0, 15, false",
-        "cell-2, 6, 0, 15, true"
+        "0, 4, 15, false",
+        "2, 4, 15, false",
+        "3, 3, 15, false",
+        "6, 0, 15, false",
+        "6, 0, 100, false",
+        "2, 4, 15, true",
+        "6, 0, 15, true"
     })
     void aServerThatWasTakenForDeadKeepsOnlyTheSeatsThatNobodyElseTook(
-            String newcomersCell, int newcomers, int kept, int seconds, boolean leaderDies) {
+            int newcomers, int kept, int seconds, boolean leaderDies) {
         create(6);
         join(4, ONE);
         isolate(server(ONE, 0), true);
@@ -164,7 +157,7 @@ class SeatGivenAwayTest {
             killDirectorysLeader();
         }
         run(seconds);
-        List<Player> second = joinAt(newcomers, server(newcomersCell, 1));
+        List<Player> second = joinAt(newcomers, server(ONE, 1));
         isolate(server(ONE, 0), false);
         run(5);
 
@@ -192,7 +185,6 @@ class SeatGivenAwayTest {
     }
 
     @Test
-    @KnownIssue("those who are listed")
     void alsoIfTheDirectoryChangesItsLeaderJustAsThatServerReturns() {
         create(6);
         join(4, ONE);
@@ -207,7 +199,9 @@ class SeatGivenAwayTest {
     }
 
     private void create(int maxListeners) {
+        cluster.ok(new Write.PutCell("cell-2", 0));
         cluster.ok(new Write.CreateRoom(ROOM).withLimits(0, maxListeners));
+        cluster.ok(new Write.PutCell("cell-2", 100));
         run(1);
     }
 

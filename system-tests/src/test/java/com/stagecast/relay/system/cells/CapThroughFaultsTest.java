@@ -33,7 +33,7 @@ class CapThroughFaultsTest {
     private final List<Node> registry = show.nodes(Role.REGISTRY, "");
 
     @Test
-    void aCellKeepsItsShareThroughAnElectionWhileTheRegistryIsAway() {
+    void aRoomFillsThroughAnElectionWhileTheRegistryIsAway() {
         create(10);
         List<Fan> fans = new ArrayList<>(join(2, ONE, 3));
         kill(registry);
@@ -42,9 +42,7 @@ class CapThroughFaultsTest {
         fans.addAll(show.join(8, LOUNGE, ONE));
         fans.addAll(join(8, TWO, 12));
 
-        assertThat(Show.tally(seated(fans), seat -> seat.cell()))
-                .containsEntry(ONE, 5L)
-                .containsEntry(TWO, 5L);
+        assertThat(seated(fans)).hasSize(10).containsAll(fans.subList(0, 2));
     }
 
     @ParameterizedTest
@@ -271,7 +269,7 @@ class CapThroughFaultsTest {
         List<Fan> fans = new ArrayList<>(join(4, ONE, 5));
         assertThat(seated(fans))
                 .isEqualTo(fans)
-                .allMatch(fan -> fan.seat().cell().equals(ONE));
+                .allMatch(fan -> !isOfOneCell || fan.seat().cell().equals(ONE));
 
         fans.addAll(join(12, ONE, 10));
         assertThat(seated(fans)).hasSize(10);
@@ -365,7 +363,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who hear")
     void norIfThatCellWasCutOffBeforeTheRoomWasMade() {
         show.nodes(Role.DIRECTORY, TWO).forEach(member -> show.cut(member, registry));
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
@@ -380,7 +377,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who hear")
     void norIfThatCellWasCutOffWhileTheRoomLeftItAndCameBack() {
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
         List<Fan> fans = new ArrayList<>(join(4, ONE, 3));
@@ -398,7 +394,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who hear")
     void norIfThatCellsWholeDirectoryRestartsInTheMoveAndThenLacksTheRegistry() {
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
         List<Fan> fans = new ArrayList<>(join(4, ONE, 3));
@@ -417,7 +412,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who hear")
     void norIfANewLeaderDoesNotHearTheFormerCellForSeconds() {
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
         List<Fan> fans = new ArrayList<>(join(4, ONE, 3));
@@ -438,7 +432,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who prefer the cut cell")
     void newcomersWhomACutOffCellRefusesTakeFreeSeatsInAnother() {
         create(4);
         show.nodes(Role.DIRECTORY, TWO).forEach(member -> show.cut(member, registry));
@@ -460,7 +453,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who keep their seats")
     void thoseWhoWaitDoNotPassForMoversFromACellThatHasNoDirectory() {
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
         List<Fan> former = join(4, ONE, 3);
@@ -483,7 +475,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who came back")
     void aTicketWhoseSeatWasGivenAwayWaitsThoughItsCellHasNoDirectory() {
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
         List<Fan> former = join(4, ONE, 3);
@@ -498,7 +489,6 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("those who came back")
     void aTicketWhoseSeatWasGivenAwayWaitsThoughItsServerIsCutFromTheDirectory() {
         cluster.ok(new Write.CreateRoom(LOUNGE, List.of(ONE), RoomInfo.Handoff.BARRIER, "").withLimits(0, 4));
         List<Fan> former = join(4, ONE, 3);
@@ -515,7 +505,6 @@ class CapThroughFaultsTest {
 
     /** Its servers have asked for no room, so they never miss their audio. */
     @Test
-    @KnownIssue("those who hear")
     void anIdleCellThatWasTakenForDeadDoesNotFillItsOldShareWhenOnlyItsAudioReturns() {
         create(6);
         List<Node> everybody = Stream.concat(registry.stream(), show.nodes(Role.BROKER, "").stream())
@@ -545,8 +534,7 @@ class CapThroughFaultsTest {
     }
 
     @Test
-    @KnownIssue("the newcomer")
-    void aCellKeepsItsShareThroughARestartOfItsWholeDirectoryWhileTheRegistryIsAway() {
+    void aRoomTakesNewcomersAfterARestartOfItsWholeDirectoryWhileTheRegistryIsAway() {
         create(10);
         kill(registry);
         kill(show.nodes(Role.DIRECTORY, TWO));
@@ -557,7 +545,7 @@ class CapThroughFaultsTest {
     }
 
     private void create(int maxListeners) {
-        cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, maxListeners));
+        show.createCappedIn(ONE, LOUNGE, maxListeners);
         show.runFor(SECOND);
     }
 

@@ -24,7 +24,6 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -222,7 +221,6 @@ class RoomLimitsTest {
     }
 
     @Test
-    @KnownIssue("those who hear")
     void aTicketWhoseSeatWasGivenAwayPlaysNoFrameBeforeTheDirectoryRules() {
         createInOneCell(4);
         show.startCasterIn(LOUNGE);
@@ -431,7 +429,7 @@ class RoomLimitsTest {
     }
 
     @Test
-    void cellsKeepTheirSharesAndTheirFailoversThroughAnElectionBesideASilentCell() {
+    void aRoomKeepsItsSeatsAndItsFailoversThroughAnElectionBesideASilentCell() {
         create(0, 30);
         List<Show.Fan> fans = new ArrayList<>(show.join(4, LOUNGE, "cell-1"));
         show.runFor(4 * SECOND);
@@ -530,7 +528,7 @@ class RoomLimitsTest {
         show.runFor(5 * SECOND);
         assertThat(seated(fans)).isEqualTo(fans.subList(0, 5));
 
-        show.nodes("cell-2").forEach(cluster.fleet()::kill);
+        show.nodes("cell-1").forEach(cluster.fleet()::kill);
         show.runFor(15 * SECOND);
 
         assertThat(seated(fans)).isEqualTo(fans.subList(0, 5));
@@ -660,7 +658,11 @@ class RoomLimitsTest {
     }
 
     private void create(int emptyTimeoutS, int maxListeners) {
-        cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(emptyTimeoutS, maxListeners));
+        if (maxListeners == 0) {
+            cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(emptyTimeoutS, 0));
+        } else {
+            show.createCappedIn("cell-1", LOUNGE, maxListeners);
+        }
     }
 
     private void assertKeepsTheSeatsOfACutOffHost(boolean leaderDies) {

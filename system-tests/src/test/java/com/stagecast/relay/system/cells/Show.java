@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.cells;
 
+import com.stagecast.relay.core.catalog.Cell;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static java.util.stream.Collectors.counting;
@@ -67,6 +68,14 @@ final class Show {
                 desk,
                 desk.run(new SpeakerMachine(
                         desk, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {})));
+    }
+
+    /** Makes a capped room that may use any cell, and begins in this one. */
+    void createCappedIn(String home, String room, int maxListeners) {
+        List<String> others = rig.nodes().stream().map(Node::cell).distinct().filter(cell -> !cell.isEmpty() && !cell.equals(home)).toList();
+        others.forEach(cell -> cluster.ok(new Write.PutCell(cell, 0)));
+        cluster.ok(new Write.CreateRoom(room).withLimits(0, maxListeners));
+        others.forEach(cell -> cluster.ok(new Write.PutCell(cell, Cell.DEFAULT_WEIGHT)));
     }
 
     /** One listener's device. */

@@ -141,6 +141,23 @@ public final class Turnout {
         return attended.containsKey(room);
     }
 
+    int listeners(long room, String cell) {
+        CountCopy copy = byCell.get(cell);
+        return copy == null ? 0 : copy.listeners(room);
+    }
+
+    /** Whether the cell has just said that it has none of the room's listeners. */
+    boolean isEmpty(long room, String cell) {
+        CountCopy copy = byCell.get(cell);
+        return copy != null && !copy.hasMissedAnAnswer(env.nowNs()) && copy.listeners(room) == 0;
+    }
+
+    /** Whether the cell's directory has not answered for seconds. */
+    boolean isSilent(String cell) {
+        CountCopy copy = byCell.get(cell);
+        return copy != null && copy.hasLapsed();
+    }
+
     boolean missesACell() {
         return byCell.values().stream().anyMatch(CountCopy::hasLapsed);
     }
@@ -182,7 +199,7 @@ public final class Turnout {
 
     private boolean isBeingLeft(String name, @Nullable Room room) {
         Cell cell = catalog.cell(name);
-        return cell == null || cell.drainByMs() != 0 || (room != null && !room.allows(name)) || hasFailed(name);
+        return cell == null || cell.drainByMs() != 0 || (room != null && !room.seatsIn(name)) || hasFailed(name);
     }
 
     private boolean hasFailed(String name) {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.calls;
 
+import java.util.stream.Stream;
+import com.stagecast.relay.control.registry.audience.QuotaKeeper;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
@@ -29,8 +31,10 @@ public final class Decisions implements Proposer.Decider {
     private final Rations rations;
     private final Placer placer;
     private final Turnout turnout;
+    private final QuotaKeeper quotas;
 
-    public Decisions(NodeContext context, Catalog catalog, ReplicatedLog log, Placer placer, Turnout turnout) {
+    public Decisions(NodeContext context, Catalog catalog, ReplicatedLog log, Placer placer, Turnout turnout, QuotaKeeper quotas) {
+        this.quotas = quotas;
         this.turnout = turnout;
         this.context = context;
         this.catalog = catalog;
@@ -42,11 +46,21 @@ public final class Decisions implements Proposer.Decider {
     @Override
     public Proposer.Decided decide(List<Command> batch) {
         Rations.Batch admitted = rations.admit(batch);
-        List<Command> logged = admitted.commands().stream().map(this::completed).toList();
+        List<Command> logged = admitted.commands().stream().map(this::completed).flatMap(this::withQuotas).toList();
         return new Proposer.Decided(logged, () -> {
             rations.settle(admitted);
             logged.forEach(placer::settle);
         });
+    }
+
+    /** A capped room has seats as soon as it is acknowledged, even if the registry is then lost. */
+    private Stream<Command> withQuotas(Command command) {
+        return command instanceof Command.Place place
+                        && place.call().write() instanceof Write.CreateRoom create
+                        && create.maxListeners() != 0
+                        && catalog.room(create.room()) == null
+                ? Stream.of(command, quotas.first(create, place.slotA()))
+                : Stream.of(command);
     }
 
     /** The keys, and who votes in the registry, are no part of its state. So the leader says in the command what follows from them, and where a new room goes. */

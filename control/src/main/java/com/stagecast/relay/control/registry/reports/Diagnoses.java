@@ -252,7 +252,7 @@ public final class Diagnoses {
 
     private @Nullable String whyNobodyCanJoin(Room room, List<ClusterInfo.CellInfo> cells) {
         List<ClusterInfo.CellInfo> own =
-                cells.stream().filter(cell -> room.allows(cell.name())).toList();
+                cells.stream().filter(cell -> room.seatsIn(cell.name())).toList();
         long seats = own.stream().mapToLong(ClusterInfo.CellInfo::seats).sum();
         if (own.stream().anyMatch(cell -> cell.listeners() < cell.seats())) {
             return null;

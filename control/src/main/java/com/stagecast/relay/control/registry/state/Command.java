@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
@@ -199,6 +200,9 @@ public sealed interface Command {
     /** Takes a joined server that has gone out of the catalog. That ends its identity, so it needs no denial. */
     record Forget(String server) implements Command {}
 
+    /** Replaces a capped room's quotas, if they still have the version that these state. */
+    record SetQuotas(String room, Quotas quotas) implements Command {}
+
     /** Puts a record on the deny-list, unless it has a later one. */
     record Deny(Denial denial) implements Command {}
 
@@ -319,6 +323,7 @@ public sealed interface Command {
                 write(out.u8(100), call);
                 out.bool(outOfGroup);
             }
+            case SetQuotas(String room, Quotas quotas) -> quotas.write(out.u8(240).text(room));
             case Forget(String server) -> out.u8(170).text(server);
             case Deny(Denial denial) -> Denial.write(out.u8(101), denial);
             case Dismiss(Call call) -> write(out.u8(42), call);
@@ -381,6 +386,7 @@ public sealed interface Command {
             case 160 -> new Staged(readInnerCall(in), in.count());
             case 124 -> new Promote(in.varint(), in.count());
             case 100 -> new ChangeNodes(readInnerCall(in), in.bool());
+            case 240 -> new SetQuotas(in.text(), Quotas.read(in));
             case 170 -> new Forget(in.text());
             case 101 -> new Deny(Denial.read(in));
             default -> OldLog.read(tag, in);

@@ -80,6 +80,7 @@ final class CommandRules {
             case Command.Regroup regroup -> regroup(regroup);
             case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
             case Command.Promote(long room, int most) -> state.rooms.promote(room, most);
+            case Command.SetQuotas set -> state.rooms.setQuotas(set.room(), set.quotas());
             case Command.Totalled totalled -> answer(totalled.call(), command);
             case Command.EndEmpty(long id, long atMs, RoomTotals totals, long lastEvent) -> {
                 Room room = state.catalog.room(id);

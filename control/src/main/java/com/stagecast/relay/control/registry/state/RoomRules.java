@@ -1,5 +1,7 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.control.ops.RequestChecks;
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
@@ -82,7 +84,7 @@ public final class RoomRules {
         boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
         Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE)
                 .with(write.tier())
-                .with(new RoomOptions(0, write.emptyTimeoutS(), write.maxListeners()));
+                .with(new RoomOptions(0, write.emptyTimeoutS(), write.maxListeners(), Quotas.NONE));
         List<String> recorders = write.record() ? recordings.recordersFor(room) : List.of();
         placement.count(room, 1);
         feed.publish(room);
@@ -128,11 +130,27 @@ public final class RoomRules {
     Room assign(String name, List<String> cells, long atMs) {
         Room old = require(name);
         requireCells(cells);
-        StageRules.requireFit(old.stage(), cells);
+        StageRules.requireFit(old.stage(), cells, old.quotas());
         Room room = old.withCells(cells);
         feed.publish(room);
         assignedAt.put(room.id(), catalog.version());
         return announce(Event.Type.CELLS_ASSIGNED, room, "", atMs);
+    }
+
+    /** How much of a room's entry its quotas may take. */
+    public static int bytesForQuotas(Stage stage, List<String> cells) {
+        return Math.max(RequestChecks.QUOTA_BYTES, StageRules.bytesLeft(stage, cells));
+    }
+
+    void setQuotas(String name, Quotas quotas) {
+        Room room = catalog.room(name);
+        if (room != null
+                && room.isCapped()
+                && room.quotas().version() == quotas.version()
+                && quotas.bytes() <= bytesForQuotas(room.stage(), room.cells())
+                && quotas.seats() <= room.options().maxListeners()) {
+            feed.publish(room.with(room.options().with(quotas.at(nextVersion()))));
+        }
     }
 
     void changeSlot(long id, int from, int to) {
@@ -209,7 +227,7 @@ public final class RoomRules {
         if (keepsGrant && stage.equals(onAir)) {
             return old;
         }
-        StageRules.requireFit(stage, old.cells());
+        StageRules.requireFit(stage, old.cells(), old.quotas());
         if (!hasTracks && old.stage().isEmpty() && placement.stagesBeside(old) >= mostPerSlot) {
             throw new RefusedException(
                     Problem.LIMIT_REACHED,

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.registry.state;
 
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RequestChecks;
@@ -60,7 +61,7 @@ final class StageRules {
                 .filter(voice -> next.voice(voice.participant()) == null)
                 .map(voice -> voice.endingBy(grant));
         Stage both = new Stage(Stream.concat(next.voices().stream(), leavers).toList());
-        return fits(both, old.cells()) ? both : next;
+        return fits(both, old.cells(), old.quotas()) ? both : next;
     }
 
     static Stage without(Stage old, String participant) {
@@ -69,20 +70,24 @@ final class StageRules {
                 .toList());
     }
 
-    /** A room's entry must fit one datagram, so its voices share the space of its cells. A stage that older logs can hold is counted as they did. */
-    private static boolean fits(Stage stage, List<String> cells) {
+    /** A room's entry must fit one datagram, so its voices, its cells and its quotas share one space. */
+    private static boolean fits(Stage stage, List<String> cells, Quotas quotas) {
+        int kept = quotas.version() == 0 ? 0 : Math.max(RequestChecks.QUOTA_BYTES, quotas.bytes());
+        return (stage.isEmpty() && kept == 0) || bytesLeft(stage, cells) >= kept;
+    }
+
+    /** A stage that older logs can hold is counted as they did. */
+    static int bytesLeft(Stage stage, List<String> cells) {
         int ofVoices = stage.voices().size() > 2 * FORMER_MAX_VOICES
                 ? stage.bytes()
                 : stage.voices().stream()
                         .mapToInt(voice -> VOICE_BYTES + voice.participant().getBytes(StandardCharsets.UTF_8).length)
                         .sum();
-        int bytes =
-                ofVoices + cells.stream().mapToInt(cell -> cell.length() + 1).sum();
-        return stage.isEmpty() || bytes <= RequestChecks.MAX_CELL_LIST_BYTES;
+        return RequestChecks.MAX_CELL_LIST_BYTES - ofVoices - cells.stream().mapToInt(cell -> cell.length() + 1).sum();
     }
 
-    static void requireFit(Stage stage, List<String> cells) {
-        if (!fits(stage, cells)) {
+    static void requireFit(Stage stage, List<String> cells, Quotas quotas) {
+        if (!fits(stage, cells, quotas)) {
             throw new RefusedException(
                     Problem.LIMIT_REACHED,
                     "the names of the room's voices and cells are too long together; assign it to fewer cells, or to none to allow all");

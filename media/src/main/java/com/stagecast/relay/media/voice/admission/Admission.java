@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.admission;
 
+import java.util.function.Consumer;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.mesh.CatalogFeed;
@@ -70,6 +71,8 @@ public final class Admission {
         NONE,
         /** A receipt of this cell. */
         RECEIPT,
+        /** A receipt of a cell that its capped room has left. It needs a free seat of this server. */
+        MOVE,
         /** A saved ticket, whose bearer may also take a free seat of a server that is short of time, as in a failover. */
         TICKET
     }
@@ -163,12 +166,24 @@ public final class Admission {
         });
     }
 
-    /** Opens a standby for a pass that a server of this cell issued. Null if it was refused. */
-    public @Nullable Seat standBy(Credentials.Shown shown, Applicant applicant) {
-        return standBy(shown, rules.objectionToStandby(shown.pass(), env.wallMs()), applicant);
+    /** Opens a standby for a pass that a server of this cell issued, and calls back unless that is refused. */
+    public void standBy(Credentials.Shown shown, Applicant applicant, Runnable onOpened) {
+        Pass pass = shown.pass();
+        Consumer<Boolean> open = hasSeat -> {
+            Reason objection = rules.objectionToStandby(pass, env.wallMs());
+            objection = objection != null || hasSeat ? objection : seats.credentials.objection(shown);
+            if (standBy(shown, objection != null || hasSeat ? objection : Reason.TOKEN_EXPIRED, applicant) != null) {
+                onOpened.run();
+            }
+        };
+        if (seats.mayHaveLostSeat(shown)) {
+            roster.checkTicket(pass.assignment().seat(), open);
+        } else {
+            open.accept(true);
+        }
     }
 
-    /** The same for a listener to whom this server is sending already, and who is to be seated at once. */
+    /** The same for a listener to whom this server is sending already, and who is to be seated at once. Null if it was refused. */
     public @Nullable Seat resume(Pass pass, Applicant applicant) {
         return standBy(
                 new Credentials.Shown(pass, env.nowNs()), rules.objectionToResuming(pass, env.wallMs()), applicant);
@@ -237,11 +252,12 @@ public final class Admission {
         long datedMs = rules.dateOf(admitted);
         Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, token.token());
         boolean mayReplace = receipt != null && receipt.cell().equals(cell) && !seats.isFullOfRestores();
+        Proof proof = receipt != null && token.mayTakeReserved() ? Proof.MOVE : mayReplace ? Proof.RECEIPT : Proof.NONE;
         Reason objection = rules.objection(pass);
         if (objection != null || (!mayReplace && seats.free() + deserted() <= checked.size())) {
             return objection != null ? objection : Reason.OVERLOADED;
         }
-        begin(applicant.seatFor(pass), receipt, mayReplace ? Proof.RECEIPT : Proof.NONE, begunNs);
+        begin(applicant.seatFor(pass), receipt, proof, begunNs);
         return null;
     }
 
@@ -272,7 +288,10 @@ public final class Admission {
         boolean hasTime = join.proof() == Proof.TICKET || roster.peers().hasTimeForMore();
         if (seat.pass().isCanary() || (hasTime && seats.free() > 0)) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());
-        } else if (join.proof() != Proof.NONE || (hasTime && seats.free() + deserted() > 0)) {
+            if (join.proof() == Proof.MOVE) {
+                seat.claim.allowReservedSeat();
+            }
+        } else if (join.proof() == Proof.RECEIPT || join.proof() == Proof.TICKET || (hasTime && seats.free() + deserted() > 0)) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());
             seat.claim.requireEarlierSeat();
         } else if (nowNs < join.untilNs() && seats.free() + deserted() > checked.size()) {

@@ -36,7 +36,7 @@ public final class Credentials {
         this.context = context;
         cellKey = context.cellKey();
         clock = new CellClock(env, mesh);
-        receipts = new Receipts(context, mesh.feed(), clock);
+        receipts = new Receipts(context, mesh, clock);
         replacements = new Replacements(env, mesh);
     }
 

@@ -1,5 +1,10 @@
 package com.stagecast.relay.media.voice.credential;
 
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.catalog.Quotas;
+import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.token.Bearer;
@@ -20,6 +25,7 @@ public final class Receipts {
     private final Env env;
     private final NodeContext context;
     private final CatalogFeed feed;
+    private final Catalog catalog;
     private final CellClock clock;
     private int signing;
 
@@ -28,14 +34,16 @@ public final class Receipts {
      *
      * @param token its {@link Receipt#digest}
      * @param receipt as it was shown, and not necessarily genuine
+     * @param mayTakeReserved whether it is genuine, and gets one of the seats that its capped room has reserved for a move
      */
     public record Checked(
-            Bearer bearer, long token, @Nullable Receipt receipt) {}
+            Bearer bearer, long token, @Nullable Receipt receipt, boolean mayTakeReserved) {}
 
-    Receipts(NodeContext context, CatalogFeed feed, CellClock clock) {
+    Receipts(NodeContext context, Mesh mesh, CellClock clock) {
+        catalog = mesh.catalog();
         env = context.env();
         this.context = context;
-        this.feed = feed;
+        feed = mesh.feed();
         this.clock = clock;
     }
 
@@ -46,12 +54,14 @@ public final class Receipts {
     public void check(String token, byte[] receipt, Consumer<Checked> done) {
         long wallMs = env.wallMs();
         long cellMs = clock.nowMs();
-        Checked failed = new Checked(Bearer.NOBODY, 0, null);
+        Checked failed = new Checked(Bearer.NOBODY, 0, null, false);
+        Receipt shown = parse(receipt);
+        boolean mustVerify = shown != null && claimsReservedSeat(shown);
         env.offload(
-                () -> check(token, parse(receipt), wallMs, cellMs),
+                () -> check(token, shown, mustVerify, wallMs, cellMs),
                 failed,
                 checked -> feed.whenCurrent(
-                        isCurrent -> done.accept(isCurrent ? checked : new Checked(Bearer.UNJUDGED, 0, null))));
+                        isCurrent -> done.accept(isCurrent ? checked : new Checked(Bearer.UNJUDGED, 0, null, false))));
     }
 
     /** Signs for somebody who is here now. A server with too many to sign does not call back. */
@@ -61,7 +71,10 @@ public final class Receipts {
             return;
         }
         signing++;
-        Receipt.Stamp stamp = stamp(token);
+        Room known = catalog.room(room);
+        Receipt.Stamp stamp = known != null && generation != 0 && known.quotas().isLeaving(context.self().cell())
+                ? stamp(token).markedFor(known.quotas().move())
+                : stamp(token);
         env.offload(
                 () -> Optional.of(Receipt.sign(context.identity(), room, participant, generation, stamp)),
                 Optional.<Receipt>empty(),
@@ -74,13 +87,28 @@ public final class Receipts {
                 });
     }
 
+    /** Whether a receipt, if it is genuine, gets one of the seats that a capped room has reserved for a move. */
+    private boolean claimsReservedSeat(Receipt receipt) {
+        Room room = catalog.room(receipt.room());
+        Quotas quotas = room == null ? Quotas.NONE : room.quotas();
+        boolean fits = switch (quotas.phase()) {
+            case LEAVING, FENCING -> receipt.stamp().move() == Receipt.Stamp.markOf(quotas.move());
+            case RETURNING -> receipt.stamp().move() != 0 || quotas.of(receipt.cell()) == null;
+            case STEADY -> false;
+        };
+        return fits && !receipt.stamp().hasLapsed(clock.nowMs());
+    }
+
     public Receipt.Stamp stamp(long token) {
         return Receipt.Stamp.at(clock.nowMs(), token);
     }
 
-    private Checked check(String token, @Nullable Receipt receipt, long wallMs, long cellMs) {
+    private Checked check(String token, @Nullable Receipt receipt, boolean mustVerify, long wallMs, long cellMs) {
         long digest = Receipt.digest(token);
-        return new Checked(bearer(token, digest, receipt, wallMs, cellMs), digest, receipt);
+        Bearer bearer = bearer(token, digest, receipt, wallMs, cellMs);
+        Claims claims = bearer.claims();
+        boolean isGenuine = mustVerify && receipt != null && claims != null && receipt.isFor(context.identity().trust(), claims.participant());
+        return new Checked(bearer, digest, receipt, isGenuine);
     }
 
     /**

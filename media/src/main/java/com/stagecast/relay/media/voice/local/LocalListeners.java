@@ -239,8 +239,8 @@ public final class LocalListeners {
             Credentials.Shown shown = seats.credentials.open(ticket);
             if (shown == null) {
                 admission.refuse(this, Reason.BAD_TOKEN);
-            } else if (admission.standBy(shown, this) != null) {
-                events.onStandingBy(shown.pass().room(), shown.pass().participant());
+            } else {
+                admission.standBy(shown, this, () -> events.onStandingBy(shown.pass().room(), shown.pass().participant()));
             }
         }
 

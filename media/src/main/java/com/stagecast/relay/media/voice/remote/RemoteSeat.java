@@ -91,6 +91,11 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     }
 
     @Override
+    protected void renewForMove() {
+        onRenew();
+    }
+
+    @Override
     protected void askToMove(boolean leaveCell) {
         send(new Reply.Move(leaveCell));
     }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.room;
 
+import java.util.function.BooleanSupplier;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
@@ -42,6 +43,7 @@ public final class Audiences implements FrameSink {
     private final Mesh mesh;
     private final CellFeed feed;
     private final Sender sender;
+    private final BooleanSupplier maySeatsBeLost;
     private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
     private final Timetable<Audience> timetable = new Timetable<>(this::tend);
 
@@ -49,7 +51,9 @@ public final class Audiences implements FrameSink {
     private final Counter rooms;
     private final Counter frameAgeMs;
 
-    public Audiences(Env env, Mesh mesh, Sender sender) {
+    /** @param maySeatsBeLost while that is so, capped rooms get no audio */
+    public Audiences(Env env, Mesh mesh, Sender sender, BooleanSupplier maySeatsBeLost) {
+        this.maySeatsBeLost = maySeatsBeLost;
         this.env = env;
         this.mesh = mesh;
         this.sender = sender;
@@ -161,7 +165,7 @@ public final class Audiences implements FrameSink {
     public void onFrame(long room, FrameBuffer frame) {
         frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);
-        if (audience != null) {
+        if (audience != null && !(maySeatsBeLost.getAsBoolean() && isCapped(room))) {
             long nowNs = env.nowNs();
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
@@ -173,6 +177,11 @@ public final class Audiences implements FrameSink {
                 audience.wake(Math.min(stream.merge.dueNs(), nowNs + Schedule.GRACE_NS));
             }
         }
+    }
+
+    private boolean isCapped(long id) {
+        Room room = mesh.catalog().room(id);
+        return room != null && room.isCapped();
     }
 
     private long floorGrantOf(FrameBuffer track) {

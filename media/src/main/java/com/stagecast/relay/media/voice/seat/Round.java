@@ -100,6 +100,9 @@ public final class Round {
         // Asking again is free, or those who cannot move would keep the rest from being asked.
         movesLeft -= asks && seat.roundsAsked == 0 ? 1 : 0;
         seat.roundsAsked = (byte) (asks ? Math.min(ROUNDS_TO_MOVE, seat.roundsAsked + 1) : 0);
+        if (leaveCell && rules.isCapped(seat.audience.room)) {
+            seat.renewForMove();
+        }
         if (asks) {
             seat.askToMove(leaveCell);
         }
@@ -112,13 +115,16 @@ public final class Round {
             seats.close(seat, Reason.REMOVED);
         } else if (seat.state() == Seat.State.STANDING_BY && Credentials.hasLapsed(seat.renewedNs, nowNs)) {
             seats.close(seat, Reason.TOKEN_EXPIRED);
+        } else if (rules.isFenced(seat.audience.room)) {
+            seats.close(seat, Reason.WRONG_SERVER);
         } else if (drainIsOver) {
             seats.close(seat, Reason.DRAINING);
         } else {
             tightenDate(seat);
             seat.tend(nowNs);
-            if (seat.state() == Seat.State.STANDING_BY) {
-                seat.onRoundAsStandby();
+            if (seat.state() == Seat.State.STANDING_BY && !seat.onRoundAsStandby()) {
+                seats.close(seat, Reason.TOKEN_EXPIRED);
+            } else if (seat.state() == Seat.State.STANDING_BY) {
                 seats.listWhilePlaying(seat, nowNs);
             } else if (seat.state() == Seat.State.SEATED) {
                 seats.survey.visit(seat, nowNs);

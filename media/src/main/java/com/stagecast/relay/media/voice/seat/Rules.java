@@ -42,12 +42,18 @@ public final class Rules {
     /** Whether the room's listeners have to go to another cell. */
     boolean mustLeaveCell(long roomId) {
         Room room = catalog.room(roomId);
-        return cellDrainByMs() != 0 || (room != null && !room.allows(seed.cell()));
+        return cellDrainByMs() != 0 || (room != null && !room.seatsIn(seed.cell()));
+    }
+
+    /** Whether a capped room's seats here have gone to other cells. */
+    boolean isFenced(long roomId) {
+        Room room = catalog.room(roomId);
+        return room != null && !room.playsIn(seed.cell());
     }
 
     boolean isCapped(long roomId) {
         Room room = catalog.room(roomId);
-        return room != null && room.options().maxListeners() != 0;
+        return room != null && room.isCapped();
     }
 
     boolean mayLeaveCell(long roomId) {
@@ -68,7 +74,7 @@ public final class Rules {
     private boolean hasOtherCell(Room room) {
         return catalog.cells().stream()
                 .anyMatch(
-                        cell -> !cell.name().equals(seed.cell()) && cell.drainByMs() == 0 && room.allows(cell.name()));
+                        cell -> !cell.name().equals(seed.cell()) && cell.drainByMs() == 0 && room.seatsIn(cell.name()));
     }
 
     /** Why a newcomer cannot have a session here, or null if it can. */
@@ -78,7 +84,7 @@ public final class Rules {
             return pass.room() > catalog.version() ? Reason.UNAVAILABLE : Reason.ROOM_ENDED;
         } else if (isRemoved(pass)) {
             return Reason.REMOVED;
-        } else if (!room.allows(seed.cell())) {
+        } else if (!room.seatsIn(seed.cell())) {
             return Reason.WRONG_SERVER;
         }
         return drainByMs() != 0 ? Reason.DRAINING : null;
@@ -96,7 +102,7 @@ public final class Rules {
 
     private @Nullable Reason objectionUnless(boolean mayStay, Pass pass) {
         Reason objection = objection(pass);
-        return mayStay && (objection == Reason.WRONG_SERVER || objection == Reason.DRAINING) ? null : objection;
+        return mayStay && !isFenced(pass.room()) && (objection == Reason.WRONG_SERVER || objection == Reason.DRAINING) ? null : objection;
     }
 
     private boolean isBeforeDeadline(long wallMs) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class Seat implements Claim.Holder {
     private static final int ROUNDS_TO_HAVE_STOOD_BY = 3;
 
-    /** By then a standby has lapsed too, unless its listener is back. */
-    private static final int ROUNDS_TO_LAPSE = 14;
+    /** A standby whose seat has been freed must have been taken by then, before the seat can be given away. */
+    private static final int ROUNDS_TO_TAKE = 3;
 
     private static final State[] STATES = State.values();
 
@@ -108,6 +108,9 @@ public abstract class Seat implements Claim.Holder {
     /** Its listener is asked what it has got, for the {@link Survey}. */
     protected void askForReport() {}
 
+    /** Its listener needs a fresh receipt to keep its seat in another cell. An edge renews those of its own listeners. */
+    protected void renewForMove() {}
+
     /** Its listener should find another seat. */
     protected abstract void askToMove(boolean leaveCell);
 
@@ -150,13 +153,15 @@ public abstract class Seat implements Claim.Holder {
         owner().close(this, Reason.REPLACED);
     }
 
-    void onRoundAsStandby() {
+    /** Says whether it may go on standing by. */
+    boolean onRoundAsStandby() {
         roundsStoodBy = (byte) Math.min(ROUNDS_TO_HAVE_STOOD_BY, roundsStoodBy + 1);
+        return roundsStoodBy != 0 || claim != null;
     }
 
-    /** Its listener's seat may go to somebody else, so taking this one would be no failover. */
+    /** Its listener has left a seat of a capped room, which may go to somebody else. */
     void onSeatFreed() {
-        roundsStoodBy = -ROUNDS_TO_LAPSE;
+        roundsStoodBy = -ROUNDS_TO_TAKE;
     }
 
     void claimByTicket(Claim made) {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.media.voice.seat;
 
+import com.stagecast.relay.media.voice.credential.Pass;
+import com.stagecast.relay.core.directory.Seat.Cap;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.directory.Seat.At;
@@ -126,6 +128,12 @@ public final class Seats implements Seat.Owner {
             claimAsStandby(seat); // It has dialled its own server again, and stays listed meanwhile.
         }
         return list(seat);
+    }
+
+    /** A ticket lasts for minutes, but a capped room gives a seat away seconds after its listener has gone. */
+    public boolean mayHaveLostSeat(Credentials.Shown shown) {
+        Pass pass = shown.pass();
+        return rules.isCapped(pass.room()) && !pass.isCanary() && env.nowNs() - shown.renewedNs() >= Cap.HELD_FOR_NS;
     }
 
     /** Seats a standby at once, however many sit here: its place was reserved, above the seats. */
