@@ -139,7 +139,7 @@ public final class QuotaKeeper {
     /** A cell that had the room before may still have its listeners, who would be counted against no quota. */
     private boolean mayGetSeats(Room room, String cell) {
         Quotas quotas = room.quotas();
-        return quotas.version() == 0 || (quotas.phase().compareTo(Phase.FENCING) > 0 && turnout.isEmpty(room.id(), cell));
+        return quotas.version() == 0 || (quotas.phase().compareTo(Phase.FENCING) > 0 && turnout.listeners(room.id(), cell) == 0);
     }
 
     private boolean isStepOver(Room room, Move move, long nowNs) {
