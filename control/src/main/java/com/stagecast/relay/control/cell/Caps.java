@@ -1,7 +1,5 @@
 package com.stagecast.relay.control.cell;
 
-import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.seating.CellSeats;
@@ -9,6 +7,8 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -75,7 +75,8 @@ final class Caps {
         Seat seat = report.seat();
         Count count = counts.computeIfAbsent(seat.room(), _ -> new Count());
         count.cap = count.cap.orNewer(report.cap());
-        if (report.highest() == 0 || (holds(seat) && !isVoid(seat, count, report.hears() || report.mayTakeReserved()))) {
+        if (report.highest() == 0
+                || (holds(seat) && !isVoid(seat, count, report.hears() || report.mayTakeReserved()))) {
             return true;
         }
         int limit = count.cap.seats() - (report.mayTakeReserved() ? 0 : count.cap.reserved());
@@ -91,7 +92,9 @@ final class Caps {
     /** Whether a session may be opened by ticket. If so, the seat is held for a while longer. */
     boolean confirm(Seat seat) {
         Count count = counts.get(seat.room());
-        boolean isHeld = directory.committedGeneration(seat) != 0 && !beingFreed.contains(seat) && (count == null || !isVoid(seat, count, false));
+        boolean isHeld = directory.committedGeneration(seat) != 0
+                && !beingFreed.contains(seat)
+                && (count == null || !isVoid(seat, count, false));
         if (isHeld && vacated.containsKey(seat)) {
             vacated.putLast(seat, round);
         }
@@ -131,7 +134,9 @@ final class Caps {
     void onRound(boolean leads, Lookout lookout) {
         if (!hasFoundRooms && mesh.catalog().hasCaughtUp()) {
             hasFoundRooms = true;
-            directory.rooms().filter(room -> Seat.Cap.of(mesh.catalog(), room, cell).version() != 0)
+            directory
+                    .rooms()
+                    .filter(room -> Seat.Cap.of(mesh.catalog(), room, cell).version() != 0)
                     .forEach(room -> counts.putIfAbsent(room, new Count()));
         }
         if (counts.isEmpty()) {
@@ -144,7 +149,9 @@ final class Caps {
         counts.forEach((id, count) -> {
             Room room = mesh.catalog().room(id);
             count.cap = room == null ? count.cap : count.cap.orNewer(Seat.Cap.of(mesh.catalog(), id, cell));
-            if (count.cap.isShared() && taken(id, count) >= count.cap.seats() && full.size() < DirectoryMessage.Full.MOST_ROOMS) {
+            if (count.cap.isShared()
+                    && taken(id, count) >= count.cap.seats()
+                    && full.size() < DirectoryMessage.Full.MOST_ROOMS) {
                 full.add(id);
             }
             if (accountsForAll) {
@@ -187,7 +194,9 @@ final class Caps {
     private void findUnclaimed(long room, Count count) {
         if (!count.hasFoundUnclaimed) {
             count.hasFoundUnclaimed = true;
-            directory.seats(room).stream().filter(seat -> table.listed(seat) == null).forEach(seat -> dropped.putIfAbsent(seat, round));
+            directory.seats(room).stream()
+                    .filter(seat -> table.listed(seat) == null)
+                    .forEach(seat -> dropped.putIfAbsent(seat, round));
         }
     }
 

@@ -74,7 +74,8 @@ final class CellLimit {
     }
 
     void onRound() {
-        cellSeats = catalog.nodes(Role.VOICE, cell).stream().mapToLong(Node::seats).sum();
+        cellSeats =
+                catalog.nodes(Role.VOICE, cell).stream().mapToLong(Node::seats).sum();
         awaitsOlderClaims = !lookout.hasAllReports() || lookout.expectsUnknownListeners();
         maySellOut = lookout.statedClaims() + onTrial.size() >= cellSeats;
         onTrial.removeIf(seat -> table.listedCount(seat.room()) == 0);

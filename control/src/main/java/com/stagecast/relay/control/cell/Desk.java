@@ -247,9 +247,9 @@ final class Desk {
                 taken.isCommitting = false;
                 if (applied) {
                     for (Seat.At assigned : taken.uncommitted) {
-table.onAssigned(assigned.seat());
-caps.onAssigned(assigned.seat());
-}
+                        table.onAssigned(assigned.seat());
+                        caps.onAssigned(assigned.seat());
+                    }
                     taken.uncommitted = List.of();
                     send(server, taken.answer);
                 }

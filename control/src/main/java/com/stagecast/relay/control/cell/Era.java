@@ -6,7 +6,6 @@ import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.seating.CellSeats;
 import com.stagecast.relay.control.seating.ServerLease;
 import com.stagecast.relay.control.uplink.PresenceLog;
-import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
@@ -66,7 +65,7 @@ final class Era implements CellSeats.Watcher {
                 committer,
                 lookout,
                 caps,
- limit,
+                limit,
                 () -> Headroom.isFull(context, mesh.catalog(), stewardship, directory));
         upkeep = new Upkeep(
                 context.env().counters(),
@@ -113,9 +112,7 @@ final class Era implements CellSeats.Watcher {
             replaced.flush();
             contested.flush();
         }
-        return Math.min(
-                upkeep.onTick(nowNs),
-                hasNotices ? noticesAtNs : Long.MAX_VALUE);
+        return Math.min(upkeep.onTick(nowNs), hasNotices ? noticesAtNs : Long.MAX_VALUE);
     }
 
     @Override

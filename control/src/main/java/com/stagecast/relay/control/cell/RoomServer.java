@@ -115,9 +115,8 @@ public final class RoomServer implements Machine, CellRecords {
                     .get("directory_servers")
                     .set(era == null ? 0 : era.table.leases().size());
         }
-        long next = Math.min(
-                era == null ? Long.MAX_VALUE : era.onTick(now),
-                Math.min(roundAtNs, stewardship.onTick(now)));
+        long next =
+                Math.min(era == null ? Long.MAX_VALUE : era.onTick(now), Math.min(roundAtNs, stewardship.onTick(now)));
         next = Math.min(next, uplink.onTick(now));
         return Math.min(Math.min(next, committer.flush(now)), mesh.onTick());
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.directory;
 
-import java.util.stream.Stream;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.log.Table;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The highest generation of each of some seats. */
 final class Assignments {

@@ -5,8 +5,6 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /** One change to a {@link Directory}. An entry of its log holds the format's version and then any number of these. */
 public sealed interface Command {

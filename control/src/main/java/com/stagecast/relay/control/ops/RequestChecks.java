@@ -222,7 +222,8 @@ public final class RequestChecks {
         List<String> names = cells.stream().map(Names::cell).distinct().toList();
         require(
                 names.stream().mapToInt(name -> name.length() + 1).sum() <= MAX_CELL_LIST_BYTES - keptBytes,
-                "a room's cells take more than " + (MAX_CELL_LIST_BYTES - keptBytes) + " characters; name none to allow all");
+                "a room's cells take more than " + (MAX_CELL_LIST_BYTES - keptBytes)
+                        + " characters; name none to allow all");
         return names;
     }
 

@@ -10,8 +10,8 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.registry.audience.QuotaKeeper;
 import com.stagecast.relay.control.registry.audience.EmptyRooms;
+import com.stagecast.relay.control.registry.audience.QuotaKeeper;
 import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.registry.calls.Admissions;
 import com.stagecast.relay.control.registry.calls.Calls;
@@ -147,7 +147,8 @@ public final class Registry implements Machine, Operations {
                         mesh.catalog(),
                         log,
                         new Placer(mesh.catalog(), state.placement(), distances),
-                        turnout, quotas));
+                        turnout,
+                        quotas));
         leases = new Leases(env, mesh.catalog(), proposer);
         voters = new Voters(env, state, brokers, mesh.hearing());
         emptyRooms = new EmptyRooms(env, mesh, state, turnout, rolls, proposer);

@@ -1,7 +1,7 @@
 package com.stagecast.relay.core.catalog;
 
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

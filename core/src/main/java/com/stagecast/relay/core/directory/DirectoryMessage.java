@@ -192,7 +192,8 @@ public sealed interface DirectoryMessage {
             case Unheld(List<Seat.At> seats) -> out.u8(14).list(seats, (to, seat) -> seat.write(to));
             case GivenAway(List<Seat.At> seats) -> out.u8(15).list(seats, (to, seat) -> seat.write(to));
             case Check(List<Seat.At> seats) -> out.u8(30).list(seats, (to, seat) -> seat.write(to));
-            case Checked(List<Long> held, List<Long> freed) -> out.u8(31).list(held, Writer::varint).list(freed, Writer::varint);
+            case Checked(List<Long> held, List<Long> freed) ->
+                out.u8(31).list(held, Writer::varint).list(freed, Writer::varint);
             case Full(List<Long> rooms) -> out.u8(32).list(rooms, Writer::varint);
             case Missing(String server) -> out.u8(9).text(server);
             case Sighting(String server, boolean seen, boolean isSure) ->

@@ -2,11 +2,11 @@ package com.stagecast.relay.core.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
@@ -57,7 +57,11 @@ public final class Seat {
             Quotas.Quota quota = room.quotas().of(cell);
             return quota == null
                     ? new Cap(catalog.version(), 0, 0, false)
-                    : new Cap(catalog.version(), quota.seats(), quota.reserved(), quota.seats() < room.quotas().seats());
+                    : new Cap(
+                            catalog.version(),
+                            quota.seats(),
+                            quota.reserved(),
+                            quota.seats() < room.quotas().seats());
         }
 
         public Cap orNewer(Cap other) {

@@ -335,8 +335,7 @@ public final class Mesh implements Machine {
             start(link, session, first);
         }
         link.heard();
-        if ((topic == Topic.DIRECTORY || topic == Topic.CELL || topic == Topic.COUNTS)
-                && histories.isReplaced(link)) {
+        if ((topic == Topic.DIRECTORY || topic == Topic.CELL || topic == Topic.COUNTS) && histories.isReplaced(link)) {
             env.counters().dropped("replaced_directory").increment();
             return;
         }

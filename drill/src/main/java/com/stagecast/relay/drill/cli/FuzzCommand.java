@@ -1,7 +1,7 @@
 package com.stagecast.relay.drill.cli;
 
-import com.stagecast.relay.drill.fuzz.RandomCaps;
 import com.stagecast.relay.drill.fuzz.Campaign;
+import com.stagecast.relay.drill.fuzz.RandomCaps;
 import com.stagecast.relay.drill.fuzz.RandomLosses;
 import com.stagecast.relay.drill.fuzz.RandomRecordings;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
@@ -113,7 +113,9 @@ public final class FuzzCommand implements Callable<Integer> {
             }
             System.out.println("== random " + kind);
             Campaign campaign = Campaign.of(
-                    sources ? RandomSources::run : stages ? RandomStages::run : caps ? RandomCaps::run : RandomRecordings::run,
+                    sources
+                            ? RandomSources::run
+                            : stages ? RandomStages::run : caps ? RandomCaps::run : RandomRecordings::run,
                     from,
                     seeds,
                     threads,

@@ -1,18 +1,15 @@
 package com.stagecast.relay.drill.fuzz;
 
-import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.Registry;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Room;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
@@ -20,21 +17,24 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import com.stagecast.relay.sdk.listen.Seating;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A seed's capped room, for which twice as many wait as it has seats, under overlapping faults, moves and dropouts. No frame may be
@@ -68,7 +68,8 @@ public final class RandomCaps {
 
         Fan() {
             String token = cluster.token("fan-" + fansSoFar++, ROOM, Claims.Access.LISTENER);
-            machine = phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT.preferring(anyCell()), this));
+            machine = phone.run(new ListenerMachine(
+                    phone, cluster.relay(), token, ListenerOptions.DEFAULT.preferring(anyCell()), this));
         }
 
         @Override
@@ -88,7 +89,9 @@ public final class RandomCaps {
     private RandomCaps(long seed) {
         this.seed = seed;
         dice = new Dice(seed);
-        cells = IntStream.rangeClosed(1, dice.whole(2, 3)).mapToObj(n -> "cell-" + n).toList();
+        cells = IntStream.rangeClosed(1, dice.whole(2, 3))
+                .mapToObj(n -> "cell-" + n)
+                .toList();
         cap = dice.whole(2, 14);
         // Small servers make the room take several cells.
         int seats = dice.chance(0.5) ? 100 : Math.ceilDiv(cap, 3 * (cells.size() - 1)) + 1;
@@ -104,7 +107,10 @@ public final class RandomCaps {
         cluster.ok(new Write.GrantFloor(ROOM, "caster"));
         SimProcess desk = cluster.client();
         String token = cluster.token("caster", ROOM, Claims.Access.SPEAKER);
-        talk(desk, desk.run(new SpeakerMachine(desk, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {})));
+        talk(
+                desk,
+                desk.run(new SpeakerMachine(
+                        desk, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {})));
         IntStream.range(0, 3 * cap).forEach(_ -> fans.add(new Fan()));
         runFor(6);
         requireFull();
@@ -132,7 +138,8 @@ public final class RandomCaps {
     }
 
     private void violate(String what) {
-        violations.add("at %s s %s. Hearing: %s. %s. After: %s".formatted(Dice.text(nowS()), what, hearing(Seating::server), quotas(), String.join("; ", history)));
+        violations.add("at %s s %s. Hearing: %s. %s. After: %s"
+                .formatted(Dice.text(nowS()), what, hearing(Seating::server), quotas(), String.join("; ", history)));
     }
 
     private String quotas() {
@@ -169,7 +176,8 @@ public final class RandomCaps {
         String cell = dice.chance(0.7) ? busiestCell() : anyCell();
         return switch (dice.oneOf("assign", "drain", "kill", "kill", "pause", "cut", "cut", "cut", "cut")) {
             case "assign" -> {
-                List<String> others = cells.stream().filter(each -> !each.equals(cell)).toList();
+                List<String> others =
+                        cells.stream().filter(each -> !each.equals(cell)).toList();
                 cluster.call("", new Write.AssignCells(ROOM, others), _ -> {});
                 after(forS, () -> cluster.call("", new Write.AssignCells(ROOM, List.of()), _ -> {}));
                 yield "assign away from " + cell;
@@ -183,19 +191,27 @@ public final class RandomCaps {
             case "pause" -> "pause " + trouble(cell, forS, cluster.fleet()::pause, cluster.fleet()::resume);
             default -> {
                 Set<Role> roles = Set.of(Role.REGISTRY, Role.BROKER, Role.BRIDGE, Role.DIRECTORY, Role.VOICE);
-                List<Role> from = roles.stream().sorted().filter(_ -> dice.chance(0.5)).toList();
-                Set<String> names = nodes(node -> from.stream().anyMatch(node::has)).stream().map(Node::name).collect(Collectors.toSet());
-                yield "cut from " + from + " " + trouble(cell, forS, node -> cut(node, names), node -> cut(node, Set.of()));
+                List<Role> from =
+                        roles.stream().sorted().filter(_ -> dice.chance(0.5)).toList();
+                Set<String> names = nodes(node -> from.stream().anyMatch(node::has)).stream()
+                        .map(Node::name)
+                        .collect(Collectors.toSet());
+                yield "cut from " + from + " "
+                        + trouble(cell, forS, node -> cut(node, names), node -> cut(node, Set.of()));
             }
         };
     }
 
     /** A node has one fault at a time. Returns the victims' names. */
     private List<String> trouble(String cell, double forS, Consumer<Node> begin, Consumer<Node> end) {
-        Role role = Role.valueOf(dice.oneOf("VOICE", "VOICE", "DIRECTORY", "DIRECTORY", "BRIDGE", "REGISTRY", "BROKER"));
+        Role role =
+                Role.valueOf(dice.oneOf("VOICE", "VOICE", "DIRECTORY", "DIRECTORY", "BRIDGE", "REGISTRY", "BROKER"));
         boolean isWholeCell = dice.chance(0.25);
-        List<Node> group = nodes(node -> isWholeCell ? node.cell().equals(cell) : node.has(role) && (node.cell().isEmpty() || node.cell().equals(cell)));
-        List<Node> victims = new ArrayList<>(isWholeCell || dice.chance(0.4) ? group : List.of(group.get(dice.whole(0, group.size() - 1))));
+        List<Node> group = nodes(node -> isWholeCell
+                ? node.cell().equals(cell)
+                : node.has(role) && (node.cell().isEmpty() || node.cell().equals(cell)));
+        List<Node> victims = new ArrayList<>(
+                isWholeCell || dice.chance(0.4) ? group : List.of(group.get(dice.whole(0, group.size() - 1))));
         victims.removeIf(node -> !troubled.add(node));
         victims.forEach(begin);
         after(forS, () -> victims.forEach(end.andThen(troubled::remove)));
@@ -211,7 +227,10 @@ public final class RandomCaps {
     }
 
     private String busiestCell() {
-        return hearing(Seating::cell).entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey).orElseGet(this::anyCell);
+        return hearing(Seating::cell).entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .orElseGet(this::anyCell);
     }
 
     private Map<String, Integer> hearing(Function<Seating, String> by) {

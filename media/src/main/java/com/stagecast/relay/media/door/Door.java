@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.door;
 
-import java.util.function.LongPredicate;
 import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -25,6 +24,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,5 @@
 package com.stagecast.relay.media.roster;
 
-import java.util.function.Consumer;
-import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
 import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,7 +198,8 @@ final class Outbox {
             when from == leader -> lost.forEach(hearer::onGivenAway);
             case DirectoryMessage.Unheld(List<Seat.At> covered) -> covered.forEach(hearer::onUnheld);
             case DirectoryMessage.Checked answer when from == leader -> checks.onAnswer(answer);
-            case DirectoryMessage.Full(List<Long> rooms) when from == leader -> {
+            case DirectoryMessage.Full(List<Long> rooms)
+            when from == leader -> {
                 fullRooms = rooms;
                 fullUntilNs = env.nowNs() + 3 * HEARTBEAT_NS;
             }

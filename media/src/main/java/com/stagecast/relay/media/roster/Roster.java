@@ -209,7 +209,8 @@ public final class Roster {
 
     /** Asks whether a seat of a capped room is still its listener's. Without a directory, it is only if this server claims it. */
     public void checkTicket(Seat seat, Consumer<Boolean> isHeld) {
-        if (claims.on(seat).stream().anyMatch(claim -> claim.state == Claim.State.HELD || claim.state == Claim.State.LEFT)) {
+        if (claims.on(seat).stream()
+                .anyMatch(claim -> claim.state == Claim.State.HELD || claim.state == Claim.State.LEFT)) {
             isHeld.accept(true);
         } else {
             outbox.check(seat, isHeld);
@@ -270,14 +271,17 @@ public final class Roster {
             refuse(committingSinceNs.firstEntry().getKey(), Reason.UNAVAILABLE, "timeout");
         }
         releaseLeftBefore(now - DirectoryMessage.MAX_LAG_NS);
-        while (!keptSinceNs.isEmpty() && isAvailable() && now - keptSinceNs.firstEntry().getValue() >= KEPT_NS) {
+        while (!keptSinceNs.isEmpty()
+                && isAvailable()
+                && now - keptSinceNs.firstEntry().getValue() >= KEPT_NS) {
             leftAtNs.put(keptSinceNs.pollFirstEntry().getKey(), now);
         }
         if (!toSign.isEmpty()) {
             sign();
         }
         boolean feedAlive = now < fedUntilNs && catalog.version() > 0;
-        maySeatsBeLost = (maySeatsBeLost || (!feedAlive && !outbox.isAvailable())) && claims.size() > 0 && !outbox.isCaughtUp();
+        maySeatsBeLost =
+                (maySeatsBeLost || (!feedAlive && !outbox.isAvailable())) && claims.size() > 0 && !outbox.isCaughtUp();
         return Math.min(outbox.onTick(now, feedAlive), peers.onTick(now, feedAlive, outbox.isAvailable(), standbys));
     }
 
@@ -293,7 +297,9 @@ public final class Roster {
         claim.state = Claim.State.LEFT;
         String standby = claim.standbyName();
         vacate(claim);
-        Room room = isAvailable() && (standby == null || peers.isLive(standby)) ? null : catalog.room(claim.seat().room());
+        Room room = isAvailable() && (standby == null || peers.isLive(standby))
+                ? null
+                : catalog.room(claim.seat().room());
         if (room != null && room.isCapped()) {
             claims.on(claim.seat()).stream().filter(keptSinceNs::containsKey).forEach(this::release);
             keptSinceNs.put(claim, env.nowNs());
@@ -399,10 +405,7 @@ public final class Roster {
     private void judge(Claim join, Seat.Report report, Verdict verdict) {
         if (verdict.ruling() == Ruling.REFUSED) {
             Room room = catalog.room(join.seat().room());
-            refuse(
-                    join,
-                    Reason.OVERLOADED,
-                    room != null && room.isCapped() ? "room_full" : "directory_full");
+            refuse(join, Reason.OVERLOADED, room != null && room.isCapped() ? "room_full" : "directory_full");
         } else if (join.needsEarlierSeat && !verdict.hasEarlierSeat()) {
             refuse(join, Reason.OVERLOADED, "seat_lost");
         } else if (join.generation < report.joining()) {

@@ -67,7 +67,8 @@ final class TicketChecks {
                     due.add(check.seat.at(number));
                 }
             });
-            DirectoryMessage.inParts(due, Seat.At::seat).forEach(part -> toLeader.accept(new DirectoryMessage.Check(part)));
+            DirectoryMessage.inParts(due, Seat.At::seat)
+                    .forEach(part -> toLeader.accept(new DirectoryMessage.Check(part)));
         }
         return waiting.isEmpty() ? Long.MAX_VALUE : askAtNs;
     }

@@ -1,10 +1,7 @@
 package com.stagecast.relay.media.stream;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -13,12 +10,15 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -215,7 +215,8 @@ public final class Publisher {
             Room known = catalog.room(room);
             if (known == null) {
                 env.counters().dropped("unknown_room").increment();
-            } else if (!mayFeed(known, from) && !Arrays.asList(subscribers(room)).contains(from)) {
+            } else if (!mayFeed(known, from)
+                    && !Arrays.asList(subscribers(room)).contains(from)) {
                 env.counters().dropped("cell_without_quota").increment();
             } else {
                 if (known.isCapped()) {
@@ -244,7 +245,8 @@ public final class Publisher {
     private static boolean mayFeed(Room room, Link link) {
         return room.playsIn(link.cell())
                 || link.role() == Role.RECORDER
-                || (link.role() == Role.BRIDGE && link.catalogVersion() >= room.quotas().version());
+                || (link.role() == Role.BRIDGE
+                        && link.catalogVersion() >= room.quotas().version());
     }
 
     /** A bridge has a moment to learn of a change, so that recorders miss nothing. */

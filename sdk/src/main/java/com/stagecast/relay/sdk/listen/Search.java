@@ -444,7 +444,8 @@ final class Search implements Locator.Events, Race.Owner {
         locator.setDisplaced(credentials.hasJoined());
         locator.setReceiptCell(cellOfSeat());
         // A question that is a probe too cannot tell a full server of the receipt.
-        locator.setProbing(failures == 0 && !credentials.hasJoined() && cellOfSeat().isEmpty());
+        locator.setProbing(
+                failures == 0 && !credentials.hasJoined() && cellOfSeat().isEmpty());
         if (isTicketsTurn()) {
             locator.avoid("");
             locator.findServersForTicket(cell);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.socket;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A capped room, and players that stay connected where the SDK would look for another seat. */
 class SeatGivenAwayTest {

@@ -48,10 +48,10 @@ class QuotasTest {
         List<Fan> waiting = show.join(20, LOUNGE, "cell-2");
 
         if (isDrained) {
-show.cluster.ok(new Write.Drain(Write.Target.CELL, "cell-1", 60_000));
-} else {
-show.cluster.ok(new Write.AssignCells(LOUNGE, List.of("cell-2")));
-}
+            show.cluster.ok(new Write.Drain(Write.Target.CELL, "cell-1", 60_000));
+        } else {
+            show.cluster.ok(new Write.AssignCells(LOUNGE, List.of("cell-2")));
+        }
 
         for (int step = 0; step < 160; step++) {
             show.runFor(50 * MS);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.cells;
 
-import com.stagecast.relay.core.catalog.Cell;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static java.util.stream.Collectors.counting;
@@ -13,6 +12,7 @@ import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Conditions;
@@ -72,7 +72,11 @@ final class Show {
 
     /** Makes a capped room that may use any cell, and begins in this one. */
     void createCappedIn(String home, String room, int maxListeners) {
-        List<String> others = rig.nodes().stream().map(Node::cell).distinct().filter(cell -> !cell.isEmpty() && !cell.equals(home)).toList();
+        List<String> others = rig.nodes().stream()
+                .map(Node::cell)
+                .distinct()
+                .filter(cell -> !cell.isEmpty() && !cell.equals(home))
+                .toList();
         others.forEach(cell -> cluster.ok(new Write.PutCell(cell, 0)));
         cluster.ok(new Write.CreateRoom(room).withLimits(0, maxListeners));
         others.forEach(cell -> cluster.ok(new Write.PutCell(cell, Cell.DEFAULT_WEIGHT)));

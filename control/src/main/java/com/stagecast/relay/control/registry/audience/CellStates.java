@@ -93,7 +93,8 @@ final class CellStates {
 
     /** Weighted rendezvous hashing. */
     private static double rank(String room, Cell cell) {
-        long bits = HashCommon.murmurHash3(HashCommon.murmurHash3((long) room.hashCode()) + cell.name().hashCode());
+        long bits = HashCommon.murmurHash3(
+                HashCommon.murmurHash3((long) room.hashCode()) + cell.name().hashCode());
         return -Math.log(((bits >>> 11) + 0.5) * 0x1p-53) / cell.weight();
     }
 }

@@ -1,10 +1,8 @@
 package com.stagecast.relay.control.registry.audience;
 
-import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.core.catalog.Stage;
-import com.stagecast.relay.control.registry.state.RoomRules;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.state.RoomRules;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
 import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.core.catalog.Catalog;
@@ -13,7 +11,9 @@ import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Quotas.Phase;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -80,10 +80,18 @@ public final class QuotaKeeper {
     /** The command that goes into the log right behind a capped room's creation. */
     public Command first(Write.CreateRoom room, int slot) {
         if (haveNodesChanged) {
- lookAtCells();
-}
-        var targets = cells.targets(room.room(), room.cells(), room.region().isEmpty() ? regionOf(slot) : room.region(), _ -> false);
-        return new Command.SetQuotas(room.room(), QuotaPlan.next(Quotas.NONE, room.maxListeners(), targets, cells::isLost, RoomRules.bytesForQuotas(Stage.NONE, room.cells())));
+            lookAtCells();
+        }
+        var targets = cells.targets(
+                room.room(), room.cells(), room.region().isEmpty() ? regionOf(slot) : room.region(), _ -> false);
+        return new Command.SetQuotas(
+                room.room(),
+                QuotaPlan.next(
+                        Quotas.NONE,
+                        room.maxListeners(),
+                        targets,
+                        cells::isLost,
+                        RoomRules.bytesForQuotas(Stage.NONE, room.cells())));
     }
 
     public void tend(long nowNs, boolean leading, Consumer<Command> propose) {
@@ -121,10 +129,18 @@ public final class QuotaKeeper {
                 room.cells(),
                 regionOf(room.slotA()),
                 cell -> old.seatsIn(cell) > 0 && (old.cells().size() > 1 || !turnout.isSilent(cell)));
-        targets = targets.stream().filter(each -> old.seatsIn(each.cell()) > 0 || mayGetSeats(room, each.cell())).toList();
-        Quotas next = QuotaPlan.next(old, room.options().maxListeners(), targets, cells::isLost, RoomRules.bytesForQuotas(room.stage(), room.cells()));
+        targets = targets.stream()
+                .filter(each -> old.seatsIn(each.cell()) > 0 || mayGetSeats(room, each.cell()))
+                .toList();
+        Quotas next = QuotaPlan.next(
+                old,
+                room.options().maxListeners(),
+                targets,
+                cells::isLost,
+                RoomRules.bytesForQuotas(room.stage(), room.cells()));
         if (next.phase() != Phase.STEADY && !moves.containsKey(room.id())) {
-            boolean isKnown = old.phase() == Phase.STEADY && old.cells().stream().map(Quotas.Quota::cell).noneMatch(turnout::isSilent);
+            boolean isKnown = old.phase() == Phase.STEADY
+                    && old.cells().stream().map(Quotas.Quota::cell).noneMatch(turnout::isSilent);
             moves.put(room.id(), new Move(isKnown ? seated(room) : old.seats()));
         }
         if (next.equals(old) && old.phase() != Phase.STEADY && isStepOver(room, moves.get(room.id()), nowNs)) {
@@ -139,7 +155,8 @@ public final class QuotaKeeper {
     /** A cell that had the room before may still have its listeners, who would be counted against no quota. */
     private boolean mayGetSeats(Room room, String cell) {
         Quotas quotas = room.quotas();
-        return quotas.version() == 0 || (quotas.phase().compareTo(Phase.FENCING) > 0 && turnout.listeners(room.id(), cell) == 0);
+        return quotas.version() == 0
+                || (quotas.phase().compareTo(Phase.FENCING) > 0 && turnout.listeners(room.id(), cell) == 0);
     }
 
     private boolean isStepOver(Room room, Move move, long nowNs) {

@@ -44,11 +44,12 @@ final class QuotaPlan {
             }
         }
         if (cap > quotas.values().stream().mapToLong(Quota::seats).sum()) {
-deal(quotas, cap, choose(quotas, cap, targets, mostBytes), hasMoved || old.phase() != Phase.STEADY);
-}
+            deal(quotas, cap, choose(quotas, cap, targets, mostBytes), hasMoved || old.phase() != Phase.STEADY);
+        }
         List<Quota> cells = List.copyOf(quotas.values());
         boolean anyLeaving = cells.stream().anyMatch(quota -> quota.seats() == 0);
-        Phase phase = anyLeaving ? Phase.LEAVING : hasMoved || old.phase() == Phase.LEAVING ? Phase.FENCING : old.phase();
+        Phase phase =
+                anyLeaving ? Phase.LEAVING : hasMoved || old.phase() == Phase.LEAVING ? Phase.FENCING : old.phase();
         return new Quotas(old.version(), cells, phase, old.move());
     }
 
@@ -71,7 +72,8 @@ deal(quotas, cap, choose(quotas, cap, targets, mostBytes), hasMoved || old.phase
             long fair = Math.min(target.seats(), (long) Math.ceil((double) cap * target.seats() / allSeats));
             int more = Math.clamp(fair - had.seats(), 0, (int) left);
             if (more > 0) {
-                quotas.put(had.cell(), new Quota(had.cell(), had.seats() + more, had.reserved() + (reserves ? more : 0)));
+                quotas.put(
+                        had.cell(), new Quota(had.cell(), had.seats() + more, had.reserved() + (reserves ? more : 0)));
                 left -= more;
             }
         }

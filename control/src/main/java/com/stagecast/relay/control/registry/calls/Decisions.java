@@ -1,10 +1,9 @@
 package com.stagecast.relay.control.registry.calls;
 
-import java.util.stream.Stream;
-import com.stagecast.relay.control.registry.audience.QuotaKeeper;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.registry.audience.QuotaKeeper;
 import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.registry.drain.RemovalRules;
 import com.stagecast.relay.control.registry.log.Proposer;
@@ -19,6 +18,7 @@ import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What the leader decides about a call as it goes into the log, so that every member applies it alike. */
 public final class Decisions implements Proposer.Decider {
@@ -33,7 +33,13 @@ public final class Decisions implements Proposer.Decider {
     private final Turnout turnout;
     private final QuotaKeeper quotas;
 
-    public Decisions(NodeContext context, Catalog catalog, ReplicatedLog log, Placer placer, Turnout turnout, QuotaKeeper quotas) {
+    public Decisions(
+            NodeContext context,
+            Catalog catalog,
+            ReplicatedLog log,
+            Placer placer,
+            Turnout turnout,
+            QuotaKeeper quotas) {
         this.quotas = quotas;
         this.turnout = turnout;
         this.context = context;
@@ -46,7 +52,10 @@ public final class Decisions implements Proposer.Decider {
     @Override
     public Proposer.Decided decide(List<Command> batch) {
         Rations.Batch admitted = rations.admit(batch);
-        List<Command> logged = admitted.commands().stream().map(this::completed).flatMap(this::withQuotas).toList();
+        List<Command> logged = admitted.commands().stream()
+                .map(this::completed)
+                .flatMap(this::withQuotas)
+                .toList();
         return new Proposer.Decided(logged, () -> {
             rations.settle(admitted);
             logged.forEach(placer::settle);

@@ -1,6 +1,5 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
@@ -8,6 +7,7 @@ import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.recording.RecorderMessage;
@@ -323,7 +323,8 @@ public sealed interface Command {
                 write(out.u8(100), call);
                 out.bool(outOfGroup);
             }
-            case SetQuotas(String room, Quotas quotas) -> quotas.write(out.u8(240).text(room));
+            case SetQuotas(String room, Quotas quotas) ->
+                quotas.write(out.u8(240).text(room));
             case Forget(String server) -> out.u8(170).text(server);
             case Deny(Denial denial) -> Denial.write(out.u8(101), denial);
             case Dismiss(Call call) -> write(out.u8(42), call);

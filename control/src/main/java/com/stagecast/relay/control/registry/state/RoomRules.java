@@ -1,10 +1,9 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.control.ops.RequestChecks;
-import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
+import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.Write;
@@ -12,6 +11,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Notice;
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.RoomOptions;

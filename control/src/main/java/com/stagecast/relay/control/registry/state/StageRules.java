@@ -1,10 +1,10 @@
 package com.stagecast.relay.control.registry.state;
 
-import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.StageVoice;
+import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Stage;
 import java.nio.charset.StandardCharsets;
@@ -83,7 +83,9 @@ final class StageRules {
                 : stage.voices().stream()
                         .mapToInt(voice -> VOICE_BYTES + voice.participant().getBytes(StandardCharsets.UTF_8).length)
                         .sum();
-        return RequestChecks.MAX_CELL_LIST_BYTES - ofVoices - cells.stream().mapToInt(cell -> cell.length() + 1).sum();
+        return RequestChecks.MAX_CELL_LIST_BYTES
+                - ofVoices
+                - cells.stream().mapToInt(cell -> cell.length() + 1).sum();
     }
 
     static void requireFit(Stage stage, List<String> cells, Quotas quotas) {

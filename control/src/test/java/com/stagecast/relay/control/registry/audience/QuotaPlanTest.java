@@ -60,7 +60,8 @@ class QuotaPlanTest {
                 for (Quota quota : next.cells()) {
                     int before = old.seatsIn(quota.cell());
                     assertThat(quota.seats() == 0 || quota.seats() >= before).isTrue();
-                    assertThat(next.phase() == Phase.STEADY || quota.seats() - quota.reserved() <= before).isTrue();
+                    assertThat(next.phase() == Phase.STEADY || quota.seats() - quota.reserved() <= before)
+                            .isTrue();
                 }
                 old = next.phase() != Phase.STEADY && random.nextBoolean() ? QuotaPlan.advance(next) : next;
             }
@@ -72,6 +73,8 @@ class QuotaPlanTest {
     }
 
     private static List<Target> cells(int first, int last) {
-        return IntStream.rangeClosed(first, last).mapToObj(n -> new Target("cell-" + n, 200_000)).toList();
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(n -> new Target("cell-" + n, 200_000))
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice.admission;
 
-import java.util.function.Consumer;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.mesh.CatalogFeed;
@@ -25,6 +24,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -291,7 +291,9 @@ public final class Admission {
             if (join.proof() == Proof.MOVE) {
                 seat.claim.allowReservedSeat();
             }
-        } else if (join.proof() == Proof.RECEIPT || join.proof() == Proof.TICKET || (hasTime && seats.free() + deserted() > 0)) {
+        } else if (join.proof() == Proof.RECEIPT
+                || join.proof() == Proof.TICKET
+                || (hasTime && seats.free() + deserted() > 0)) {
             seat.claim = claim(seat, join.receipt(), join.begunNs());
             seat.claim.requireEarlierSeat();
         } else if (nowNs < join.untilNs() && seats.free() + deserted() > checked.size()) {

@@ -1,13 +1,13 @@
 package com.stagecast.relay.media.voice.credential;
 
-import com.stagecast.relay.core.token.Claims;
-import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Room;
-import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.mesh.CatalogFeed;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Bearer;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.env.Env;
@@ -72,7 +72,9 @@ public final class Receipts {
         }
         signing++;
         Room known = catalog.room(room);
-        Receipt.Stamp stamp = known != null && generation != 0 && known.quotas().isLeaving(context.self().cell())
+        Receipt.Stamp stamp = known != null
+                        && generation != 0
+                        && known.quotas().isLeaving(context.self().cell())
                 ? stamp(token).markedFor(known.quotas().move())
                 : stamp(token);
         env.offload(
@@ -107,7 +109,10 @@ public final class Receipts {
         long digest = Receipt.digest(token);
         Bearer bearer = bearer(token, digest, receipt, wallMs, cellMs);
         Claims claims = bearer.claims();
-        boolean isGenuine = mustVerify && receipt != null && claims != null && receipt.isFor(context.identity().trust(), claims.participant());
+        boolean isGenuine = mustVerify
+                && receipt != null
+                && claims != null
+                && receipt.isFor(context.identity().trust(), claims.participant());
         return new Checked(bearer, digest, receipt, isGenuine);
     }
 

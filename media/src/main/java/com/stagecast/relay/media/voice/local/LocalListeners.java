@@ -240,7 +240,11 @@ public final class LocalListeners {
             if (shown == null) {
                 admission.refuse(this, Reason.BAD_TOKEN);
             } else {
-                admission.standBy(shown, this, () -> events.onStandingBy(shown.pass().room(), shown.pass().participant()));
+                admission.standBy(
+                        shown,
+                        this,
+                        () -> events.onStandingBy(
+                                shown.pass().room(), shown.pass().participant()));
             }
         }
 

@@ -44,8 +44,10 @@ public final class RemoteListeners implements Hub {
 
     @Override
     public void standBy(Applicant applicant, byte[] ticket, String itsServer) {
-        admission.standBy(shared.seats().credentials.read(ticket), new Application(applicant),
-            () -> shared.way().replies().send(() -> applicant.connection().onStandingBy(itsServer)));
+        admission.standBy(
+                shared.seats().credentials.read(ticket),
+                new Application(applicant),
+                () -> shared.way().replies().send(() -> applicant.connection().onStandingBy(itsServer)));
     }
 
     @Override

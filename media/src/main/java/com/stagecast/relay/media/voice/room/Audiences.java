@@ -1,6 +1,5 @@
 package com.stagecast.relay.media.voice.room;
 
-import java.util.function.BooleanSupplier;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
@@ -26,6 +25,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rooms that this server carries. Each is subscribed while somebody needs it, and leaves nothing behind. */

@@ -102,7 +102,9 @@ public final class Rules {
 
     private @Nullable Reason objectionUnless(boolean mayStay, Pass pass) {
         Reason objection = objection(pass);
-        return mayStay && !isFenced(pass.room()) && (objection == Reason.WRONG_SERVER || objection == Reason.DRAINING) ? null : objection;
+        return mayStay && !isFenced(pass.room()) && (objection == Reason.WRONG_SERVER || objection == Reason.DRAINING)
+                ? null
+                : objection;
     }
 
     private boolean isBeforeDeadline(long wallMs) {

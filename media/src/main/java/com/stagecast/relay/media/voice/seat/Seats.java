@@ -1,13 +1,13 @@
 package com.stagecast.relay.media.voice.seat;
 
-import com.stagecast.relay.media.voice.credential.Pass;
-import com.stagecast.relay.core.directory.Seat.Cap;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.directory.Seat.At;
+import com.stagecast.relay.core.directory.Seat.Cap;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.roster.Standbys;
 import com.stagecast.relay.media.voice.credential.Credentials;
+import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.room.Audience;
 import com.stagecast.relay.media.voice.room.Audiences;
 import com.stagecast.relay.protocol.door.Receipt;
