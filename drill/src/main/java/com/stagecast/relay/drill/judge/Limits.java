@@ -131,7 +131,7 @@ final class Limits {
                     .formatted(evidence.tally.keyExchangeWaitNs / 1e6));
         }
         if (evidence.tally.excusedShare() > MOST_EXCUSED) {
-            spoiled.add("the listeners' hosts stood still for %.1f%% of their time, and %.0f%% may be excused"
+            spoiled.add("the clients' hosts stood still for %.1f%% of the listeners' time, and %.0f%% may be excused"
                     .formatted(100 * evidence.tally.excusedShare(), 100 * MOST_EXCUSED));
         }
         long places = evidence.scenario.places();

@@ -99,10 +99,10 @@ final class Crew {
         });
     }
 
-    /** Of a delay that ended in this period. A speaker's delay reaches listeners on other hosts, so it counts in full. */
+    /** Of a delay that ended in this period. */
     private long lessStalls(long delayNs, int period) {
         long fromNs = period * stage.programme.periodNs() - delayNs;
-        return studios.isEmpty() ? Math.max(0, delayNs - host.stalledNs(fromNs, stage.nowNs())) : delayNs;
+        return Math.max(0, delayNs - host.stalledNs(fromNs, stage.nowNs()));
     }
 
     private void countExcusedTime() {

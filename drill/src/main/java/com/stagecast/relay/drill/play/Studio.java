@@ -33,6 +33,7 @@ final class Studio {
     private long grant;
     private int slot;
     private int owedSoFar;
+    private int stalledSoFar;
     private boolean changing;
     private boolean finished;
     private long requestedNs = NONE;
@@ -111,6 +112,12 @@ final class Studio {
         }
         Script script = room.script();
         long captureNs = script.captureNs(slot);
+        if (stoodStillThrough(captureNs)) {
+            stalledSoFar += script.isSpeech(slot) ? 1 : 0;
+            noteOffAir(true, captureNs);
+            crew.at(script.captureNs(++slot), nextSlot);
+            return;
+        }
         boolean onAir = !changing && holder.owes(grant, captureNs);
         noteOffAir(!onAir, captureNs);
         boolean owed = onAir && isSpeech(holder);
@@ -121,13 +128,21 @@ final class Studio {
             if (under != 0 && isSpeech(talker)) {
                 int length = (int) talk.frameBytes().next(random) - (crew.stage.wrapsStamps ? Envelope.BYTES : 0);
                 boolean isOwed = owed && talker.equals(holder);
-                talker.send(
-                        wrap(Stamp.speech(script, under, slot, owedSoFar, isOwed, length), under), under, captureNs);
+                byte[] stamp = Stamp.speech(script, under, slot, owedSoFar, isOwed, length);
+                talker.send(wrap(Stamp.withStalled(stamp, stalledSoFar), under), under, captureNs);
             } else if (under != 0 && talk.silence() == Talk.Silence.DTX && slot % SLOTS_PER_DTX_FRAME == 0) {
                 talker.send(wrap(Stamp.dtx(script, under, slot), under), under, captureNs);
             }
         }
         crew.at(script.captureNs(++slot), nextSlot);
+    }
+
+    /** Whether its host stalled for the whole of a slot. Like a frozen device, it then captured nothing, and owes nothing. */
+    private boolean stoodStillThrough(long captureNs) {
+        long endNs = captureNs + Script.SLOT_NS;
+        long nowNs = crew.stage.nowNs();
+        return nowNs >= endNs
+                && crew.host.stalledNs(captureNs, nowNs) - crew.host.stalledNs(endNs, nowNs) == Script.SLOT_NS;
     }
 
     private byte[] wrap(byte[] stamp, long under) {

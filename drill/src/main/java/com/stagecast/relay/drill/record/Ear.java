@@ -50,6 +50,7 @@ public final class Ear {
     // The last frame of speech, and where it was played. Before the first, a silence begins at the first seat.
     private int lastSlot = -1;
     private int lastOwed;
+    private int lastStalled = -1;
     private long lastGrant;
     private boolean lastWasOwed;
     private long lastPlayedNs;
@@ -187,8 +188,14 @@ public final class Ear {
         int owed = Stamp.owedSoFar(frame.payload());
         boolean isOwed = Stamp.isOwed(frame.payload());
         endSilenceInDips(nowNs);
+        // The speaker's host may be this one, so the time that both can have stood still is excused once.
+        long speakersNs = takeSpeakersStallNs(frame, slot);
+        long bothNs = speakersNs == 0 ? 0 : Math.min(speakersNs, host.stalledNs(script.captureNs(lastSlot), nowNs));
+        if (speakersNs > bothNs) {
+            tally.add(Sum.EXCUSED_LISTENER_MS, (speakersNs - bothNs) / Timing.MS);
+        }
         if (hasHeard() && (frame.grant() != lastGrant || (talksOn() && !(isOwed && lastWasOwed)))) {
-            closeHandoffGap(slot, period, nowNs);
+            closeHandoffGap(slot, speakersNs - bothNs, period, nowNs);
         }
         if (!hasHeard()) {
             firstCaptureNs = script.captureNs(slot);
@@ -197,7 +204,7 @@ public final class Ear {
                 kind.listeners++;
             }
         } else if (owed > lastOwed) {
-            closeGap(slot, owed - lastOwed, isOwed, period, nowNs);
+            closeGap(slot, owed - lastOwed, isOwed, bothNs, period, nowNs);
         }
         if (isOwed) {
             countPlayed(script.captureNs(slot), period, nowNs);
@@ -246,6 +253,16 @@ public final class Ear {
     /** They are taken off a silence, but unlike its own stalls they change nothing that is asked of it afterwards. */
     private void noteHostsStalls(long nowNs) {
         host.addTo(link, hasHeard() ? lastPlayedNs : startNs, nowNs);
+    }
+
+    /** The speech that the speaker's host stood still through since the last frame. It sent none of that. */
+    private long takeSpeakersStallNs(Frame frame, int slot) {
+        if (slot == lastSlot + 1 && lastStalled >= 0) {
+            return 0;
+        }
+        int before = lastStalled;
+        lastStalled = Stamp.stalledSoFar(script, frame.grant(), frame.payload());
+        return before < 0 ? 0 : Math.max(0, Math.min(lastStalled - before, slot - lastSlot - 1)) * Script.SLOT_NS;
     }
 
     private void excuseDips(long nowNs) {
@@ -329,12 +346,13 @@ public final class Ear {
     }
 
     /** No frame is owed in a hand-off, so the script says which part of a silence was a pause. */
-    private void closeHandoffGap(int slot, int period, long nowNs) {
+    private void closeHandoffGap(int slot, long speakersStallNs, int period, long nowNs) {
         long fromNs = script.captureNs(lastSlot + 1);
         long toNs = Math.max(fromNs, script.captureNs(slot));
         long pausesNs = toNs - fromNs - script.speechNs(fromNs, toNs);
         if (isUndisturbed()) {
-            long gapNs = Math.max(0, nowNs - lastPlayedNs - pausesNs - ownLinkNs(lastPlayedNs, nowNs, pausesNs));
+            long excusedNs = speakersStallNs + ownLinkNs(lastPlayedNs, nowNs, pausesNs);
+            long gapNs = Math.max(0, nowNs - lastPlayedNs - pausesNs - excusedNs);
             long heardNs = script.captureNs(lastSlot);
             lastCell.period(period)
                     .addHandoff(
@@ -342,10 +360,11 @@ public final class Ear {
         }
     }
 
-    private void closeGap(int slot, int owedSince, boolean isOwed, int period, long nowNs) {
+    /** @param excusedAlreadyNs of its host's stalls, the part in which nothing was owed because the speaker's stalled too */
+    private void closeGap(int slot, int owedSince, boolean isOwed, long excusedAlreadyNs, int period, long nowNs) {
         long silenceNs = Math.max(0, slot - lastSlot - owedSince) * Script.SLOT_NS;
         long asHeardNs = Math.max(0, nowNs - lastPlayedNs - silenceNs);
-        long ownNs = Math.min(asHeardNs, ownLinkNs(lastPlayedNs, nowNs, silenceNs));
+        long ownNs = Math.clamp(ownLinkNs(lastPlayedNs, nowNs, silenceNs) - excusedAlreadyNs, 0, asHeardNs);
         tally.measure(Key.GAP_MS_AS_HEARD, asHeardNs / 1e6, nowNs, lastWho);
         if (ownNs > 0) {
             tally.measure(Key.OWN_LINK_MS, ownNs / 1e6, nowNs, lastWho);
@@ -380,7 +399,7 @@ public final class Ear {
         int skipped = owedSince - (isOwed ? 1 : 0);
         if (skipped > 0) {
             long excusedNs = host.measure(script.captureNs(lastSlot), nowNs, this::speechAtRiskNs);
-            skipped -= (int) Math.ceilDiv(excusedNs, Script.SLOT_NS);
+            skipped -= (int) Math.ceilDiv(Math.max(0, excusedNs - excusedAlreadyNs), Script.SLOT_NS);
         }
         if (skipped > 0 && !link.wasStalled(script.captureNs(lastSlot), nowNs)) {
             ending.missedBySettled += situation == Situation.SETTLED ? skipped : 0;

@@ -18,7 +18,8 @@ import java.nio.ByteOrder;
  * The slot gives the capture time. A frame is <i>owed</i> if every listener should play it, as one sent during a hand-off
  * is not,
  * so two stamps tell how much between them was missed and how much was silence. The check covers the room, the grant,
- * both numbers and the length.
+ * both numbers and the length. In a frame of 16 bytes or more, the first four bytes of "more check" also hold, twice, how
+ * many slots of speech the speaker's host has spent in stalls.
  */
 public final class Stamp {
     public static final int DTX_BYTES = 3;
@@ -35,7 +36,27 @@ public final class Stamp {
     /** Lets a host whose clock is behind the speaker's still find the slot of a DTX frame. */
     private static final int DTX_SLOTS_AHEAD = 50;
 
+    private static final int STALLED_MASK = 0xffff;
+    private static final long TWICE = 0x10001;
+
     private Stamp() {}
+
+    /** Adds to a stamp of speech how many slots its room has lost to stalls so far. */
+    public static byte[] withStalled(byte[] speech, int slots) {
+        if (speech.length >= 2 * Long.BYTES) {
+            WORDS.set(speech, Long.BYTES, (long) WORDS.get(speech, Long.BYTES) ^ (slots & STALLED_MASK) * TWICE);
+        }
+        return speech;
+    }
+
+    /** Of a stamp that has been checked. It is -1 if that is too short to say. */
+    static int stalledSoFar(Script script, long grant, byte[] speech) {
+        if (speech.length < 2 * Long.BYTES) {
+            return -1;
+        }
+        long check = check(script, grant, (long) WORDS.get(speech, 0) & NUMBERS_MASK, speech.length);
+        return (int) ((long) WORDS.get(speech, Long.BYTES) ^ word(check, Long.BYTES)) & STALLED_MASK;
+    }
 
     public static byte[] speech(Script script, long grant, int slot, int owedSoFar, boolean isOwed, int length) {
         byte[] payload = new byte[Math.max(Talk.MIN_SPEECH_BYTES, length)];
@@ -69,7 +90,8 @@ public final class Stamp {
         long wrong = (head ^ check << 48) >>> 48;
         int i = Long.BYTES;
         for (; i + Long.BYTES <= payload.length; i += Long.BYTES) {
-            wrong |= (long) WORDS.get(payload, i) ^ word(check, i);
+            long difference = (long) WORDS.get(payload, i) ^ word(check, i);
+            wrong |= i == Long.BYTES ? difference ^ (difference & STALLED_MASK) * TWICE : difference;
         }
         for (; i < payload.length; i++) {
             wrong |= payload[i] ^ filler(check, i);

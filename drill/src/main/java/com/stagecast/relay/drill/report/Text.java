@@ -92,7 +92,7 @@ final class Text {
         }
         double excused = details.getOrDefault(Report.EXCUSED, 0.0);
         if (excused > 0) {
-            line("Stalls of the listeners' hosts excused %s%% of the listener-seconds."
+            line("Stalls of the clients' hosts excused %s%% of the listener-seconds."
                     .formatted(Report.show(100 * excused)));
         }
         String steady = details.entrySet().stream()

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.stagecast.relay.drill.record.Ear;
+import com.stagecast.relay.drill.record.Stamp;
+import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Frame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants faults inside and outside a stall of the listeners' host, and checks that only its time is excused. */
@@ -146,6 +149,26 @@ class OwnHostTest {
                         Key.PLAYED_LATE, Key.DUPLICATES, Key.OUT_OF_ORDER, Key.WRONG_ROOM_OR_BYTES, Key.FENCED_FRAMES))
                 .allSatisfy(key -> assertThat(report.value(key)).as(key.word()).isEqualTo(1));
         assertThat(report.verdict()).isEqualTo(Verdict.FAILED);
+    }
+
+    /** The room is silent for a second, and the speaker's host stalled for 400 ms of it. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aSpeakersStallIsTakenOffOnceAndCountsAsExcused(boolean inAHandOff, boolean ownHostToo) {
+        Ear ear = run.seat();
+        run.play(ear, run.firstSlot, last + 1);
+        if (ownHostToo) {
+            run.hostStalls.add(new Span(silentNs, silentNs + 400 * MS));
+        }
+        long grant = Broadcast.GRANT + (inAHandOff ? 1 : 0);
+        for (int slot = last + 50; slot < run.endSlot; slot++) {
+            byte[] stamp = Stamp.speech(run.script, grant, slot, slot + 1 - 20, true, 83);
+            ear.onFrame(Broadcast.frame(slot, grant, 1, Stamp.withStalled(stamp, 20)), run.dueNs(slot));
+        }
+
+        assertThat(run.judge().value(inAHandOff ? Key.HANDOFF_GAP_MS : Key.GAP_MS)).isEqualTo(600);
+        // A crew counts its own host's stalls.
+        assertThat(run.tally.get(Tally.Sum.EXCUSED_LISTENER_MS)).isEqualTo(ownHostToo ? 0 : 400);
     }
 
     private Report gapOfASecond(Span stall) {

@@ -11,6 +11,7 @@ import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.Shard;
 import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.rig.sim.SimRig;
+import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whole drills in the simulation, on a rig whose watchdog and whose threads' lag say what the test likes. */
 class StalledHostTest {
@@ -57,11 +60,45 @@ class StalledHostTest {
     }
 
     @Test
-    void aSpeakersLagIsNotExcused() {
-        assertThat(play(400, SPEAKERS, 410, 5).problems())
+    void norIsMoreOfASpeakersLagExcused() {
+        assertThat(play(400, SPEAKERS, 590, 5).problems()).isEmpty();
+        assertThat(play(400, SPEAKERS, 610, 5).problems())
+                .singleElement()
+                .asString()
+                .contains("fell 210 ms behind");
+        assertThat(play(400, SPEAKERS, 410, 7).problems())
                 .singleElement()
                 .asString()
                 .contains("fell 410 ms behind");
+    }
+
+    /** The speaker's timers stand still for 700 ms, and the watchdog has seen all of that, some of it, or none. */
+    @ParameterizedTest
+    @CsvSource({"700, 0, 100", "300, 380, 460", "0, 680, 760"})
+    void aSpeakerOwesNothingForJustTheTimeThatTheWatchdogSaw(long seenMs, double leastGapMs, double mostGapMs) {
+        try (SimRig sim = new SimRig(SCENARIO.scale(), SCENARIO.seed())) {
+            long fromNs = STALL_ENDS_NS - 700 * MS;
+            Shard frozen = (Shard) Proxy.newProxyInstance(
+                    Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, method, arguments) -> {
+                        if (method.getName().equals("at") && (long) arguments[0] >= fromNs) {
+                            arguments[0] = Math.max((long) arguments[0], STALL_ENDS_NS);
+                        }
+                        return method.invoke(sim, arguments);
+                    });
+            List<Span> seen = seenMs == 0 ? List.of() : List.of(new Span(STALL_ENDS_NS - seenMs * MS, STALL_ENDS_NS));
+            Rig rig = with(
+                    Rig.class,
+                    sim,
+                    Map.of(
+                            "shards",
+                            () -> List.of(sim, frozen),
+                            "stalls",
+                            () -> sim.nowNs() < STALL_ENDS_NS ? List.of() : seen));
+
+            Report report = Judge.judge(SCENARIO, List.of(Player.play(SCENARIO, rig)), 0);
+
+            assertThat(report.value(Key.GAP_MS)).isBetween(leastGapMs, mostGapMs);
+        }
     }
 
     /** One of two threads reports a lag for the period that ends at this second. */
