@@ -43,8 +43,8 @@ public final class Layout {
             add(Role.REGISTRY, "", rank, region(rank), false);
         }
         int working = Lane.values().length * scale.brokersPerLane();
-        for (int rank = 0; rank < working + 2; rank++) {
-            add(Role.BROKER, "", rank, region(rank), rank >= working);
+        for (int rank = 0; rank < working + 2 * scale.sparesPerLane(); rank++) {
+            add(Role.BROKER, "", rank, region(scale.pools().bothLanesInEachRegion() ? rank / 2 : rank), rank >= working);
         }
         for (int i = 0; i < scale.cells(); i++) {
             addCell();

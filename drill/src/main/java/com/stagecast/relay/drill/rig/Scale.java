@@ -19,9 +19,22 @@ public record Scale(
         long regionRttMinNs,
         long regionRttMaxNs,
         int rooms,
-        Servers servers) {
+        Servers servers,
+        Pools pools) {
     /** A pool gets one more broker or bridge for this many rooms. */
     private static final int ROOMS_PER_RELAY = 2000;
+
+    public Scale(
+            int cells,
+            int voiceServersPerCell,
+            int seatsPerServer,
+            List<String> regions,
+            long regionRttMinNs,
+            long regionRttMaxNs,
+            int rooms,
+            Servers servers) {
+        this(cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, rooms, servers, Pools.DEFAULT);
+    }
 
     /** In one region. */
     public static Scale of(int cells, int voiceServersPerCell, int seatsPerServer) {
@@ -31,12 +44,12 @@ public record Scale(
     /** With pools of brokers and bridges that can carry this many rooms. */
     public Scale forRooms(int count) {
         return new Scale(
-                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, count, servers);
+                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, count, servers, pools);
     }
 
     public Scale with(Servers others) {
         return new Scale(
-                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, rooms, others);
+                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, rooms, others, pools);
     }
 
     /** The number of the machine, in its cell or outside cells, on which the node of this role and rank runs. */
@@ -44,14 +57,19 @@ public record Scale(
         return role == Role.VOICE ? servers.machineOf(rank) : rank;
     }
 
-    /** Not counting the spare. */
+    /** Not counting the spares. */
     int brokersPerLane() {
-        return Math.max(cells < 4 ? 1 : 2, rooms / ROOMS_PER_RELAY);
+        int least = pools.bothLanesInEachRegion() ? regions.size() : cells < 4 ? 1 : 2;
+        return pools.brokersPerLane() > 0 ? pools.brokersPerLane() : Math.max(least, rooms / ROOMS_PER_RELAY);
+    }
+
+    int sparesPerLane() {
+        return pools.bothLanesInEachRegion() ? regions.size() : 1;
     }
 
     /** In each cell. Most rooms are small, and stay in one. */
     int bridgesPerLane() {
-        return Math.max(1, rooms / cells / ROOMS_PER_RELAY);
+        return pools.bridgesPerLane() > 0 ? pools.bridgesPerLane() : Math.max(1, rooms / cells / ROOMS_PER_RELAY);
     }
 
     /** Half the round trip between two regions, which is the same for a pair in every run. */

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.stagecast.relay.drill.rig.Pools;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.media.voice.VoiceOptions;
@@ -30,7 +31,11 @@ record Extent(long runNs, Scale scale) {
                                 machines(in),
                                 in.whole("frames_per_datagram", 0, 1, VoiceOptions.MOST_FRAMES),
                                 Math.round(in.number("datagram_cost_us", 0, 1000) * 1000),
-                                in.whole("shards", 1, 1, 64))));
+                                in.whole("shards", 1, 1, 64)),
+                        new Pools(
+                                in.whole("brokers_per_lane", 0, 1, 200),
+                                in.whole("bridges_per_lane", 0, 1, 20),
+                                regions(in).size() >= 4)));
     }
 
     private static List<Integer> machines(Table in) {

@@ -88,8 +88,15 @@ class PlanTest {
 
         assertThat(plan.listeners().values()).hasSize(96).allMatch(count -> count < 7500);
         assertThat(nodes(plan).stream().filter(node -> node.has(Role.BROKER)).map(Node::machine))
-                .hasSize(52)
+                .hasSize(40)
                 .doesNotHaveDuplicates();
+        assertThat(nodes(plan).stream()
+                        .filter(node -> node.has(Role.BROKER))
+                        .collect(Collectors.groupingBy(
+                                node -> List.of(node.region(), node.lane(), node.spare()), Collectors.counting())))
+                .as("each region has four brokers and a spare in each lane")
+                .hasSize(16)
+                .allSatisfy((kind, count) -> assertThat(count).isEqualTo(kind.contains(true) ? 1 : 4));
     }
 
     @Test
