@@ -326,7 +326,7 @@ paths:
                     items:
                       type: object
                       properties:
-                        step: { type: string, examples: [floor, lane A, lane B, seat, server, link] }
+                        step: { type: string, examples: [floor, lane A, lane B, mix, seat, server, link] }
                         ok: { type: boolean }
                         detail: { type: string, description: For people. }
         default: { $ref: "#/components/responses/Error" }
@@ -902,7 +902,7 @@ components:
               type:
                 type: string
                 enum: [room_created, room_ended, cells_assigned, floor_granted, floor_revoked, participant_removed,
-                  speaker_connected, speaker_lost, stage_changed, backup_took_over, recording_finished]
+                  speaker_connected, speaker_lost, stage_changed, backup_took_over, recording_finished, mix_limit_reached, mix_failed]
               at_ms: { type: integer, description: Unix time on one member's clock. Order by `id`. }
               room: { type: string }
               room_id: { type: integer }

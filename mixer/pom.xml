@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.stagecast</groupId>
-      <artifactId>relay-core</artifactId>
+      <artifactId>relay-media</artifactId>
     </dependency>
     <dependency>
       <groupId>com.stagecast</groupId>

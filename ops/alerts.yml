@@ -36,6 +36,10 @@ groups:
         for: 30s
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} rooms would fall silent with the one machine that takes in their speaker; the console marks them"}
+      - alert: MixerFails
+        expr: increase(stagecast_mixer_failures_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A mixers' process of {{ $labels.node }} {{ $labels.kind }}; its log says why, such as that libopus is missing"}
       - alert: RecordingFails
         expr: increase(stagecast_recording_failures_total[90s]) > 0
         for: 2m

@@ -41,7 +41,7 @@ public final class LibOpus implements Opus {
             return SymbolLookup.libraryLookup("libopus.so.0", Arena.global());
         } catch (IllegalArgumentException missing) {
             throw new UncheckedIOException(new IOException(
-                    "a broker mixes stages with libopus, and libopus.so.0 was not found. Install the package libopus0"
+                    "no stage can be mixed here, because libopus.so.0 was not found. Install the package libopus0"
                             + " (Debian, Ubuntu) or opus (Red Hat, Amazon Linux)",
                     missing));
         }
@@ -91,7 +91,7 @@ public final class LibOpus implements Opus {
         return Arena.ofAuto().allocate(require(size), MALLOC_ALIGNMENT);
     }
 
-    /** Bound at the first use, so that a node which only {@linkplain #load looks for the library} does not pay for that. */
+    /** Bound at the first use, so that {@link #load} can report a missing library plainly. */
     private static final class C {
         static final SymbolLookup LIBRARY = load();
 

@@ -29,6 +29,9 @@ public final class Supervisor implements Mixers.Host {
     /** A start takes about a second of CPU, so a lone stage that keeps failing gets one only this often. */
     private static final int RETRY_EVERY_LOOKS = 20;
 
+    /** Nobody waits for a spare, and on a host without libopus none will ever start. */
+    private static final int RETRY_SPARE_EVERY_LOOKS = 240;
+
     private final Supplier<Worker> starter;
     private final Counter deaths;
     private final Counter stalls;
@@ -170,7 +173,7 @@ public final class Supervisor implements Mixers.Host {
     private void keepOneSpare() {
         List<Group> idle = groups.stream().filter(group -> group.ids.isEmpty()).toList();
         if (keepsSpare && idle.isEmpty() && groups.stream().allMatch(group -> group.answers > 0)) {
-            start().retryAtLook = looks + RETRY_EVERY_LOOKS;
+            start().retryAtLook = looks + RETRY_SPARE_EVERY_LOOKS;
         }
         for (Group extra : idle.stream().filter(Group::isSpare).skip(1).toList()) {
             if (extra.answeredAtLook > extra.changedAtLook + 1) { // so its last mixer has said goodbye

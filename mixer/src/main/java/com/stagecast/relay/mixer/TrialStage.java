@@ -1,6 +1,5 @@
 package com.stagecast.relay.mixer;
 
-import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.protocol.speak.Cast;
 import com.stagecast.relay.protocol.wire.Frame;
@@ -12,6 +11,8 @@ import java.util.stream.IntStream;
 
 /** A stage of four made-up voices that all talk at once, with no network and no clock. It warms a process up. */
 public final class TrialStage {
+    public static final int VOICES = 4;
+
     private static final int PACKETS = 50;
 
     private final Mix mix = new Mix();
@@ -20,7 +21,7 @@ public final class TrialStage {
 
     /** This many of the voices get a mix of the others. */
     public TrialStage(int hearing) {
-        mix.setVoices(IntStream.rangeClosed(1, Stage.MAX_VOICES)
+        mix.setVoices(IntStream.rangeClosed(1, VOICES)
                 .mapToObj(id -> new Cast.Voice(id, "voice-" + id, 0, id <= hearing, 0))
                 .toList());
     }
@@ -45,7 +46,7 @@ public final class TrialStage {
     public void run(int count) {
         for (int i = 0; i < count; i++) {
             long nowNs = Timing.SECOND + ++blocks * Mix.BLOCK_NS;
-            for (int id = 1; id <= Stage.MAX_VOICES; id++) {
+            for (int id = 1; id <= VOICES; id++) {
                 byte[] packet = packets.get((int) ((blocks + 11L * id) % PACKETS));
                 mix.offer(
                         id,

@@ -37,6 +37,8 @@ public record Event(
         SPEAKER_LOST,
         STAGE_CHANGED,
         BACKUP_TOOK_OVER,
-        RECORDING_FINISHED
+        RECORDING_FINISHED,
+        MIX_LIMIT_REACHED,
+        MIX_FAILED
     }
 }

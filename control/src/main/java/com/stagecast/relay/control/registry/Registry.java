@@ -186,7 +186,7 @@ public final class Registry implements Machine, Operations {
         lapses = new Lapses(mesh.catalog(), rolls);
         joiners = new Joiners(state, this, lapses);
         foundings = new Foundings(mesh, state);
-        diagnoses = new Diagnoses(env, mesh, state);
+        diagnoses = new Diagnoses(env, mesh, state, rolls.speakers.unmixed::whyNoMixIn);
         Recorders recorders = new Recorders(env, mesh, state, proposer);
         producer = new Producer(env, mesh.clock(), state, recorders, proposer);
         reads = new Reads(
@@ -213,6 +213,7 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.RECORDING, recorders::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
+        mesh.on(Topic.UNMIXED, rolls.speakers.unmixed::onMessage);
         mesh.on(Topic.LARGE_ROOM, new Promotions(state, proposer)::onMessage);
         mesh.on(Topic.PROPOSAL, toLeader::onMessage);
         mesh.on(Topic.FOUNDING, (from, _) -> {

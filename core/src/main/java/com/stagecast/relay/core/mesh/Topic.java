@@ -47,5 +47,7 @@ public enum Topic {
     /** Changes in the rooms' counts of listeners, from a directory to the registry. */
     COUNTS,
     /** For how long a bridge has passed on no frame of some recorded rooms, which a broker asks that has taken them over. */
-    LULLS
+    LULLS,
+    /** Stages that need a mix and have none, each as its id and whether that is for want of a place, from their broker to the registry. */
+    UNMIXED
 }

@@ -44,7 +44,12 @@ public final class Layout {
         }
         int working = Lane.values().length * scale.brokersPerLane();
         for (int rank = 0; rank < working + 2 * scale.sparesPerLane(); rank++) {
-            add(Role.BROKER, "", rank, region(scale.pools().bothLanesInEachRegion() ? rank / 2 : rank), rank >= working);
+            add(
+                    Role.BROKER,
+                    "",
+                    rank,
+                    region(scale.pools().bothLanesInEachRegion() ? rank / 2 : rank),
+                    rank >= working);
         }
         for (int i = 0; i < scale.cells(); i++) {
             addCell();

@@ -33,7 +33,16 @@ public record Scale(
             long regionRttMaxNs,
             int rooms,
             Servers servers) {
-        this(cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, rooms, servers, Pools.DEFAULT);
+        this(
+                cells,
+                voiceServersPerCell,
+                seatsPerServer,
+                regions,
+                regionRttMinNs,
+                regionRttMaxNs,
+                rooms,
+                servers,
+                Pools.DEFAULT);
     }
 
     /** In one region. */
@@ -44,12 +53,28 @@ public record Scale(
     /** With pools of brokers and bridges that can carry this many rooms. */
     public Scale forRooms(int count) {
         return new Scale(
-                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, count, servers, pools);
+                cells,
+                voiceServersPerCell,
+                seatsPerServer,
+                regions,
+                regionRttMinNs,
+                regionRttMaxNs,
+                count,
+                servers,
+                pools);
     }
 
     public Scale with(Servers others) {
         return new Scale(
-                cells, voiceServersPerCell, seatsPerServer, regions, regionRttMinNs, regionRttMaxNs, rooms, others, pools);
+                cells,
+                voiceServersPerCell,
+                seatsPerServer,
+                regions,
+                regionRttMinNs,
+                regionRttMaxNs,
+                rooms,
+                others,
+                pools);
     }
 
     /** The number of the machine, in its cell or outside cells, on which the node of this role and rank runs. */

@@ -166,7 +166,8 @@ class OwnHostTest {
             ear.onFrame(Broadcast.frame(slot, grant, 1, Stamp.withStalled(stamp, 20)), run.dueNs(slot));
         }
 
-        assertThat(run.judge().value(inAHandOff ? Key.HANDOFF_GAP_MS : Key.GAP_MS)).isEqualTo(600);
+        assertThat(run.judge().value(inAHandOff ? Key.HANDOFF_GAP_MS : Key.GAP_MS))
+                .isEqualTo(600);
         // A crew counts its own host's stalls.
         assertThat(run.tally.get(Tally.Sum.EXCUSED_LISTENER_MS)).isEqualTo(ownHostToo ? 0 : 400);
     }

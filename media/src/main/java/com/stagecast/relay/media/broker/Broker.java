@@ -135,6 +135,7 @@ public final class Broker implements Machine {
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             speakers.collect();
+            mixes.onRollCall();
             Surveyor.report(mesh, self);
             ledgers.testify(env.nowNs());
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);

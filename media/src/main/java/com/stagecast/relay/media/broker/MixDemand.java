@@ -3,6 +3,7 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.name.Names;
 import java.util.function.LongConsumer;
 
@@ -11,6 +12,7 @@ public final class MixDemand {
     private final Publisher bridges;
     private final Microphones microphones;
     private LongConsumer watcher = _ -> {};
+    private Runnable poller = () -> {};
 
     MixDemand(Publisher bridges, Microphones microphones) {
         this.bridges = bridges;
@@ -18,8 +20,9 @@ public final class MixDemand {
         bridges.onNewForm(this::onRisen);
     }
 
-    /** Calls back with a room in which somebody may have begun to need one stream. It need not have a stage. Nobody is told when a need ends. */
-    public void watch(LongConsumer hearer) {
+    /** Calls back with a room in which somebody may have begun to need one stream. It need not have a stage. Nobody is told when a need ends, so {@code poll} runs at each roll call. */
+    public void watch(LongConsumer hearer, Runnable poll) {
+        poller = poll;
         watcher = hearer;
     }
 
@@ -35,6 +38,17 @@ public final class MixDemand {
     /** Whether a mixer is connected, and so must be passed each voice's frames. */
     boolean isMixed(Room room) {
         return hears(room, Names.STAGE);
+    }
+
+    /** Stricter: whether one has lately been heard. A mixer that crashes leaves its connection behind. */
+    public boolean hasMixer(Room room, long nowNs) {
+        Microphone stage = microphones.find(room.id(), Names.STAGE);
+        return stage != null
+                && stage.connections.stream().anyMatch(each -> nowNs - each.heardNs < SpeakerState.LOST_AFTER_NS);
+    }
+
+    void onRollCall() {
+        poller.run();
     }
 
     void onRisen(long room) {

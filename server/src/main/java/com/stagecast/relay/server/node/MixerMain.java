@@ -6,6 +6,7 @@ import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
 import com.stagecast.relay.host.linux.Priority;
 import com.stagecast.relay.mixer.Job;
+import com.stagecast.relay.mixer.LibOpus;
 import com.stagecast.relay.mixer.Mixer;
 import com.stagecast.relay.mixer.TrialStage;
 import com.stagecast.relay.protocol.env.Address;
@@ -15,6 +16,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,6 +48,12 @@ public final class MixerMain {
 
     /** Any failure ends the process, and the node then starts another. */
     public static void main(String[] args) throws IOException {
+        try {
+            LibOpus.load();
+        } catch (UncheckedIOException missing) {
+            System.out.println(missing.getCause().getMessage()); // the node logs it
+            System.exit(1);
+        }
         Thread.ofPlatform().name("mixer-warm-up").daemon().start(() -> new TrialStage(2).run(WARM_UP_BLOCKS));
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, US_ASCII));
         MixerMain mixers = null;

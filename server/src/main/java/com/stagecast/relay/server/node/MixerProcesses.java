@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.mixer.Job;
-import com.stagecast.relay.mixer.LibOpus;
 import com.stagecast.relay.mixer.Mixers;
 import com.stagecast.relay.mixer.Supervisor;
 import com.stagecast.relay.protocol.env.Counters;
@@ -43,7 +42,6 @@ final class MixerProcesses implements Mixers.Host, AutoCloseable {
     private MixReport ofEnded = MixReport.NONE;
 
     MixerProcesses(Path data, MixOrder.Site site, Keyring keyring, Counters counters, boolean startsSpare) {
-        LibOpus.load(); // or the first to learn that it is missing would be a stage's audience
         this.site = site;
         this.keyring = keyring;
         this.counters = counters;

@@ -431,7 +431,7 @@ public final class RunningNode implements AutoCloseable {
 
     private Broker broker(NodeContext context, Mixers.Host mixers) {
         Broker broker = new Broker(context, brokerThreads());
-        Mixers.follow(context, broker.mesh(), mixers);
+        Mixers.follow(context, broker, mixers);
         return broker;
     }
 

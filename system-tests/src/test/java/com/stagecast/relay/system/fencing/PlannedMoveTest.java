@@ -9,6 +9,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.drill.rig.Scale;
@@ -99,7 +100,7 @@ class PlannedMoveTest {
         List<Node> spares =
                 cluster.layout().nodes().stream().filter(Node::spare).toList();
         spares.forEach(cluster.fleet()::kill);
-        for (int room = 0; room < 6; room++) {
+        for (int room = 0; room < MixKind.MOST_RESERVED_PER_SLOT + 2; room++) {
             cluster.ok(new Write.CreateRoom("room-" + room, Tier.MAIN));
             cluster.ok(new Write.SetStage("room-" + room, List.of(new StageVoice("ann"))));
         }
@@ -112,7 +113,7 @@ class PlannedMoveTest {
         assertThat(slots)
                 .filteredOn(slot -> slot.tier() == Tier.MAIN)
                 .extracting(ClusterInfo.SlotInfo::rooms)
-                .containsExactly(4, 4);
+                .containsExactly(MixKind.MOST_RESERVED_PER_SLOT, MixKind.MOST_RESERVED_PER_SLOT);
         cluster.world().runFor(6 * SECOND);
         assertThat(cluster.ok(new Read.GetCluster()).slots()).isEqualTo(slots);
     }

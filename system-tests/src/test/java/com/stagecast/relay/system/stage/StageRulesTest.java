@@ -8,10 +8,15 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
+import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -90,6 +95,9 @@ class StageRulesTest {
         cluster.ok(new Write.AssignCells(room, cells.subList(0, 2)));
 
         assertThat(cluster.ok(new Write.SetStage(room, longest)).stage()).isEqualTo(longest);
+        SimProcess device = cluster.client(); // a monitor needs a mix
+        String token = cluster.token(longest.getFirst().participant(), room, Claims.Access.SPEAKER);
+        device.run(new SpeakerMachine(device, cluster.relay(), token, SpeakerOptions.MONITOR, new SpeakerEvents() {}));
         cluster.world().runFor(2 * Timing.SECOND);
         assertThat(cluster.ok(new Read.ListSpeakers(room, "", 1))
                         .speakers()

@@ -11,6 +11,7 @@ import com.stagecast.relay.control.registry.placement.Placer;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
@@ -22,9 +23,6 @@ import java.util.stream.Stream;
 
 /** What the leader decides about a call as it goes into the log, so that every member applies it alike. */
 public final class Decisions implements Proposer.Decider {
-    /** Mixing them takes about one core of the slot's broker. */
-    public static final int MOST_STAGES_PER_SLOT = 4;
-
     private final NodeContext context;
     private final Catalog catalog;
     private final ReplicatedLog log;
@@ -75,7 +73,7 @@ public final class Decisions implements Proposer.Decider {
     /** The keys, and who votes in the registry, are no part of its state. So the leader says in the command what follows from them, and where a new room goes. */
     private Command completed(Command command) {
         if (command instanceof Command.Announce(Command.Call grant)) {
-            return new Command.Revise(grant, MOST_STAGES_PER_SLOT, true);
+            return new Command.Revise(grant, MixKind.MOST_RESERVED_PER_SLOT, true);
         }
         if (!(command instanceof Command.Call call)) {
             return command;
@@ -87,7 +85,7 @@ public final class Decisions implements Proposer.Decider {
                     Write.StartRecording _,
                     Write.StopRecording _,
                     Write.Drain _,
-                    Write.CancelDrain _ -> new Command.Revise(call, MOST_STAGES_PER_SLOT, true);
+                    Write.CancelDrain _ -> new Command.Revise(call, MixKind.MOST_RESERVED_PER_SLOT, true);
             case Write.EndRoom end -> {
                 Room room = catalog.room(end.room());
                 yield room == null

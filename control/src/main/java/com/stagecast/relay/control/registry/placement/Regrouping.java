@@ -1,10 +1,10 @@
 package com.stagecast.relay.control.registry.placement;
 
-import com.stagecast.relay.control.registry.calls.Decisions;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.state.Placement;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -104,16 +104,21 @@ final class Regrouping {
         return rooms().findAny().isPresent();
     }
 
-    /** A stage stays where it is if the other slot mixes as many as it may. */
+    /** A stage whose mix is reserved stays where it is if the other slot has no place for that. */
     private Stream<Long> rooms() {
-        int places = Math.max(0, Decisions.MOST_STAGES_PER_SLOT - placement.stages(to));
-        return Stream.concat(
-                movers.get().filter(this::isStage).limit(places), movers.get().filter(id -> !isStage(id)));
+        return Stream.of(MixKind.values())
+                .flatMap(kind -> movers.get()
+                        .filter(id -> kindOf(id) == kind)
+                        .limit(
+                                kind == MixKind.ON_DEMAND
+                                        ? Long.MAX_VALUE
+                                        : Math.max(
+                                                0, MixKind.MOST_RESERVED_PER_SLOT - placement.stages(to.id(), kind))));
     }
 
-    private boolean isStage(long id) {
+    private MixKind kindOf(long id) {
         Room room = catalog.room(id);
-        return room != null && !room.stage().isEmpty();
+        return room == null || room.stage().isEmpty() ? MixKind.ON_DEMAND : MixKind.of(room);
     }
 
     boolean isUnderWay() {

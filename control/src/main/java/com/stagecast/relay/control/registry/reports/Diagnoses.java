@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers "why can't this listener hear?" by following a frame's path: floor, brokers, seat, voice server and the listener's own link. */
@@ -52,6 +53,7 @@ public final class Diagnoses {
     private final Catalog catalog;
     private final RestoreBarrier restoreBarrier;
     private final Fences fences;
+    private final Function<Room, Optional<String>> whyNoMix;
     private final List<Case> open = new ArrayList<>();
 
     /** The cells as the console shows them, given what they say of their servers. */
@@ -80,7 +82,8 @@ public final class Diagnoses {
         }
     }
 
-    public Diagnoses(Env env, Mesh mesh, RegistryState state) {
+    public Diagnoses(Env env, Mesh mesh, RegistryState state, Function<Room, Optional<String>> whyNoMix) {
+        this.whyNoMix = whyNoMix;
         this.restoreBarrier = state.restoreBarrier();
         this.fences = state.fences();
         this.env = env;
@@ -139,6 +142,9 @@ public final class Diagnoses {
             findings.add(lane(each, Lane.A));
             findings.add(lane(each, Lane.B));
         }
+        whyNoMix.apply(each.room)
+                .ifPresent(why -> findings.add(
+                        new Finding("mix", false, "Apps that take no tracks hear nothing, because " + why + ".")));
         findings.add(seat(each.room, each.assignment, each.view.of(each.servers)));
         if (!each.assignment.server().isEmpty()) {
             findings.add(server(each.assignment, each.servers));
@@ -215,7 +221,7 @@ public final class Diagnoses {
             return new Finding(
                     "seat",
                     true,
-                    "On the stage. A voice needs no seat, since it hears the others through its monitor.");
+                    "On the stage. A voice needs no seat to talk, nor to hear the others through a monitor.");
         }
         var removed = catalog.removedParticipant(room.id(), found.participant());
         String detail;

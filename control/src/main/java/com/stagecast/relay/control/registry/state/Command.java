@@ -108,6 +108,9 @@ public sealed interface Command {
     /** A room has grown large. It becomes a main room, unless there are this many already. */
     record Promote(long room, int mostMainRooms) implements Command {}
 
+    /** Somebody in this room needs a mix, and its brokers have no place for one, or their mixers do not run. It only makes an event. */
+    record RefuseMix(long room, boolean isAtLimit, long atMs) implements Command {}
+
     /** A call about a floor, a stage, a recording or a drain, which takes a revision. A grant is announced, and the limit is that of {@link Staged}. Older logs knew no tracks: see {@link RoomRules#setStage}. */
     record Revise(Call call, int mostStagesPerSlot, boolean hasTracks) implements Command {}
 
@@ -264,6 +267,8 @@ public sealed interface Command {
                 out.u8(122).varint(fromFence).varint(toFence).list(rooms, Writer::varint);
             case AddMainSlot(int slot, String broker) ->
                 out.u8(123).varint(slot).text(broker);
+            case RefuseMix(long room, boolean isAtLimit, long atMs) ->
+                out.u8(166).varint(room).bool(isAtLimit).varint(atMs);
             case Promote(long room, int most) -> out.u8(124).varint(room).varint(most);
             case Revise(Call call, int most, boolean hasTracks) -> {
                 write(out.u8(hasTracks ? 164 : 180), call);
@@ -385,6 +390,7 @@ public sealed interface Command {
             case 123 -> new AddMainSlot(in.count(), in.text());
             case 164, 180 -> new Revise(readInnerCall(in), in.count(), tag == 164);
             case 160 -> new Staged(readInnerCall(in), in.count());
+            case 166 -> new RefuseMix(in.varint(), in.bool(), in.varint());
             case 124 -> new Promote(in.varint(), in.count());
             case 100 -> new ChangeNodes(readInnerCall(in), in.bool());
             case 240 -> new SetQuotas(in.text(), Quotas.read(in));

@@ -79,6 +79,8 @@ final class CommandRules {
             case Command.Place place -> answer(place.call(), command);
             case Command.Regroup regroup -> regroup(regroup);
             case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
+            case Command.RefuseMix(long room, boolean isAtLimit, long atMs) ->
+                state.rooms.refuseMix(room, isAtLimit, atMs);
             case Command.Promote(long room, int most) -> state.rooms.promote(room, most);
             case Command.SetQuotas set -> state.rooms.setQuotas(set.room(), set.quotas());
             case Command.Totalled totalled -> answer(totalled.call(), command);
@@ -216,12 +218,14 @@ final class CommandRules {
     }
 
     private Room setRecording(String room, boolean records, long expectedRevision, Command form, long atMs) {
+        int mostMixes =
+                form instanceof Command.Revise call && call.hasTracks() ? call.mostStagesPerSlot() : Integer.MAX_VALUE;
         return revise(
                 state.revisions.recording,
                 room,
                 expectedRevision,
                 form,
-                () -> state.rooms.setRecording(room, records, atMs));
+                () -> state.rooms.setRecording(room, records, mostMixes, atMs));
     }
 
     /** Older logs hold calls that were not counted. */

@@ -99,7 +99,9 @@ public final class EventLog {
     void add(long version, Event.Type type, long atMs, Room room, String participant) {
         boolean isChange = type != Event.Type.SPEAKER_CONNECTED
                 && type != Event.Type.SPEAKER_LOST
-                && type != Event.Type.BACKUP_TOOK_OVER;
+                && type != Event.Type.BACKUP_TOOK_OVER
+                && type != Event.Type.MIX_LIMIT_REACHED
+                && type != Event.Type.MIX_FAILED;
         long id = lastId(isChange ? version - 1 : version) + 1;
         add(new Event(
                 id,

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -29,7 +30,7 @@ public final class Placement {
 
     private final Map<Integer, Set<Long>> mainRoomsBySlot = new HashMap<>();
 
-    private final Int2IntOpenHashMap stagesBySlot = new Int2IntOpenHashMap();
+    private final Map<Integer, Set<Long>> stagesBySlot = new HashMap<>();
 
     Placement(Catalog catalog) {
         this.catalog = catalog;
@@ -94,13 +95,21 @@ public final class Placement {
                 .orElseThrow(() -> new RefusedException(Problem.CONFLICT, "lane " + lane + " has no broker"));
     }
 
-    public int stages(Slot slot) {
-        return stagesBySlot.get(slot.id());
+    /** How many of a slot's stages have a mix of this kind. */
+    public int stages(int slot, MixKind kind) {
+        return (int) stagesOf(slot).stream()
+                .map(catalog::room)
+                .filter(room -> room != null && MixKind.of(room) == kind)
+                .count();
     }
 
-    /** How many stages the busier of a room's slots has. */
+    /** For older logs: how many stages the busier of a room's slots has. */
     int stagesBeside(Room room) {
-        return Math.max(stagesBySlot.get(room.slotA()), stagesBySlot.get(room.slotB()));
+        return Math.max(stagesOf(room.slotA()).size(), stagesOf(room.slotB()).size());
+    }
+
+    private Set<Long> stagesOf(int slot) {
+        return stagesBySlot.getOrDefault(slot, Set.of());
     }
 
     void count(Room room, int change) {
@@ -111,17 +120,20 @@ public final class Placement {
                 .computeIfAbsent(room.slotB(), _ -> new Int2IntOpenHashMap())
                 .addTo(room.slotA(), change);
         if (!room.stage().isEmpty()) {
-            stagesBySlot.addTo(room.slotA(), change);
-            stagesBySlot.addTo(room.slotB(), change);
+            list(room, change, stagesBySlot);
         }
         if (room.isMain()) {
-            for (Lane lane : Lane.values()) {
-                Set<Long> main = mainRoomsBySlot.computeIfAbsent(room.slot(lane), _ -> new TreeSet<>());
-                if (change > 0) {
-                    main.add(room.id());
-                } else {
-                    main.remove(room.id());
-                }
+            list(room, change, mainRoomsBySlot);
+        }
+    }
+
+    private static void list(Room room, int change, Map<Integer, Set<Long>> bySlot) {
+        for (Lane lane : Lane.values()) {
+            Set<Long> ids = bySlot.computeIfAbsent(room.slot(lane), _ -> new TreeSet<>());
+            if (change > 0) {
+                ids.add(room.id());
+            } else {
+                ids.remove(room.id());
             }
         }
     }

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
@@ -96,10 +97,13 @@ public final class RoomRules {
         return room;
     }
 
-    Room setRecording(String name, boolean records, long atMs) {
+    Room setRecording(String name, boolean records, int mostMixesPerSlot, long atMs) {
         Room old = require(name);
         if (records == (old.options().recording() != 0)) {
             return old;
+        }
+        if (records && !old.stage().isEmpty() && !old.isMain()) {
+            requirePlaceForMix(old, MixKind.RECORDED, mostMixesPerSlot);
         }
         Room room = records
                 ? recordings.start(old, recordings.recordersFor(old), false, atMs)
@@ -234,6 +238,9 @@ public final class RoomRules {
                     "a broker of this room mixes " + mostPerSlot
                             + " stages already. End one by revoking its floor, or add brokers and create the room again");
         }
+        if (hasTracks && old.stage().isEmpty() && MixKind.of(old) != MixKind.ON_DEMAND) {
+            requirePlaceForMix(old, MixKind.of(old), mostPerSlot);
+        }
         if (!keepsGrant && hasTracks && old.floor().isHeldBy(Names.STAGE)) {
             return announce(Event.Type.STAGE_CHANGED, takeOff(counted(old, stage), atMs), "", atMs);
         }
@@ -256,6 +263,24 @@ public final class RoomRules {
         Room room = rest.with(new Floor(nextVersion(), Names.STAGE, false));
         feed.publish(room);
         return announce(Event.Type.FLOOR_GRANTED, room, Names.STAGE, atMs);
+    }
+
+    private void requirePlaceForMix(Room room, MixKind kind, int mostPerSlot) {
+        if (Math.max(placement.stages(room.slotA(), kind), placement.stages(room.slotB(), kind)) >= mostPerSlot) {
+            String word = kind == MixKind.MAIN ? "main" : "recorded";
+            throw new RefusedException(
+                    Problem.LIMIT_REACHED,
+                    "a " + word + " room's stage needs a mix, and a broker of this room mixes " + mostPerSlot + " "
+                            + word
+                            + " rooms already. End one of those stages by revoking its floor, or add brokers and create the room again");
+        }
+    }
+
+    void refuseMix(long id, boolean isAtLimit, long atMs) {
+        Room room = catalog.room(id);
+        if (room != null) {
+            announce(isAtLimit ? Event.Type.MIX_LIMIT_REACHED : Event.Type.MIX_FAILED, room, "", atMs);
+        }
     }
 
     /** The room with another stage, which the caller publishes. */

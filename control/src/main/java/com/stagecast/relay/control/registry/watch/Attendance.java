@@ -5,6 +5,7 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -40,6 +41,8 @@ public final class Attendance {
 
     /** Speakers of whom there is no news are looked at in turn, about as fast as ten brokers name them. */
     private static final int SWEPT_PER_CALL = 2500;
+
+    public final Unmixed unmixed;
 
     private final Env env;
     private final Catalog catalog;
@@ -100,6 +103,10 @@ public final class Attendance {
         this.catalog = catalog;
         this.recorded = recorded;
         this.witnesses = witnesses;
+        unmixed = new Unmixed(
+                env,
+                catalog,
+                room -> reportsOf(new Speaker(room.id(), Names.STAGE)).findAny().isPresent());
     }
 
     void onPresent(CallRun run, Census.Present line, long nowNs) {
@@ -175,9 +182,8 @@ public final class Attendance {
     /** A stage is as good as the best of its voices that are not muted. One that is always mixed is also no better than its mixer. */
     public Read.Air air(Room room) {
         Read.Air ofHolder = air(room, room.floor().speaker());
-        boolean needsNoMixer = room.floor().isHeldBy(Names.STAGE)
-                && !room.isMain()
-                && room.options().recording() == 0;
+        boolean needsNoMixer =
+                room.floor().isHeldBy(Names.STAGE) && MixKind.of(room) == MixKind.ON_DEMAND && !unmixed.contains(room);
         Read.Air holder = needsNoMixer && ofHolder.compareTo(Read.Air.SILENT) > 0 ? Read.Air.ON_AIR : ofHolder;
         return room.stageWithFloor().isEmpty() || holder.compareTo(Read.Air.SILENT) > 0
                 ? holder

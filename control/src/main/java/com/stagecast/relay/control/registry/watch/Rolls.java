@@ -206,6 +206,7 @@ public final class Rolls {
         nodesUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         onLaneUntilNs.values().removeIf(untilNs -> untilNs < nowNs);
         speakers.tend(nowNs);
+        speakers.unmixed.tend(leading, clock.nowMs(), propose);
         if (leading) {
             speakers.changes(clock.nowMs()).forEach(propose);
         }

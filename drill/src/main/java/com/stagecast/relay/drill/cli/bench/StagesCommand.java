@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.cli.bench;
 
-import com.stagecast.relay.control.registry.calls.Decisions;
-import com.stagecast.relay.core.catalog.Stage;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.drill.bench.StageBench;
+import com.stagecast.relay.mixer.TrialStage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -13,10 +13,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "stages",
         description =
-                "Mix stages of four voices on two brokers: the delay that adds, their CPU, and the gap when one is killed.")
+                "Mix stages of four voices on two brokers: the delay that adds, their CPU, and the gap when a mixer or a broker is killed.")
 final class StagesCommand implements Callable<Integer> {
     @Option(names = "--stages", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    private int stages = Decisions.MOST_STAGES_PER_SLOT;
+    private int stages = MixKind.MOST_ON_DEMAND_PER_SLOT;
 
     @Option(
             names = "--hearing",
@@ -33,12 +33,12 @@ final class StagesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (stages < 1
-                || stages > Decisions.MOST_STAGES_PER_SLOT
+                || stages > MixKind.MOST_ON_DEMAND_PER_SLOT
                 || hearing < 0
-                || hearing > Stage.MAX_VOICES
+                || hearing > TrialStage.VOICES
                 || seconds < 1) {
-            throw new IllegalArgumentException("--stages must be 1 to " + Decisions.MOST_STAGES_PER_SLOT
-                    + ", --hearing 0 to " + Stage.MAX_VOICES + ", and --seconds at least 1");
+            throw new IllegalArgumentException("--stages must be 1 to " + MixKind.MOST_ON_DEMAND_PER_SLOT
+                    + ", --hearing 0 to " + TrialStage.VOICES + ", and --seconds at least 1");
         }
         System.out.println(StageBench.run(
                 new StageBench.Plan(stages, hearing, Duration.ofSeconds(seconds), cpus.server(), cpus.load())));

@@ -174,7 +174,7 @@ public final class SimNode {
         }
         machine = build(withDisk(context(harness.env(role(), process))), harness);
         if (machine instanceof Broker broker) {
-            Mixers.follow(context(process), broker.mesh(), mixers);
+            Mixers.follow(context(process), broker, mixers);
         }
         Machine harnessed = harness.machine(role(), machine);
         process.run(role() == Role.BROKER ? mixers.beside(harnessed) : harnessed);
