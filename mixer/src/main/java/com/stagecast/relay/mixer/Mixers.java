@@ -153,10 +153,10 @@ public final class Mixers {
         return taken < (kind == MixKind.ON_DEMAND ? MixKind.MOST_ON_DEMAND_PER_SLOT : MOST_RESERVED);
     }
 
-    /** A successor starts its mixer during the barrier, so that it is ready if the other lane fails meanwhile. */
+    /** During a barrier both the deposed broker and its successor mix, so one is ready if the other lane fails meanwhile. */
     private boolean carries(Room room) {
         Slot slot = catalog.slot(slotOf(room));
-        return slot != null && slot.broker().equals(context.self().name());
+        return slot != null && List.of(slot.broker(), slot.deposed()).contains(context.self().name());
     }
 
     private int slotOf(Room room) {
