@@ -156,7 +156,9 @@ public final class Mixers {
     /** During a barrier both the deposed broker and its successor mix, so one is ready if the other lane fails meanwhile. */
     private boolean carries(Room room) {
         Slot slot = catalog.slot(slotOf(room));
-        return slot != null && List.of(slot.broker(), slot.deposed()).contains(context.self().name());
+        return slot != null
+                && List.of(slot.broker(), slot.deposed())
+                        .contains(context.self().name());
     }
 
     private int slotOf(Room room) {

@@ -21,6 +21,8 @@ import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -64,6 +66,25 @@ class LanesApartTest {
             stage.cluster.ok(creation("room-" + room, ""));
 
             assertThat(regionsOf(stage, "room-" + room)).contains("asia");
+        }
+    }
+
+    /** Lane A's brokers are in "eu" and "us", and lane B's in "uk" and "asia". All four are 70 ms apart, so no pair suits everybody. */
+    @Test
+    void givesARoomWithNoRegionABrokerBesideItsOnlyCell() {
+        Stage stage = stage(4, List.of("eu", "uk", "us", "asia"));
+        Map<String, String> regions =
+                stage.cluster.layout().nodes().stream().collect(Collectors.toMap(Node::name, Node::region));
+        stage.harm((from, to, _) -> Objects.equals(regions.get(from), regions.get(to)) ? 0 : 70 * MS);
+        stage.cluster
+                .nodes(Role.BRIDGE)
+                .forEach(bridge -> stage.restart(bridge.node().name()));
+        stage.world.runFor(6 * SECOND);
+
+        for (int room = 0; room < 4; room++) {
+            stage.cluster.ok(new Write.CreateRoom("room-" + room, List.of("cell-3"), RoomInfo.Handoff.BARRIER, ""));
+
+            assertThat(regionsOf(stage, "room-" + room)).contains("us");
         }
     }
 

@@ -18,9 +18,11 @@ public final class Distances {
 
     private final Catalog catalog;
     private final Map<Hop, Long> oneWayNs = new HashMap<>();
-    private final Map<List<String>, Long> excesses = new HashMap<>();
+    private final Map<Path, Long> excesses = new HashMap<>();
 
     private record Hop(String broker, String cell) {}
+
+    private record Path(String home, List<String> cells, String one, String other) {}
 
     public Distances(Catalog catalog) {
         this.catalog = catalog;
@@ -38,18 +40,17 @@ public final class Distances {
      * By how many grains the worst path from a speaker to a listener is too long, if each takes the better of the brokers in two regions.
      *
      * @param home where the speakers are. If no cell is there, they may be in any cell's region
+     * @param cells where the listeners are, or empty for any cell
      */
-    long excess(String home, String one, String other) {
+    long excess(String home, List<String> cells, String one, String other) {
         return oneWayNs.isEmpty()
                 ? 0
-                : excesses.computeIfAbsent(List.of(home, one, other), _ -> {
-                    List<String> regions = catalog.nodes(Role.BRIDGE).stream()
-                            .map(Node::region)
-                            .distinct()
-                            .toList();
+                : excesses.computeIfAbsent(new Path(home, cells, one, other), _ -> {
+                    List<String> regions = regionsOf(List.of());
+                    List<String> audience = regionsOf(cells);
                     long worstNs = LONGEST_TIMELY_PATH_NS;
                     for (String speaker : regions.contains(home) ? List.of(home) : regions) {
-                        for (String listener : regions) {
+                        for (String listener : audience) {
                             worstNs = Math.max(
                                     worstNs,
                                     Math.min(pathNs(speaker, one, listener), pathNs(speaker, other, listener)));
@@ -57,6 +58,14 @@ public final class Distances {
                     }
                     return Math.ceilDiv(worstNs - LONGEST_TIMELY_PATH_NS, GRAIN_NS);
                 });
+    }
+
+    private List<String> regionsOf(List<String> cells) {
+        return catalog.nodes(Role.BRIDGE).stream()
+                .filter(bridge -> cells.isEmpty() || cells.contains(bridge.cell()))
+                .map(Node::region)
+                .distinct()
+                .toList();
     }
 
     private long pathNs(String speaker, String broker, String listener) {

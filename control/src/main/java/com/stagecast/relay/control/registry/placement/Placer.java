@@ -68,8 +68,8 @@ public final class Placer {
                 .thenComparingInt(pair -> pair.a.misfit + pair.b.misfit)
                 .thenComparingInt(pair ->
                         Math.max(ROOMS_OF_A_FULL_SLOT, pair.a.rooms) + Math.max(ROOMS_OF_A_FULL_SLOT, pair.b.rooms))
-                .thenComparingLong(pair -> distances.excess(region, pair.a.region(), pair.b.region()))
-                .thenComparingLong(pair -> Math.max(excessAlone(region, pair.a), excessAlone(region, pair.b)))
+                .thenComparingLong(pair -> distances.excess(region, room.cells(), pair.a.region(), pair.b.region()))
+                .thenComparingLong(pair -> Math.max(excessAlone(room, pair.a), excessAlone(room, pair.b)))
                 .thenComparingInt(pair -> pair.a.rooms + pair.b.rooms);
         List<Choice> laneB = choices(Lane.B, room.tier()).toList();
         return leastUsedOfEachRegion(Lane.A, room.tier())
@@ -79,8 +79,8 @@ public final class Placer {
                 .orElse(call);
     }
 
-    private long excessAlone(String home, Choice lane) {
-        return distances.excess(home, lane.region(), lane.region());
+    private long excessAlone(Write.CreateRoom room, Choice lane) {
+        return distances.excess(room.region(), room.cells(), lane.region(), lane.region());
     }
 
     public void settle(Command command) {
