@@ -75,6 +75,7 @@ public abstract class Loop implements AutoCloseable {
     private volatile Loop[] siblings = {this};
     private volatile long alarmNs;
     private volatile long napsUntilNs;
+    private volatile boolean naps;
 
     /** The loop whose thread is in this one's turn. */
     private @Nullable Loop runner;
@@ -160,6 +161,15 @@ public abstract class Loop implements AutoCloseable {
             wakeForTasks();
         } else if (!sender.toWake.contains(this)) {
             sender.toWake.add(this);
+        }
+    }
+
+    /** Wakes no thread that naps for a moment while it gathers datagrams, since a turn follows the nap. */
+    public final void postUnhurried(Runnable task) {
+        if (!naps || !posted.offer(task)) {
+            post(task);
+        } else if (!naps) {
+            wakeForTasks(); // It may have had its turn meanwhile, and gone to sleep.
         }
     }
 
@@ -468,7 +478,9 @@ public abstract class Loop implements AutoCloseable {
         alarmNs = untilNs;
         if (untilNs > nowNs && posted.isEmpty() && !lock.isLocked()) {
             if (nowNs < napsUntilNs) {
+                naps = true;
                 waiter.nap(Math.min(untilNs, napsUntilNs) - nowNs);
+                naps = false;
             } else {
                 waiter.await(untilNs - nowNs);
             }

@@ -53,6 +53,11 @@ public final class Mesh implements Machine {
 
     private static final long FORGET_AFTER_NS = 8 * Timing.SECOND;
 
+    // These are for links between voice servers.
+    private static final int ROUNDS_FOR_CLOCKS = 5;
+    private static final long OVERDUE_NS = Link.PING_INTERVAL_NS * 5 / 4;
+    private static final long NOT_ASKED = 0;
+
     private static final Topic[] TOPICS = Topic.values();
 
     private final Env env;
@@ -82,6 +87,7 @@ public final class Mesh implements Machine {
     private boolean saidBehind;
     private boolean saidLeads;
     private long pingAtNs;
+    private long rounds;
     private long leavesByMs;
     private BooleanSupplier inGroup = () -> true;
     private BooleanSupplier leads = () -> false;
@@ -344,6 +350,9 @@ public final class Mesh implements Machine {
             throw new MalformedException("this role reads no such topic");
         }
         handler.onMessage(link, message);
+        if (topic == Topic.DIRECTORY && !link.isDialed() && isBetweenVoiceServers(link)) {
+            ping(link, NOT_ASKED);
+        }
     }
 
     /** See {@link com.stagecast.relay.protocol.secure.Voucher}. */
@@ -379,6 +388,7 @@ public final class Mesh implements Machine {
 
     private void tendLinks(long now) {
         pingAtNs = now + Link.PING_INTERVAL_NS;
+        rounds++;
         saidCaughtUp = catalog().hasCaughtUp();
         saidBehind = feed.isOverdue();
         saidLeads = leads.getAsBoolean();
@@ -413,7 +423,9 @@ public final class Mesh implements Machine {
                 drop(link);
                 continue;
             }
-            ping(link);
+            if (!isBetweenVoiceServers(link) || needsPing(link)) {
+                ping(link);
+            }
             if (Topology.vouchesForBridges(role, link.role())) {
                 vetting.vouchForBridges(link, catalog());
             }
@@ -516,11 +528,30 @@ public final class Mesh implements Machine {
         }
     }
 
-    /** Only a bridge says what it lacks: a voice server has no other source, and hearsay must not go round in a circle. */
+    private boolean isBetweenVoiceServers(Link link) {
+        return role == Role.VOICE && link.role() == Role.VOICE;
+    }
+
+    /**
+     * A cell has thousands of links between voice servers. Each carries its dialer's reports, and the other end echoes them with a
+     * ping that wants no answer. So a full ping is needed only for the clocks, or when one of those is overdue.
+     */
+    private boolean needsPing(Link link) {
+        return rounds % ROUNDS_FOR_CLOCKS == 0
+                || link.silentNs() > OVERDUE_NS
+                || !link.clock().isKnown()
+                || !wallClocks.isOwnTrusted();
+    }
+
     private void ping(Link link) {
+        ping(link, env.nowNs());
+    }
+
+    /** Only a bridge says what it lacks: a voice server has no other source, and hearsay must not go round in a circle. */
+    private void ping(Link link, long askedNs) {
         out.clear()
                 .choice(Topic.PING)
-                .varint(env.nowNs())
+                .varint(askedNs)
                 .varint(catalog().version())
                 .text(Build.VERSION)
                 .bool(catalog().hasCaughtUp())
@@ -540,8 +571,11 @@ public final class Mesh implements Machine {
     }
 
     private void onPing(Link link, Reader in) {
-        out.clear().choice(Topic.PONG).varint(in.varint());
-        link.send(clock.tell(link, wallClocks.tell(out)));
+        long askedNs = in.varint();
+        if (askedNs != NOT_ASKED) {
+            out.clear().choice(Topic.PONG).varint(askedNs);
+            link.send(clock.tell(link, wallClocks.tell(out)));
+        }
         long version = in.varint();
         link.claimsNoMoreThan(version);
         feed.onClaim(link, version);

@@ -189,6 +189,11 @@ final class FaultyRole implements Env, Machine {
     }
 
     @Override
+    public void postUnhurried(Runnable task) {
+        host.postUnhurried(task);
+    }
+
+    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         host.offload(work, done);
     }

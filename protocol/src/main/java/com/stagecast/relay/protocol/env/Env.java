@@ -29,6 +29,11 @@ public interface Env {
     /** Runs a task on the machine's thread, after the current call has returned. */
     void post(Runnable task);
 
+    /** The same for a task that may wait as datagrams do while the machine {@linkplain #gatherUntil gathers} them. */
+    default void postUnhurried(Runnable task) {
+        post(task);
+    }
+
     /**
      * Runs costly work, which must touch no state of the machine, away from its thread, and then hands the result over
      * on its thread. The caller bounds how much it has in flight, so {@code done} is always called: if the work throws,

@@ -48,7 +48,9 @@ final class CellClock {
         tellAtNs = nowNs + TELL_EVERY_NS;
         out.clear().choice(Topic.CELL_CLOCK).u64(env.wallMs());
         for (Link peer : mesh.links(Role.VOICE)) {
-            peer.send(out);
+            if (peer.isDialed()) {
+                peer.send(out);
+            }
         }
         peerOffsetsMs.keySet().removeIf(node -> mesh.catalog().node(node) == null);
         long[] all = LongStream.concat(

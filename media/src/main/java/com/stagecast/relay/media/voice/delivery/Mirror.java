@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's copy of one room's audio. The hub makes it, and from then on only mails it news. It opens at its first use, so
@@ -38,6 +39,9 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
                 new Timetable<>((mirror, _, nowNs) -> mirror.broadcast.onTick(mirror.feedAlive, nowNs));
         private final FrameBuffer buffer = new FrameBuffer();
 
+        /** One is enough, since a thread with many rooms is woken for the others anyway. */
+        private @Nullable Mirror lastFed;
+
         public Home(Env env, Sender sender, Mailbox audio, Mailbox replies) {
             this.env = env;
             this.sender = sender;
@@ -45,7 +49,19 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
             this.replies = replies;
         }
 
-        public long onTick(long nowNs) {
+        public void onTick(long nowNs) {
+            timetable.onTick(nowNs);
+        }
+
+        /**
+         * Call it when no wave is queued. It returns when the next room is due. A room that has had a frame is looked at now, or
+         * the timer that guards its bundles would wake this thread just before the next frame.
+         */
+        public long onAllSent(long nowNs) {
+            if (lastFed != null && lastFed.state == State.OPEN) {
+                lastFed.wake(nowNs);
+            }
+            lastFed = null;
             return timetable.onTick(nowNs);
         }
     }
@@ -70,6 +86,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
                 feedAlive = true;
                 broadcast.onFrame(home.buffer.set(frame), nowNs);
                 wake(nowNs + Schedule.GRACE_NS);
+                home.lastFed = this;
             }
         });
     }

@@ -18,6 +18,8 @@ import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One of a voice server's threads for listeners. It has a socket, handshakes, connections and waves of its own, and
- * shares nothing with the hub or the other shards but mail. The hub builds it, and may then use only its mailboxes and
- * the methods that send.
+ * shares nothing with the hub or the other shards but mail. The hub builds it, and may then use only its mailboxes,
+ * the methods that send and its {@link #answer}.
  */
 public final class Shard implements Machine {
     /** Requests that follow another this closely are read together. Waking this thread and the hub costs more than a ping. */
@@ -37,27 +39,33 @@ public final class Shard implements Machine {
 
     private static final long GATHER_NS_A_LISTENER = 8_000;
 
-    /** For frames, absences and outlooks, which must not wait behind replies. */
+    /** For frames and absences, which must not wait behind replies. */
     private final Mailbox audio;
 
     private final Mailbox replies;
-    private final Mailbox echoes;
     private final Env env;
     private final Sender sender;
     private final Mirror.Home mirrors;
     private final Gate gate;
     private final Connections connections;
     private final Machine reception;
+    private final AtomicReference<@Nullable Question> question = new AtomicReference<>();
+    private volatile Answer answer = new Answer(0, Report.EMPTY);
     private Outlook outlook = Outlook.CALM;
     private Vacancy vacancy = Vacancy.AT_START;
     private Report report = Report.EMPTY;
     private long stepAtNs;
+    private long gatherUntilNs;
     private long hubSilentNs; // counted in steps, so a pause of the whole process adds nothing
 
     /** How a shard fares, and how many listeners it has. */
     public record Report(Strain strain, int seated, int joining, int unanswered, QueueState queue, Links links) {
         public static final Report EMPTY = new Report(Strain.NONE, 0, 0, 0, QueueState.EMPTY, new Links());
     }
+
+    private record Question(int number, Outlook outlook, Vacancy vacancy) {}
+
+    record Answer(int number, Report report) {}
 
     /**
      * What the hub needs in order to answer one thread's connections.
@@ -70,7 +78,6 @@ public final class Shard implements Machine {
         this.env = env;
         audio = Mailbox.to(env);
         replies = Mailbox.to(env);
-        echoes = Mailbox.to(hubEnv);
         Mailbox toHub = Mailbox.to(hubEnv);
         sender = new Sender(env, framesPerDatagram);
         mirrors = new Mirror.Home(env, sender, audio, replies);
@@ -80,15 +87,24 @@ public final class Shard implements Machine {
         reception = mesh.receptionOn(env, connections);
     }
 
-    /** Tells it how the server fares, and has the hub told how it does. */
-    void sendOutlook(Outlook newOutlook, Vacancy newVacancy, Consumer<Report> atHub) {
-        audio.offer(() -> {
-            outlook = newOutlook;
-            vacancy = newVacancy;
-            setHubSilentNs(0);
-            Report last = report;
-            echoes.send(() -> atHub.accept(last));
-        });
+    /** Tells it how the server fares, in place of any outlook that it has not yet taken. */
+    void sendOutlook(int number, Outlook newOutlook, Vacancy newVacancy) {
+        if (question.getAndSet(new Question(number, newOutlook, newVacancy)) == null) {
+            env.postUnhurried(this::takeOutlook);
+        }
+    }
+
+    /** To the last outlook that it has taken. The hub looks in its next step, so nobody is woken for it. */
+    Answer answer() {
+        return answer;
+    }
+
+    private void takeOutlook() {
+        Question asked = Objects.requireNonNull(question.getAndSet(null));
+        outlook = asked.outlook();
+        vacancy = asked.vacancy();
+        setHubSilentNs(0);
+        answer = new Answer(asked.number(), report);
     }
 
     void sendAbsence(Consumer<Absences.Watcher> news) {
@@ -102,7 +118,8 @@ public final class Shard implements Machine {
     @Override
     public void onDatagram(Address from, Reader datagram) {
         long gatherNs = Math.clamp(connections.seated() * GATHER_NS_A_LISTENER, LEAST_GATHER_NS, MOST_GATHER_NS);
-        env.gatherUntil(env.nowNs() + gatherNs);
+        gatherUntilNs = env.nowNs() + gatherNs;
+        env.gatherUntil(gatherUntilNs);
         sender.pace.share.onReceived();
         receive(from, datagram);
     }
@@ -115,12 +132,17 @@ public final class Shard implements Machine {
     public long onTick() {
         long nowNs = env.nowNs();
         if (nowNs >= stepAtNs) {
-            stepAtNs = nowNs + Pace.STEP_NS;
+            stepAtNs = Math.max(stepAtNs, nowNs - MOST_GATHER_NS) + Pace.STEP_NS;
             step(nowNs);
         }
-        long dueNs = Math.min(mirrors.onTick(nowNs), reception.onTick());
-        boolean hasMore = sender.queue.sendSlice(connections.seated());
-        return hasMore ? nowNs : connections.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);
+        mirrors.onTick(nowNs);
+        long dueNs = reception.onTick();
+        if (sender.queue.sendSlice(connections.seated())) {
+            return nowNs;
+        }
+        dueNs = Math.min(dueNs, mirrors.onAllSent(env.nowNs()));
+        // The step waits for the turn that ends the gathering.
+        return connections.isEmpty() ? dueNs : Math.min(dueNs, Math.max(stepAtNs, gatherUntilNs));
     }
 
     private void setHubSilentNs(long ns) {

@@ -10,23 +10,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** The hub's side of its shards: it sends them what concerns all, and keeps their last reports. There may be none. */
+/** The hub's side of its shards: it sends them what concerns all, and reads their last reports. There may be none. */
 public final class Shards implements Absences.Watcher {
     /** On a busy machine some thread is often a little late, and that must start no failover. */
     static final long STALLED_AFTER_NS = 80 * Timing.MS;
 
     private final List<Shard> all = new ArrayList<>();
-    private final List<Shard.Report> reports = new ArrayList<>();
-
-    private final int[] answered; // the number of the last outlook that each has answered
     private int asked;
 
     public Shards(List<Env.Branch> threads, Function<Env, Shard> constructor) {
-        answered = new int[threads.size()];
         for (Env.Branch thread : threads) {
             Shard shard = constructor.apply(thread.env());
             all.add(shard);
-            reports.add(Shard.Report.EMPTY);
             thread.start().accept(shard);
         }
     }
@@ -34,7 +29,8 @@ public final class Shards implements Absences.Watcher {
     /** The worst strain of any, and the listeners of all. */
     public Shard.Report total() {
         Shard.Report total = Shard.Report.EMPTY;
-        for (Shard.Report each : reports) {
+        for (Shard shard : all) {
+            Shard.Report each = shard.answer().report();
             total = new Shard.Report(
                     total.strain().worst(each.strain()),
                     total.seated() + each.seated(),
@@ -54,20 +50,16 @@ public final class Shards implements Absences.Watcher {
     /** For how long the slowest may have sent nothing. It is counted in steps, so a pause of the hub adds nothing. */
     public long longestSilenceNs() {
         int unanswered = 0;
-        for (int last : answered) {
-            unanswered = Math.max(unanswered, asked - last);
+        for (Shard shard : all) {
+            unanswered = Math.max(unanswered, asked - shard.answer().number());
         }
         return unanswered * Pace.STEP_NS;
     }
 
     public void sendOutlook(Outlook outlook, Vacancy vacancy) {
-        int number = ++asked;
-        for (int i = 0; i < all.size(); i++) {
-            int index = i;
-            all.get(i).sendOutlook(outlook, vacancy, report -> {
-                reports.set(index, report);
-                answered[index] = number;
-            });
+        asked++;
+        for (Shard shard : all) {
+            shard.sendOutlook(asked, outlook, vacancy);
         }
     }
 
