@@ -4,11 +4,13 @@ import com.stagecast.relay.drill.swarm.Wire;
 import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +24,21 @@ public final class AccessNetwork implements AutoCloseable {
 
     private static final int BUFFER_BYTES = 64 << 20;
 
+    /** How often a spare thread looks for work. Together they look about as often as the first. */
+    static final long SPARE_POLL_NS = 4 * Timing.MS;
+
+    /** Four threads can pass on what a stampede sends to a host's servers, and one cannot. */
+    private static final int MOST_SPARES = 3;
+
     /** Each is read every millisecond, and a thread can pack what about this many cores send. */
     private static final int MOST_GATEWAYS = 16;
 
     private final Ends ends;
-    private final Packer packer;
-    private final Unpacker unpacker;
+    private final List<Packer> packers = new ArrayList<>();
+    private final List<Unpacker> unpackers = new ArrayList<>();
 
     /**
-     * What both threads use.
+     * What all threads use.
      *
      * @param gateways have every client's address, as far as this host's servers can tell. There is one for each core, since
      *     servers that all send to one socket spend a tenth of their time on its cache lines
@@ -90,8 +98,16 @@ public final class AccessNetwork implements AutoCloseable {
                 .mapToObj(line -> new Line(atlas, atlas.firstClientIp(self) + line * ips, ips, port))
                 .toList();
         ends = new Ends(atlas, self, runId, clock, List.copyOf(gateways), trunks, own);
-        packer = new Packer(ends, trunkBytes);
-        unpacker = new Unpacker(ends);
+        packers.add(new Packer(ends, trunkBytes, null));
+        unpackers.add(new Unpacker(ends, 0));
+        // A line's pipes have one thread at each end.
+        int spares = lines > 0 ? 0 : Math.min(MOST_SPARES, gateways.size() - 1);
+        for (int number = 1; number <= spares; number++) {
+            unpackers.add(new Unpacker(ends, number));
+        }
+        if (spares > 0) {
+            packers.add(new Packer(ends, trunkBytes, packers.getFirst()));
+        }
     }
 
     /** For one swarm. */
@@ -100,26 +116,31 @@ public final class AccessNetwork implements AutoCloseable {
     }
 
     public List<Loop> threads() {
-        return List.of(packer, unpacker);
+        return Stream.<Loop>concat(packers.stream(), unpackers.stream()).toList();
     }
 
     public Traffic traffic() {
         long drops = ends.gateways.stream().mapToLong(Socket::kernelDrops).sum();
-        return new Traffic(packer.packed.value() + drops, unpacker.unpacked.value(), packer.packets.value());
+        return new Traffic(
+                packers.stream().mapToLong(packer -> packer.packed.value()).sum() + drops,
+                unpackers.stream()
+                        .mapToLong(unpacker -> unpacker.unpacked.value())
+                        .sum(),
+                packers.stream().mapToLong(packer -> packer.packets.value()).sum());
     }
 
     /** The longest that a datagram took from another host's packing to this one's unpacking, since the last call. */
     public long takeWorstDelayNs() {
-        return unpacker.takeWorstDelayNs();
+        return unpackers.stream().mapToLong(Unpacker::takeWorstDelayNs).max().orElse(0);
     }
 
     /** Why the run may not be what was asked for. */
     public List<String> troubles() {
         List<String> troubles = new ArrayList<>();
-        if (packer.tooLarge.value() > 0) {
+        if (packers.stream().anyMatch(packer -> packer.tooLarge.value() > 0)) {
             troubles.add("trunk_bytes is more than the network's packets hold");
         }
-        if (!packer.isAlive() || !unpacker.isAlive()) {
+        if (!threads().stream().allMatch(Loop::isAlive)) {
             troubles.add("a thread of the access network has stopped; see the log");
         }
         return troubles;
@@ -127,8 +148,7 @@ public final class AccessNetwork implements AutoCloseable {
 
     @Override
     public void close() {
-        packer.close();
-        unpacker.close();
+        threads().forEach(Loop::close);
         ends.gateways.forEach(Socket::close);
         ends.trunks.close();
     }

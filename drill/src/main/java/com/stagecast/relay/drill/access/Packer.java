@@ -12,14 +12,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Packs what this host's servers send to clients, and what its clients send to servers, by the host at the far end. */
+/**
+ * Packs what this host's servers send to clients, and what its clients send to servers, by the host at the far end. A spare packs
+ * only while the first is stalled or behind, since two that shared the work would send twice the packets.
+ */
 final class Packer extends Loop {
     /**
      * A full trunk leaves at once, and this many others in each millisecond, the oldest first. So the packets that a
      * host sends do not grow with its peers: the wait does, to 3 ms with 20 and to 15 ms with 120.
      */
     private static final int TRUNKS_A_MS = 8;
+
+    /** Longer than the first takes to pack a frame's datagrams. */
+    private static final long STALLED_NS = 8 * Timing.MS;
 
     private static final int MOST_BATCHES = 4;
     private static final int MOST_FROM_A_LINE = 1024;
@@ -34,11 +41,15 @@ final class Packer extends Loop {
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
     private final List<Trunk> trunks;
     private final Set<Trunk> waiting = new LinkedHashSet<>();
+    private final @Nullable Packer first;
+    private volatile long drainedNs = nowNs();
     private long turnNs;
     private long nextSendNs = nowNs();
 
-    Packer(AccessNetwork.Ends ends, int trunkBytes) throws IOException {
-        super("trunks-out");
+    /** A spare takes the packer that it stands in for. */
+    Packer(AccessNetwork.Ends ends, int trunkBytes, @Nullable Packer first) throws IOException {
+        super(first == null ? "trunks-out" : "trunks-out-1");
+        this.first = first;
         this.ends = ends;
         trunks = IntStream.range(0, ends.atlas().hosts())
                 .mapToObj(host -> new Trunk(ends.atlas().trunkEnd(host), ends.runId(), trunkBytes))
@@ -52,19 +63,24 @@ final class Packer extends Loop {
     protected long turn() {
         runPosted();
         turnNs = ends.clock().getAsLong();
+        boolean packs = first == null || nowNs() - first.drainedNs > STALLED_NS;
         boolean drained = true;
-        for (Socket gateway : ends.gateways()) {
-            drained &= packForClients(gateway);
+        for (int i = 0; packs && i < ends.gateways().size(); i++) {
+            drained &= packForClients(ends.gateways().get(i));
         }
         for (Line line : ends.lines()) {
             drained &= line.up.drain(MOST_FROM_A_LINE, at -> packForServer(line.up.bytes, at));
         }
         long nowNs = nowNs();
+        drainedNs = drained ? nowNs : drainedNs;
         if (nowNs >= nextSendNs) {
             nextSendNs = Math.max(nextSendNs + Timing.MS, nowNs);
             for (int left = TRUNKS_A_MS; left > 0 && !waiting.isEmpty(); left--) {
                 send(waiting.iterator().next());
             }
+        }
+        if (!packs && waiting.isEmpty()) {
+            return nowNs + AccessNetwork.SPARE_POLL_NS;
         }
         return drained ? nextSendNs : nowNs;
     }

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.access;
 import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.linux.Memory;
 import com.stagecast.relay.host.linux.Messages;
+import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.host.linux.Syscall;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -14,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Opens the trunks that reach this host. A datagram for a client goes to that client's thread. One for a server is sent
- * to the server's socket, from the client's own address.
+ * to the server's socket, from the client's own address. Several may read the one socket, so that a stall holds up one trunk.
  */
 final class Unpacker extends Loop {
     private static final int MOST_A_TURN = 256;
@@ -22,14 +23,19 @@ final class Unpacker extends Loop {
     final Counter unpacked = counters().get("unpacked_total");
 
     private final AccessNetwork.Ends ends;
+    private final Socket gateway;
+    private final long pollNs;
     private final Memory packet = Memory.allocate(AccessNetwork.MAX_TRUNK_BYTES);
     private final Messages outbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
     private final AtomicLong worstDelayNs = new AtomicLong();
 
-    Unpacker(AccessNetwork.Ends ends) throws IOException {
-        super("trunks-in");
+    /** All but number 0 are spares. */
+    Unpacker(AccessNetwork.Ends ends, int number) throws IOException {
+        super(number == 0 ? "trunks-in" : "trunks-in-" + number);
         this.ends = ends;
+        gateway = ends.gateways().get(number);
+        pollNs = number == 0 ? Timing.MS : AccessNetwork.SPARE_POLL_NS;
         post(this::takePrecedence);
         startThread();
     }
@@ -51,8 +57,8 @@ final class Unpacker extends Loop {
                 unpack(packet.bytes(), (int) length);
             }
         }
-        outbox.send(ends.gateways().getFirst());
-        return nowNs() + (drained ? Timing.MS : 0);
+        outbox.send(gateway);
+        return nowNs() + (drained ? pollNs : 0);
     }
 
     private void unpack(ByteBuffer trunk, int end) {
@@ -80,7 +86,7 @@ final class Unpacker extends Loop {
         outbox.sendLastFrom(Parcel.clientIp(trunk, at));
         unpacked.increment();
         if (outbox.count() == Messages.CAPACITY) {
-            outbox.send(ends.gateways().getFirst());
+            outbox.send(gateway);
         }
     }
 

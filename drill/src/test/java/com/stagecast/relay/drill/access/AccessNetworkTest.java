@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.access;
 
 import static com.stagecast.relay.sim.Probe.LOOPBACK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.stagecast.relay.drill.swarm.Swarm;
 import com.stagecast.relay.drill.swarm.SwarmClient;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,6 +101,31 @@ class AccessNetworkTest {
             } finally {
                 trap.released.complete(null);
             }
+        }
+    }
+
+    @Test
+    void aHostOfServersCarriesOnWhileItsFirstThreadsStandStillInTheirTurns() throws Exception {
+        assumeTrue(Runtime.getRuntime().availableProcessors() > 1, "one core gets no spare threads");
+        hosts.removeFirst().close();
+        hosts.addFirst(new AccessNetwork(new Atlas(trunkEnds), 0, 0, 0, 4000, RUN_ID, System::nanoTime));
+        server.start(Probe::echoing);
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        CountDownLatch stalled = new CountDownLatch(2);
+        for (int first : List.of(0, 2)) { // the first packer, and after its spare the first unpacker
+            hosts.getFirst().threads().get(first).post(() -> {
+                stalled.countDown();
+                released.join();
+            });
+        }
+        try {
+            stalled.await();
+            Probe probe = Probe.silent();
+            send(swarms.getLast(), probe, server.address(), datagram(1));
+
+            assertThat(probe.next().bytes()).isEqualTo(datagram(1));
+        } finally {
+            released.complete(null);
         }
     }
 
