@@ -65,6 +65,7 @@ final class Cohort extends Wave implements Tempo {
     private boolean hasLeapt;
 
     private Predicate<Frame> skipped = _ -> false;
+    private @Nullable Doubtful doubtful;
     private boolean awaitsTransmitter;
 
     /** How far a server has got, and how it packs. */
@@ -147,6 +148,7 @@ final class Cohort extends Wave implements Tempo {
     }
 
     void stop() {
+        doubtful = null;
         schedule.stop(this);
     }
 
@@ -166,6 +168,11 @@ final class Cohort extends Wave implements Tempo {
         long grant = frames.stream().mapToLong(Frame::grant).reduce(timeline.grant(), Math::max);
         long captureNs = frames.stream().mapToLong(Frame::captureNs).reduce(nowNs - othersAgeNs, Math::max);
         return frame -> frame.grant() <= grant && frame.captureNs() <= captureNs;
+    }
+
+    /** The players may lack whatever the other server sends from here on. */
+    void doubtWhatFollows() {
+        doubtful = new Doubtful(timeline);
     }
 
     void skip(Predicate<Frame> frames) {
@@ -241,7 +248,9 @@ final class Cohort extends Wave implements Tempo {
 
         for (List<Frame> run : packer.runsOf(frames, sheds() ? Packer.UNCUT : schedule.bundle(this))) {
             marked = timeline;
-            packets.add(number(run));
+            Packet packet = number(run);
+            packets.add(doubtful == null ? packet : doubtful.addTo(packet, streamInTime(nowNs), packer, schedule.bundle(this)));
+            doubtful = null;
         }
         if (!packets.isEmpty()) {
             dispatch(packets);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import java.util.List;
 import com.stagecast.relay.protocol.wire.Timing;
 
 /**
@@ -7,10 +8,15 @@ import com.stagecast.relay.protocol.wire.Timing;
  *
  * @param place of its first frame
  * @param expiresNs when the first of its frames does
+ * @param doubtful see {@link Doubtful}
  */
-record Packet(long index, Timeline place, byte[] payload, int frames, long expiresNs) {
+record Packet(long index, Timeline place, byte[] payload, int frames, long expiresNs, List<Packet> doubtful) {
     /** What is left for the system call, and for a thread that loses its core after its last look at the clock. */
     static final long ON_ITS_WAY_OUT_NS = 25 * Timing.MS;
+
+    Packet(long index, Timeline place, byte[] payload, int frames, long expiresNs) {
+        this(index, place, payload, frames, expiresNs, List.of());
+    }
 
     /** A player takes these out before it undoes redundant audio, so they are repeated as copies. */
     boolean hasVoices() {

@@ -1,5 +1,7 @@
 package com.stagecast.relay.edge.whep;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
@@ -66,7 +68,9 @@ final class Sealer {
             dispatch.copies++;
             dispatch.send(path, copyOfLast);
         }
-        byte[] red = earlier == null ? null : withEarlier(earlier, packet);
+        List<Packet> doubtful = packet.doubtful();
+        List<Packet> redundant = doubtful.isEmpty() && earlier != null ? List.of(earlier) : doubtful;
+        byte[] red = redundant.isEmpty() || format.redType().isEmpty() ? null : withEarlier(redundant, packet, nowNs);
         int type = red == null ? format.payloadType() : format.redType().orElseThrow();
         long index = packet.index() - format.base();
         Timeline place = packet.place();
@@ -97,10 +101,13 @@ final class Sealer {
         }
     }
 
-    private byte @Nullable [] withEarlier(Packet earlier, Packet packet) {
-        int ticksAgo = packet.place().timestamp() - earlier.place().timestamp();
-        return format.redType().isEmpty() || earlier.hasVoices() || packet.hasVoices()
-                ? null
-                : Red.of(format.payloadType(), earlier.payload(), ticksAgo, packet.payload());
+    private byte @Nullable [] withEarlier(List<Packet> earlier, Packet packet, long nowNs) {
+        List<Red.Block> blocks = new ArrayList<>(earlier.size());
+        for (Packet each : earlier) {
+            if (each.isInTime(nowNs) && !each.hasVoices() && !packet.hasVoices()) {
+                blocks.add(new Red.Block(packet.place().timestamp() - each.place().timestamp(), each.payload()));
+            }
+        }
+        return Red.of(format.payloadType(), blocks, packet.payload());
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 
 /**
  * A {@link Cohort} on its standby. A stock player takes a frame from each server that sends it, so a takeover first shuts the
- * owner out of the players. It goes on from the owner's mark only if that is as new. Otherwise it skips all that the owner may have sent.
+ * owner out of the players. It goes on from the owner's mark only if that is as new. Otherwise it skips all that the owner may have sent, which is then {@link Doubtful}.
  */
 final class StandbyCohort {
     /** Several reports may be lost before the owner runs out of borrowed indexes. */
@@ -206,6 +206,7 @@ final class StandbyCohort {
 
     private void ask() {
         part = Part.ASKS;
+        stream.doubtWhatFollows();
         Predicate<Frame> doubtful = stream.framesSoFar(ownersAgeNs);
         report();
         timers.after(ANSWER_NS, ifStill(Part.ASKS, () -> {

@@ -126,7 +126,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
             return openAtNs;
         } else if (line == null) {
             String greeting =
-                    credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id);
+                    credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id) + WhepPlayer.TAKES_RED;
             line = new SocketLine(env, setting, url, "/v1/play", greeting, this);
         }
         comeUpIfReady();

@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.browser;
 
+import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * reports what it receives.
  */
 public final class WhepPlayer implements Machine, DtlsSession.Events {
+    /** Added to an offer, it asks for redundant audio, as Chromium's does. */
+    public static final String TAKES_RED = "a=rtpmap:63 red/48000/2\na=fmtp:63 111/111\n";
+
+    private static final int RED_TYPE = 63;
     private static final Pattern CANDIDATE = Pattern.compile("a=candidate:\\S+ 1 udp \\d+ (\\S+) (\\d+)");
     private static final String PASSWORD = "thepasswordofatestplayer";
     private static final long CONNECT_CHECK_NS = 50 * Timing.MS;
@@ -80,15 +85,22 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     /** Passes on each Opus frame of a packet as if it had come alone, with its own timestamp. */
     public static Packets inFrames(Packets frames) {
         return (from, index, header, payload, accepted) -> {
-            int timestamp = header.timestamp();
-            for (byte[] frame : OpusFrames.read(payload).toPackets()) {
+            for (Red.Block block : blocksOf(header, payload)) {
+            int timestamp = header.timestamp() - block.ticksAgo();
+            for (byte[] frame : OpusFrames.read(block.payload()).toPackets()) {
                 boolean marked = header.marker() && timestamp == header.timestamp();
                 var own =
                         new RtpHeader(false, marked, header.payloadType(), header.sequence(), timestamp, header.ssrc());
                 frames.onPacket(from, index, own, frame, accepted);
                 timestamp += (int) Opus.ticksOf(Opus.durationUs(frame));
             }
+            }
         };
+    }
+
+    /** The packet's own audio comes last. */
+    public static List<Red.Block> blocksOf(RtpHeader header, byte[] payload) {
+        return header.payloadType() == RED_TYPE ? Red.read(payload) : List.of(new Red.Block(0, payload));
     }
 
     public static String offer(DtlsIdentity identity, long id) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.web;
 
+import com.stagecast.relay.edge.rtp.Red;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -48,7 +49,6 @@ final class Show implements Client {
     static final Address CALLER = Address.ipv4(0x0b000001, 1);
 
     private static final int OPUS_TOC = 0x78;
-    private static final int RED_TYPE = 63;
     private static final DtlsIdentity IDENTITY = new DtlsIdentity();
 
     final SimCluster cluster;
@@ -262,13 +262,11 @@ final class Show implements Client {
     }
 
     private void onPacket(Address from, long index, RtpHeader header, byte[] payload, boolean accepted) {
-        Reader in = new Reader(payload);
-        if (header.payloadType() == RED_TYPE) {
-            int place = (in.u16() << 16) | in.u16();
-            in.skip(1);
-            note(from, index - 1, header.timestamp() - (place >> 10 & 0x3fff), in.raw(place & 0x3ff), accepted);
+        List<Red.Block> blocks = WhepPlayer.blocksOf(header, payload);
+        long itsIndex = index - blocks.size();
+        for (Red.Block block : blocks) {
+            note(from, ++itsIndex, header.timestamp() - block.ticksAgo(), block.payload(), accepted);
         }
-        note(from, index, header.timestamp(), in.raw(in.remaining()), accepted);
     }
 
     /** Other encoders than this class's send a bare time. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.system.web;
 
+import com.stagecast.relay.server.browser.WhepPlayer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -52,6 +53,23 @@ class WhepRepeatsTest {
     @ValueSource(longs = {0, 10, 20, 30})
     void norOfASpeakerWhoBeginsWhileItsServerIsUnheard(long afterMs) throws Exception {
         Show show = new Show(1);
+        handOffAndGoUnheard(show, afterMs);
+
+        assertEachFrameOnce(show);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10, 20, 30, 200})
+    void redundantAudioHasTheTimestampsThatItsServerGaveIt(long afterMs) throws Exception {
+        Show show = new Show(1, 0, WhepPlayer.TAKES_RED);
+        handOffAndGoUnheard(show, afterMs);
+
+        assertThat(show.counter(show.standby, "whep_takeovers_total")).isPositive();
+        assertThat(show.packets.stream().filter(Packet::accepted).map(Packet::timestamp).distinct())
+                .hasSameSizeAs(show.played());
+    }
+
+    private static void handOffAndGoUnheard(Show show, long afterMs) {
         AtomicBoolean isUnheard = new AtomicBoolean();
         AtomicBoolean losesMarks = new AtomicBoolean();
         show.cluster.world().setNetwork((from, to, _, arrive) -> {
@@ -69,8 +87,6 @@ class WhepRepeatsTest {
         show.run(afterMs);
         isUnheard.set(true);
         show.run(3000);
-
-        assertEachFrameOnce(show);
     }
 
     @ParameterizedTest
@@ -122,6 +138,23 @@ class WhepRepeatsTest {
 
         assertEachFrameOnce(show);
         assertThat(show.played()).as("of 200").hasSizeGreaterThan(190);
+    }
+
+    /** What its standby must skip comes as redundant audio. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aPlayerThatTakesRedundantAudioMissesNoFrameWhenItsServerStallsOrDies(int framesPerPacket) throws Exception {
+        Show show = new Show(1, framesPerPacket, WhepPlayer.TAKES_RED);
+        for (int pauseMs = 60; pauseMs < 300; pauseMs += 17) {
+            show.edges.pause(show.owner, pauseMs * Timing.MS);
+            show.run(1001);
+        }
+        show.edges.kill(show.owner);
+        show.run(1000);
+
+        assertThat(show.counter(show.standby, "whep_takeovers_total")).isGreaterThan(10);
+        assertThat(show.missingFrames()).isZero();
+        show.assertSafe();
     }
 
     private static void delay(Show show, Node sender, Node receiver, long ms) {
