@@ -22,6 +22,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     private static final int TRIPS_TO_OPEN = 3;
 
     private static final long SILENT_NS = 2500 * Timing.MS;
+    private static final long UNFED_NS = 1500 * Timing.MS;
     private static final long CONNECT_NS = 3 * Timing.SECOND;
     private static final long ORDER_BEACONS_AFTER_NS = 200 * Timing.MS;
     private static final long ASK_AFTER_NS = 250 * Timing.MS;
@@ -49,6 +50,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     private long hurriedNs = Long.MIN_VALUE / 2;
     private long askedNs = NEVER;
     private long judgedNs;
+    private long unfedSinceNs = NEVER;
 
     private enum State {
         DIALLING,
@@ -154,6 +156,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
                 status = message;
                 if (plays()) {
                     events.onStatus(this, message);
+                    watchFeed(message);
                 }
             }
             default -> {}
@@ -188,6 +191,14 @@ final class WebRtcLink implements Machine, SocketLine.Events {
             orderAtNs = env.nowNs() + ORDER_BEACONS_AFTER_NS;
             judgedNs = env.nowNs();
             events.onUp(this, status);
+        }
+    }
+
+    private void watchFeed(JsonNode latest) {
+        boolean isFed = !latest.path("speakerState").asText().equals("unknown");
+        unfedSinceNs = isFed ? NEVER : Math.min(unfedSinceNs, env.nowNs());
+        if (!isFed && env.nowNs() - unfedSinceNs >= UNFED_NS) {
+            lose(Cause.NO_FEED, 0, null);
         }
     }
 
