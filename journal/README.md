@@ -144,6 +144,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [TLS hellos wait, and are answered off the sockets' thread](decisions/hellos-that-wait.md)
 - [A listener's offer goes on its status socket](decisions/the-offer-on-the-socket.md)
 - [The browser client in drills, and in the simulation](decisions/browsers-in-drills.md)
+- [What a standby must skip goes as redundant audio](decisions/doubtful-frames-as-redundancy.md)
 - [Warm for browsers, and no larger bundles in their rush](decisions/warm-for-browsers.md)
 - [A rush of browsers, again](measurements/a-rush-of-browsers-again.md)
 - [A browser's resumption, and its change of room](decisions/browser-resumption.md)

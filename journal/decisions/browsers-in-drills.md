@@ -33,8 +33,9 @@ The simulated port fails the run if a player's RTP leaves out of order. With `--
 ## What fuzzing found
 
 No violation, in 40 schedules each of the default kind, `--harsh`, `--handoffs`, `--stolen-time` and `--harsh --stolen-time`. The longest gap in the default kind was 180 ms.
+In 50 more of the default kind, seed 1049 broke the 5 s for leaving a cell that is cut off. On a round trip of 200 ms the client takes 2 s to give up its server, 1.7 s to be refused by another of that cell, and 1.3 s to join.
 
-`--failover` judges by what is promised to apps, and 23 of its 40 schedules failed with browsers. Most were the few frames that a WebRTC standby skips at a takeover. It does not take `--browsers`, but these remain:
+`--failover` judges by what is promised to apps, and 23 of its 40 schedules failed with browsers. Most were the few frames that a WebRTC standby skipped at a takeover, [which it now sends](doubtful-frames-as-redundancy.md). It does not take `--browsers`, but these remain:
 
 | Seeds | Finding |
 |---|---|

@@ -249,7 +249,10 @@ final class Cohort extends Wave implements Tempo {
         for (List<Frame> run : packer.runsOf(frames, sheds() ? Packer.UNCUT : schedule.bundle(this))) {
             marked = timeline;
             Packet packet = number(run);
-            packets.add(doubtful == null ? packet : doubtful.addTo(packet, streamInTime(nowNs), packer, schedule.bundle(this)));
+            packets.add(
+                    doubtful == null
+                            ? packet
+                            : doubtful.addTo(packet, streamInTime(nowNs), packer, schedule.bundle(this)));
             doubtful = null;
         }
         if (!packets.isEmpty()) {

@@ -1,7 +1,7 @@
 package com.stagecast.relay.edge.whep;
 
-import java.util.List;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.List;
 
 /**
  * What every player of a cohort is sent, before each one's encryption.

@@ -1,13 +1,13 @@
 package com.stagecast.relay.edge.whep;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.rtp.Srtp;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,8 @@ final class Sealer {
         List<Red.Block> blocks = new ArrayList<>(earlier.size());
         for (Packet each : earlier) {
             if (each.isInTime(nowNs) && !each.hasVoices() && !packet.hasVoices()) {
-                blocks.add(new Red.Block(packet.place().timestamp() - each.place().timestamp(), each.payload()));
+                blocks.add(
+                        new Red.Block(packet.place().timestamp() - each.place().timestamp(), each.payload()));
             }
         }
         return Red.of(format.payloadType(), blocks, packet.payload());

@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.browser;
 
-import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.dtls.DtlsSession;
 import com.stagecast.relay.edge.dtls.SrtpKeys;
@@ -9,6 +8,7 @@ import com.stagecast.relay.edge.ice.Stun;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.OpusFrames;
 import com.stagecast.relay.edge.rtp.Reception;
+import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.rtp.Reports;
 import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.edge.rtp.RtpHeader;
@@ -86,14 +86,14 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     public static Packets inFrames(Packets frames) {
         return (from, index, header, payload, accepted) -> {
             for (Red.Block block : blocksOf(header, payload)) {
-            int timestamp = header.timestamp() - block.ticksAgo();
-            for (byte[] frame : OpusFrames.read(block.payload()).toPackets()) {
-                boolean marked = header.marker() && timestamp == header.timestamp();
-                var own =
-                        new RtpHeader(false, marked, header.payloadType(), header.sequence(), timestamp, header.ssrc());
-                frames.onPacket(from, index, own, frame, accepted);
-                timestamp += (int) Opus.ticksOf(Opus.durationUs(frame));
-            }
+                int timestamp = header.timestamp() - block.ticksAgo();
+                for (byte[] frame : OpusFrames.read(block.payload()).toPackets()) {
+                    boolean marked = header.marker() && timestamp == header.timestamp();
+                    var own = new RtpHeader(
+                            false, marked, header.payloadType(), header.sequence(), timestamp, header.ssrc());
+                    frames.onPacket(from, index, own, frame, accepted);
+                    timestamp += (int) Opus.ticksOf(Opus.durationUs(frame));
+                }
             }
         };
     }

@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.web;
 
-import com.stagecast.relay.edge.rtp.Red;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -12,6 +11,7 @@ import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.edge.rtp.OpusFrames;
+import com.stagecast.relay.edge.rtp.Red;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.sdp.Description;
 import com.stagecast.relay.edge.session.Client;

@@ -1,6 +1,5 @@
 package com.stagecast.relay.system.web;
 
-import com.stagecast.relay.server.browser.WhepPlayer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
@@ -8,6 +7,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.server.browser.WhepPlayer;
 import com.stagecast.relay.system.web.Show.Packet;
 import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
@@ -65,7 +65,10 @@ class WhepRepeatsTest {
         handOffAndGoUnheard(show, afterMs);
 
         assertThat(show.counter(show.standby, "whep_takeovers_total")).isPositive();
-        assertThat(show.packets.stream().filter(Packet::accepted).map(Packet::timestamp).distinct())
+        assertThat(show.packets.stream()
+                        .filter(Packet::accepted)
+                        .map(Packet::timestamp)
+                        .distinct())
                 .hasSameSizeAs(show.played());
     }
 
