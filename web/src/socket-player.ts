@@ -1,9 +1,11 @@
 import type { Frame } from "./gate.js";
+import { Playhead } from "./playhead.js";
 import { combined, type Reading } from "./quality.js";
 import { useRecent } from "./recent.js";
 import { RelayError } from "./relay-error.js";
 import { Talkers } from "./talkers.js";
 import { SAMPLE_RATE, TrackPlayer } from "./track-player.js";
+import { VoicePlayhead } from "./voice-playhead.js";
 
 /** As many as a stage holds. */
 const MOST_VOICES = 12;
@@ -30,7 +32,7 @@ export class SocketPlayer {
     this.#context = new AudioContext({ sampleRate: SAMPLE_RATE });
     this.#output = this.#context.createMediaStreamDestination();
     this.#talkers = new Talkers(this.#context, onTalking);
-    this.#room = new TrackPlayer(this.#output, false, ({ latencyMs }) => {
+    this.#room = new TrackPlayer(this.#output, new Playhead(), ({ latencyMs }) => {
       this.#latencyMs = latencyMs;
     });
   }
@@ -72,7 +74,7 @@ export class SocketPlayer {
 
   #trackOf(grant: bigint): TrackPlayer {
     const make = () =>
-      new TrackPlayer(this.#openLimiter(), true, (scheduled) => {
+      new TrackPlayer(this.#openLimiter(), new VoicePlayhead(), (scheduled) => {
         this.#latencyMs = scheduled.latencyMs;
         this.#talkers.onScheduled(scheduled);
       });

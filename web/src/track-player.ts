@@ -1,6 +1,7 @@
 import type { Frame } from "./gate.js";
-import { Playhead } from "./playhead.js";
+import type { Playhead } from "./playhead.js";
 import { SocketReader } from "./quality.js";
+import { VoicePlayhead } from "./voice-playhead.js";
 
 export const SAMPLE_RATE = 48_000;
 const CHANNELS = 2;
@@ -28,17 +29,17 @@ export interface Scheduled {
 /** Decodes and plays one stream of frames: a room's, or that of one voice of its stage. */
 export class TrackPlayer {
   readonly reader = new SocketReader();
-  readonly playhead: Playhead;
   #decoder: AudioDecoder;
   #decoding: { frame: Frame; ageMs: () => number; isLost: boolean }[] = [];
   #last: Frame | undefined;
+  /** The capture time of the frame that was decoded last. */
+  #scheduledMs = -Infinity;
 
   constructor(
     private readonly output: AudioNode,
-    isVoice: boolean,
+    readonly playhead: Playhead,
     private readonly onScheduled: (frame: Scheduled) => void,
   ) {
-    this.playhead = new Playhead(isVoice);
     this.#decoder = this.#newDecoder();
   }
 
@@ -102,6 +103,9 @@ export class TrackPlayer {
         isPause &&= Math.abs(gain * sample) < QUIET;
       });
     }
+    const followsSilence = frame.captureMs - this.#scheduledMs > LONGEST_CONCEALED_MS;
+    this.#scheduledMs = frame.captureMs;
+    if (followsSilence && this.playhead instanceof VoicePlayhead) this.playhead.onSilence();
     const startS = this.playhead.place(nowS, ageMs, buffer.duration, isPause);
     if (startS === undefined) return;
     // The listener's own voice is decoded only to tell whether it is talking.

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Clock, Gate } from "../src/gate.js";
-import { Playhead } from "../src/playhead.js";
 import { RtpTracks } from "../src/rtp-tracks.js";
 import { Talkers } from "../src/talkers.js";
+import { VoicePlayhead } from "../src/voice-playhead.js";
 
 const ANN = 2n ** 52n + 9n;
 const BO = 2n ** 52n + 3n;
@@ -106,8 +106,33 @@ test("who is talking is told when the sound is played, and not when it is schedu
 });
 
 test("the frames that lead up to a word add no delay to it", () => {
-  const playhead = new Playhead(true);
+  const playhead = new VoicePlayhead();
   const usualS = playhead.place(0, 30, 0.02) ?? 0;
-  const wordS = [70, 50, 30].map((ageMs) => playhead.place(1, ageMs, 0.02)).at(-1) ?? 0;
+  playhead.onSilence();
+  const wordS = [70, 50, 30].map((ageMs) => playhead.place(1, ageMs, 0.02, ageMs > 30)).at(-1) ?? 0;
   assert.ok(Math.abs(wordS - 1 - usualS) < 0.001, `it waited ${wordS - 1} s`);
+});
+
+/** Plays 20 s of a voice whose frames come this late, in order. Returns how often it ran dry, and the last frame's wait. */
+function playVoice(lateMs: (frame: number) => number): { holes: number; waitMs: number } {
+  const playhead = new VoicePlayhead();
+  let [nowS, endS, holes, waitMs] = [0, 0, -1, 0];
+  for (let frame = 0; frame < 1000; frame++) {
+    nowS = Math.max(nowS, (20 * frame + lateMs(frame)) / 1000);
+    const startS = playhead.place(nowS, 1000 * nowS - 20 * frame, 0.02);
+    if (startS === undefined) continue;
+    holes += Number(startS > endS + 1e-6);
+    [endS, waitMs] = [startS + 0.02, 1000 * startS - 20 * frame];
+  }
+  return { holes, waitMs };
+}
+
+test("a voice's cushion grows until frames that come in bundles are played without holes", () => {
+  const { holes, waitMs } = playVoice((frame) => (frame < 100 ? 0 : 20 * (5 - (frame % 6))));
+  assert.ok(holes <= 2 && waitMs < 200, `${holes} holes, and a wait of ${waitMs} ms`);
+});
+
+test("a voice's cushion shrinks again after a stall", () => {
+  const { holes, waitMs } = playVoice((frame) => (frame === 100 ? 100 : 0));
+  assert.ok(holes === 1 && waitMs < 60, `${holes} holes, and a wait of ${waitMs} ms`);
 });
