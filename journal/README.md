@@ -62,6 +62,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A cued hand-off](decisions/cued-hand-off.md)
 - [Cheaper hand-offs, and refusals that cost the leader nothing](decisions/cheaper-hand-offs.md)
 - [Mixing several voices before the floor](decisions/mixing-before-the-floor.md)
+- [Players mix a stage themselves](decisions/mixing-in-the-client.md)
 - [Two recorders whose copies meet in the store](decisions/recording.md)
 - [Timeouts, caps and totals from one feed of changed counts](decisions/rooms-that-clean-up.md)
 - [Members compare their state](decisions/comparing-members.md)

@@ -1,10 +1,10 @@
-// With OTHER_STAGES set to a command, that runs beside the conversation. It gets the cluster's folder in STAGECAST_DIR, and
-// its first line of output says that the load is on.
+// With OTHER_STAGES set to a number, `bench talk` keeps that many more stages talking on the cluster during the faults.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
-import { eventually } from "./support/cluster.js";
+import { eventually, sleep, WEB } from "./support/cluster.js";
 import { browserGuest, type Guest, javaGuest } from "./support/guests.js";
 import { Studio } from "./support/studio.js";
 import { timed, timedTest } from "./support/timed.js";
@@ -14,6 +14,7 @@ const PROMISED_GAP_MS = 500;
 const WINDOW_MS = TONE_WINDOW / 48;
 const PITCHES = { ana: 300, ben: 700, cy: 1100, dee: 1700 };
 const NAMES = Object.keys(PITCHES);
+const WARM_UP_S = 20;
 const LOUD = 0.2;
 const HEARD = LOUD / 4;
 
@@ -73,13 +74,23 @@ async function longestGapMs(
   return Math.max(...gapsMs);
 }
 
-async function startOtherStages(t: TestContext): Promise<void> {
-  if (!process.env.OTHER_STAGES) return;
-  const env = { ...process.env, STAGECAST_DIR: studio.cluster.dir };
-  const load = spawn("sh", ["-c", `exec ${process.env.OTHER_STAGES}`], { env, stdio: ["ignore", "pipe", "inherit"] });
+/** Returns once they have warmed up. The result waits for their report. */
+async function startOtherStages(t: TestContext): Promise<() => Promise<unknown>> {
+  if (!process.env.OTHER_STAGES) return async () => {};
+  const args = ["bench", "talk", "--dir", studio.cluster.dir, "--stages", process.env.OTHER_STAGES, "--seconds=40"];
+  const load = spawn(join(WEB, "../stagecast"), [...args, `--warm-up=${WARM_UP_S}`]);
   t.after(() => load.kill());
-  load.stdout.on("data", (line) => t.diagnostic(String(line).trim()));
-  await once(load.stdout, "data");
+  const ended = once(load, "close");
+  let printed = "";
+  for (const output of [load.stdout, load.stderr]) {
+    output.on("data", (text) => {
+      printed += text;
+    });
+  }
+  await eventually("the other stages", async () => printed.includes("Warming up") || load.exitCode !== null, 300_000);
+  assert.equal(load.exitCode, null, printed);
+  await sleep(1000 * WARM_UP_S);
+  return () => ended.then(() => t.diagnostic(printed));
 }
 
 test("guests take turns, come on and go off, and each hears the others and never itself", async (t) => {
@@ -117,7 +128,7 @@ test("guests take turns, come on and go off, and each hears the others and never
 });
 
 timedTest("three browsers and a Java player converse through a killed broker and a killed voice server", async (t) => {
-  await startOtherStages(t);
+  const otherStagesEnd = await startOtherStages(t);
   const room = await studio.room();
   await studio.cluster.run("stage", room, ...NAMES);
   const guests = await arrive(t, room);
@@ -141,4 +152,5 @@ timedTest("three browsers and a Java player converse through a killed broker and
 
   await Promise.all([cy.say(0), ben.say(LOUD)]);
   await allHear(guests, [ana, ben, dee]);
+  await otherStagesEnd();
 });

@@ -1,8 +1,8 @@
 package com.stagecast.relay.sdk.listen;
 
-import com.stagecast.relay.protocol.listen.Track;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
