@@ -117,8 +117,12 @@ public final class Dialer {
 
     /** Repeats nothing before an answer is overdue, for a caller who knows how long one takes. */
     public void expectAnswersIn(long answerNs) {
-        firstRetryNs = Math.min(Math.max(FIRST_RETRY_NS, answerNs * 3 / 2), LONGEST_RETRY_NS);
+        firstRetryNs = overdueNs(answerNs);
         retryNs = firstRetryNs;
+    }
+
+    private static long overdueNs(long answerNs) {
+        return Math.min(Math.max(FIRST_RETRY_NS, answerNs * 3 / 2), LONGEST_RETRY_NS);
     }
 
     /**
@@ -214,6 +218,7 @@ public final class Dialer {
             return;
         }
         peer = certificate;
+        firstRetryNs = Math.min(firstRetryNs, overdueNs(env.nowNs() - startedNs)); // It may answer sooner than was expected.
         sayHello(agreement, cookie, false);
     }
 

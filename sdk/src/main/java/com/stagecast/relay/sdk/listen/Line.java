@@ -30,6 +30,9 @@ final class Line implements Failover.Standby {
     private static final long ANSWERED_LATELY_NS = 700 * Timing.MS;
     private static final int QUICK_READINGS = 16;
 
+    /** A welcome that is further than this behind its audio was lost. */
+    private static final long OVERTAKEN_NS = 30 * Timing.MS;
+
     /** The word that it has lost its place may itself be lost. */
     private static final long LONGEST_QUEUED_REST_NS = 800 * Timing.MS;
 
@@ -321,6 +324,10 @@ final class Line implements Failover.Standby {
         busyUntilNs = Math.min(busyUntilNs, nowNs); // The wait is over, and the welcome may have been lost.
 
         askWhyAtNs = Long.MAX_VALUE;
+        if (dialer != null) {
+            dialer.hurry();
+            repeatAtNs = Math.min(repeatAtNs, nowNs + Math.max(OVERTAKEN_NS, jam.waitNs(nowNs)));
+        }
     }
 
     /** Null if the datagram is forged, or a copy. */

@@ -220,6 +220,7 @@ public final class ListenerMachine implements Machine {
         Line dialled = search.line() != null ? search.line() : next != null ? next : lines.standby();
         if (dialled != null && dialled.awaitsWelcomeFrom(from) && AudioCipher.mayBeFor(dialled.id, in)) {
             dialled.onAudio(nowNs);
+            dueNs = 0; // to ask for the welcome again
             earlyAudio = Arrays.copyOf(in.array(), in.limit());
         } else {
             env.counters().dropped(whyDropped).increment();
