@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -254,19 +255,19 @@ final class Engine implements AutoCloseable {
 
     /** Always true of a follower. Ratis itself does not step down while a leader that is cut off is kept busy. */
     boolean hearsMajority() {
-        List<FollowerInfo> followers = voters();
-        long heard = followers.stream()
-                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < ALONE_AFTER_MS)
-                .count();
-        return 2 * (heard + 1) > followers.size() + 1;
+        int ahead = 1; // A directory asks for each datagram, so this uses no stream.
+        for (FollowerInfo follower : voters()) {
+            ahead += follower.getLastRpcResponseTime().elapsedTimeMs() < ALONE_AFTER_MS ? 1 : -1;
+        }
+        return ahead > 0;
     }
 
     /** This leader's followers, but for newcomers that it is still filling. */
     List<FollowerInfo> voters() {
         RaftConfiguration members = division.getRaftConf();
-        return transport.followers().stream()
-                .filter(follower -> members.getPeer(follower.getId()) != null)
-                .toList();
+        List<FollowerInfo> voters = new ArrayList<>(transport.followers());
+        voters.removeIf(follower -> members.getPeer(follower.getId()) == null);
+        return voters;
     }
 
     @Nullable
