@@ -326,7 +326,9 @@ final class Line implements Failover.Standby {
         askWhyAtNs = Long.MAX_VALUE;
         if (dialer != null) {
             dialer.hurry();
-            repeatAtNs = Math.min(repeatAtNs, nowNs + Math.max(OVERTAKEN_NS, jam.waitNs(nowNs)));
+            // In step with the audio, a link that drops every other datagram would drop every welcome.
+            long waitNs = OVERTAKEN_NS + Jitter.below(env, 2 * OVERTAKEN_NS);
+            repeatAtNs = Math.min(repeatAtNs, nowNs + Math.max(waitNs, jam.waitNs(nowNs)));
         }
     }
 

@@ -33,6 +33,8 @@ final class Search implements Locator.Events, Race.Owner {
     private static final long LEAST_RESUMED_ANSWER_NS = 100 * Timing.MS;
     private static final long FIRST_PAUSE_NS = 100 * Timing.MS;
 
+    private static final long NEXT_DOOR_BY_NS = 300 * Timing.MS;
+
     /** No rush lasts longer, so after this a listener who is sent on and on slows down like any other. */
     private static final long EXCUSED_FOR_NS = 6 * Timing.SECOND;
 
@@ -321,7 +323,8 @@ final class Search implements Locator.Events, Race.Owner {
         if (nowNs >= askAtNs) {
             ask(nowNs);
         }
-        locator.slowDown(jam.waitNs(nowNs));
+        // A newcomer knows of a jam only from one slow door, and asks the next.
+        locator.slowDown(Math.min(jam.waitNs(nowNs), credentials.hasJoined() ? Long.MAX_VALUE : NEXT_DOOR_BY_NS));
         long dueNs = locator.onTick();
         if (!race.isOver()) {
             dueNs = Math.min(dueNs, race.onTick(nowNs));

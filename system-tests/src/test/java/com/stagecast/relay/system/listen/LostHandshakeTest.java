@@ -26,6 +26,25 @@ class LostHandshakeTest {
     }
 
     @Test
+    void oneSlowDoorDoesNotDelayTheQuestionToTheNext() {
+        Phone phone = show.phone(show.token("fan"), ListenerOptions.DEFAULT, RTT_MS);
+        phone.downlinkNs = 800 * MS;
+        List<Long> askedNs = new ArrayList<>();
+        long slowAnswerNs = show.world.nowNs() + 850 * MS;
+        show.loses = (from, _, datagram) -> {
+            if (!from.equals(phone.process.address()) || show.world.nowNs() < slowAnswerNs) {
+                return false;
+            } else if (datagram[0] == Datagram.LOCATE) {
+                askedNs.add(show.world.nowNs());
+            }
+            return true;
+        };
+        show.world.runUntil(() -> askedNs.size() == 2, 10 * SECOND);
+
+        assertThat(askedNs.getLast() - askedNs.getFirst()).isLessThan(400 * MS);
+    }
+
+    @Test
     void audioThatComesWithoutAWelcomeHasItRepeated() {
         // Its hello has been repeated often enough to have slowed down.
         assertThat(firstFrameMs(Datagram.HELLO, Datagram.HELLO, Datagram.SEALED)
