@@ -22,8 +22,8 @@ public final class BoringSsl {
         }
         tried = true;
         try {
-            Curves.use(new NativeCurves());
             Provider provider = Conscrypt.newProvider();
+            Curves.use(new NativeCurves(provider));
             GcmCiphers.use(provider);
             NativeAead.use(provider);
         } catch (UnsatisfiedLinkError e) {

@@ -63,6 +63,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -409,7 +410,14 @@ public final class RunningNode implements AutoCloseable {
                     hasShards,
                     role == Role.VOICE,
                     role == Role.VOICE && config.servesEdgeOverTls() ? credentials.tls() : null);
-            keep(new Rehearsal(Rehearsal.JOINS, likeness, idleness, health.counters(label(role))));
+            BooleanSupplier hasTime = () -> {
+                boolean isIdle = idleness.getAsBoolean();
+                if (isIdle && role == Role.VOICE) {
+                    AwsLc.install();
+                }
+                return isIdle;
+            };
+            keep(new Rehearsal(Rehearsal.JOINS, likeness, hasTime, health.counters(label(role))));
         }
     }
 

@@ -5,15 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.protocol.secure.Curves;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.secure.SigningKey;
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import java.security.Provider;
+import java.util.stream.Stream;
+import org.conscrypt.Conscrypt;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
+@ParameterizedClass
+@MethodSource("providers")
 class NativeCurvesTest {
     private final Random random = new Random(1);
     private final Curves plain = new Curves();
-    private final Curves quick = new NativeCurves();
+    private final Curves quick;
+
+    NativeCurvesTest(Provider ofSignatures) {
+        quick = new NativeCurves(ofSignatures);
+    }
+
+    static Stream<Provider> providers() {
+        return System.getProperty("os.arch").equals("amd64")
+                ? Stream.of(Conscrypt.newProvider(), AmazonCorrettoCryptoProvider.INSTANCE)
+                : Stream.of(Conscrypt.newProvider());
+    }
 
     @Test
     void agreesOnTheSameSecretForAnyKey() {
