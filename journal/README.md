@@ -127,6 +127,9 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [AF_XDP by default](decisions/af-xdp-by-default.md)
 - [Compact bodies, and what repairs cost](decisions/compact-bodies-and-repairs.md)
 - [A directory's seats lie in flat tables](decisions/flat-directory.md)
+- [What a join commits: ruled first, bare, or split](decisions/what-a-join-commits.md)
+- [The last of a rejoin](decisions/the-last-of-a-rejoin.md)
+- [Cheaper signatures](decisions/cheaper-signatures.md)
 - [What a talking room costs a broker](decisions/cheaper-brokers.md)
 - [A voice server that is short of CPU](decisions/short-of-cpu.md)
 

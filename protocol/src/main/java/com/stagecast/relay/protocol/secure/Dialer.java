@@ -218,7 +218,8 @@ public final class Dialer {
             return;
         }
         peer = certificate;
-        firstRetryNs = Math.min(firstRetryNs, overdueNs(env.nowNs() - startedNs)); // It may answer sooner than was expected.
+        firstRetryNs =
+                Math.min(firstRetryNs, overdueNs(env.nowNs() - startedNs)); // It may answer sooner than was expected.
         sayHello(agreement, cookie, false);
     }
 

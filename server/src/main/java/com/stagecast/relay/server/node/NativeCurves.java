@@ -1,22 +1,20 @@
 package com.stagecast.relay.server.node;
 
 import com.stagecast.relay.protocol.secure.Curves;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
-import com.stagecast.relay.protocol.wire.Writer;
 import java.security.PrivateKey;
-import java.security.PublicKey;
-import java.util.HexFormat;
 import java.security.Provider;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Objects;
 import javax.crypto.KeyAgreement;
 import org.conscrypt.Conscrypt;
 import org.conscrypt.OpenSSLX25519PrivateKey;
 import org.conscrypt.OpenSSLX25519PublicKey;
-import org.conscrypt.OpenSslEdDsaPrivateKey;
-import org.conscrypt.OpenSslEdDsaPublicKey;
 import org.jspecify.annotations.Nullable;
 
 /** BoringSSL's curves, through Conscrypt, or another library's signatures. They take half of the time, and need no compiler to get there. */
