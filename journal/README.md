@@ -107,6 +107,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Nobody rests while a server idles](decisions/work-conserving-admission.md)
 - [No cliffs at the door](decisions/no-cliffs-at-the-door.md)
 - [Seats are not lent](decisions/seats-are-not-lent.md)
+- [Goodbyes end a show, and a token may guess](decisions/goodbyes-end-a-show.md)
 - [Warm before the crowd comes](decisions/warm-before-the-crowd.md)
 - [A private address for peers](decisions/private-addresses.md)
 

@@ -174,6 +174,8 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A player that waited for a seat renewed its token only once](joins/waiting-player-renews-only-once.md)
 - [A room of several cells exceeded its `max_listeners`](joins/cap-exceeded-across-cells.md)
 - [One host with many good tokens gets other newcomers refused (open)](joins/many-tokens-fill-the-seats.md)
+- [Devices that shared one ticket all heard](joins/shared-ticket.md)
+- [Clients trusted a joined server that had been removed](joins/removed-server-stays-trusted.md)
 - [A directory's new leader put seated listeners out of capped rooms](joins/new-leader-puts-listeners-out.md)
 - [Listeners who came back by ticket overbooked a sold-out cell](joins/ticket-overbooks-a-cell.md)
 - [Listeners who waited with old receipts took the seats of those who had to move](joins/waiters-pass-for-movers.md)

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.stagecast.relay.cli.Failure;
+import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
+import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Machines;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -130,6 +132,14 @@ public final class ClusterCommand {
     @Command(name = "remove-node", description = "Remove a node. Drain it first.")
     void removeNode(@Mixin Api api, @Parameters(paramLabel = "NODE") String node) throws IOException {
         api.run(new Write.RemoveNode(node));
+        if (Joined.isName(node) && api.dir().secrets().exist()) {
+            KeysCommand.revokeIn(api.dir(), node);
+            api.note("Its identity is revoked. Clients refuse it once they have this URL: "
+                    + api.dir().relayUrl());
+        } else if (Joined.isName(node)) {
+            api.note("Clients still trust it. Run 'stagecast keys revoke " + node
+                    + "' where the cluster's secrets are.");
+        }
     }
 
     @Command(name = "set-cell", description = "Add a cell, or set its share of new listeners.")

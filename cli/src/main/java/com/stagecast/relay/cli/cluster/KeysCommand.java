@@ -181,12 +181,17 @@ public final class KeysCommand {
         if (!Joined.isName(node) && !Files.exists(dir.keys(Names.node(node)).identityFile())) {
             throw new IllegalArgumentException("no keys were issued to a node named " + node);
         }
-        try (Closeable _ = alone(dir)) {
-            change(dir, issuedHistory(dir).revoke(node));
-        }
+        sayIssued(revokeIn(dir, node));
         say("Clients refuse the old identity once they have this URL: " + dir.relayUrl());
         say(
                 "If its keys were stolen, keep them from that host, and also run 'keys rotate-cluster': it shared secrets with other nodes.");
+    }
+
+    /** Records that an identity is revoked, and issues the files that follow from that. */
+    public static KeyHistory revokeIn(ClusterDir dir, String node) throws IOException {
+        try (Closeable _ = alone(dir)) {
+            return issue(dir, issuedHistory(dir).revoke(node));
+        }
     }
 
     /** A new token may take the place of an old one, and of nothing else. */
@@ -212,10 +217,18 @@ public final class KeysCommand {
     }
 
     private void change(ClusterDir dir, KeyHistory history) throws IOException {
+        sayIssued(issue(dir, history));
+    }
+
+    private static KeyHistory issue(ClusterDir dir, KeyHistory history) throws IOException {
         dir.changeKeys(history);
         if (Files.exists(InstallFiles.folder(dir))) {
             InstallFiles.write(dir);
         }
+        return history;
+    }
+
+    private void sayIssued(KeyHistory history) {
         say("Issued key serial " + history.serial() + ". Copy each host its files.");
     }
 

@@ -14,7 +14,6 @@ import com.stagecast.relay.server.join.Membership;
 import com.stagecast.relay.server.keys.Authority;
 import com.stagecast.relay.server.keys.KeyHistory;
 import com.stagecast.relay.server.node.RunningNode;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -160,7 +159,6 @@ class RunbooksTest {
     }
 
     @Test
-    @KnownIssue("a client's trust in a removed server")
     void aRemovedServerIsRefusedByClientsToo() throws Exception {
         Membership server = hosts.join(hosts.found());
         Node node = server.config().node();

@@ -1,6 +1,8 @@
 package com.stagecast.relay.control.cell;
 
 import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.control.seating.SeatClaim;
+import com.stagecast.relay.control.seating.ServerLease;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -10,12 +12,16 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Finds the seats that a client keeps after its ticket has taken another. One that has moved lets its old seat go, or stops
+ * Finds the seats that a client keeps after its ticket has taken another, and the standbys that it keeps playing beside its seat.
+ * One that has moved lets its old seat go, or stops
  * renewing it, so what is still there after the longest lease is a second device on one ticket.
  */
 final class FormerHolders {
     private static final long LOOK_EVERY_NS = Timing.SECOND;
     private static final long PATIENCE_NS = 10 * Timing.SECOND;
+
+    /** A listener takes a standby that plays better within a second, but under overload neither may be good. */
+    private static final long PATIENCE_WITH_COVER_NS = 14 * Timing.SECOND;
 
     private final CellSeats table;
     private Map<Held, Long> sinceNs = Map.of();
@@ -40,11 +46,14 @@ final class FormerHolders {
             lookAtNs = nowNs + LOOK_EVERY_NS;
             Map<Held, Long> before = sinceNs;
             sinceNs = new HashMap<>();
-            table.forEachFormerHolder((holder, seat) -> {
+            table.forEachFormerHolder((place, claim) -> {
+                ServerLease holder = claim.lease();
+                Seat.At seat = place.at(claim.generation());
                 Held held = new Held(holder.id(), seat);
                 long firstSeenNs = before.getOrDefault(held, nowNs);
                 sinceNs.put(held, firstSeenNs);
-                if (nowNs - firstSeenNs >= PATIENCE_NS) {
+                if (nowNs - firstSeenNs
+                        >= (claim.kind() == SeatClaim.Kind.SEATED ? PATIENCE_NS : PATIENCE_WITH_COVER_NS)) {
                     overdue.computeIfAbsent(holder.server(), _ -> new ArrayList<>())
                             .add(seat);
                 }

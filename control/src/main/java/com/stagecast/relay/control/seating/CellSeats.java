@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -27,7 +28,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,7 @@ public final class CellSeats {
     /** The listed participants of the rooms that somebody has paged through. Order is costly, so no other room has any. */
     private final Long2ObjectMap<NavigableSet<String>> inOrder = new Long2ObjectOpenHashMap<>();
 
-    private final IntSet seatedTwice = new IntLinkedOpenHashSet();
+    private final IntSet heardTwice = new IntLinkedOpenHashSet();
 
     /** The log may be about to forget these assignments, which therefore cover no new claim. */
     private final IntSet beingForgotten = new IntOpenHashSet();
@@ -247,14 +247,16 @@ public final class CellSeats {
         return listed;
     }
 
-    /** For each seat that several servers have seated, all of them but the last to say so. */
-    public void forEachFormerHolder(BiConsumer<ServerLease, Seat.At> action) {
-        for (int row : seatedTwice) {
+    /** For each seat to which several servers play, the claims of all but the one at which it is listed. */
+    public void forEachFormerHolder(BiConsumer<Seat, SeatClaim> action) {
+        for (int row : heardTwice) {
             Occupancy claims = seats.load(row, new Occupancy());
-            IntStream.iterate(claims.size() - 1, i -> i >= 0, i -> i - 1)
-                    .filter(i -> claims.kind(i) == SeatClaim.Kind.SEATED)
-                    .skip(1)
-                    .forEach(i -> action.accept(claims.lease(i), rows.seat(row).at(claims.generation(i))));
+            SeatClaim listed = Objects.requireNonNull(claims.listed());
+            for (int i = 0; i < claims.size(); i++) {
+                if (claims.kind(i) != SeatClaim.Kind.JOINING && claims.lease(i) != listed.lease()) {
+                    action.accept(rows.seat(row), new SeatClaim(claims.lease(i), claims.kind(i), claims.generation(i)));
+                }
+            }
         }
     }
 
@@ -264,7 +266,7 @@ public final class CellSeats {
             beginChange(row);
             changing.clear();
             seats.store(row, changing);
-            seatedTwice.remove(row);
+            heardTwice.remove(row);
             remove(row);
         }
         listedByRoom.remove(roomId);
@@ -352,10 +354,10 @@ public final class CellSeats {
     }
 
     private void endChange(Seat seat, int row, @Nullable SeatClaim before) {
-        if (changing.isSeatedTwice()) {
-            seatedTwice.add(row);
-        } else if (!seatedTwice.isEmpty()) {
-            seatedTwice.remove(row);
+        if (changing.isHeardTwice()) {
+            heardTwice.add(row);
+        } else if (!heardTwice.isEmpty()) {
+            heardTwice.remove(row);
         }
         seats.store(row, changing);
         SeatClaim after = count(changing, 1);

@@ -101,12 +101,15 @@ final class Occupancy {
         return highest;
     }
 
-    boolean isSeatedTwice() {
+    /** Whether several servers play to it. */
+    boolean isHeardTwice() {
         int seated = 0;
+        int covered = 0;
         for (int i = 0; i < size; i++) {
             seated += kind(i) == Kind.SEATED ? 1 : 0;
+            covered += kind(i) == Kind.COVERED ? 1 : 0;
         }
-        return seated > 1;
+        return seated + covered > 1;
     }
 
     @SuppressWarnings("EnumOrdinal") // The kinds are declared in order of strength.

@@ -20,6 +20,8 @@ public record Quotas(long version, List<Quota> cells, Phase phase, long move) {
     public static final long FENCE_NS = Timing.SECOND;
 
     /**
+     * One cell's seats.
+     *
      * @param seats 0 for a cell that is being left, and still gets the audio
      * @param reserved how many of them are kept for the listeners of the cells that were left
      */

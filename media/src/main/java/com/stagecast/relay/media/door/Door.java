@@ -49,6 +49,9 @@ public final class Door {
 
     private static final long KEEP_BURST_NS = 20 * KEEP_COST_NS;
 
+    /** Nearly every guess is a newcomer's, and costs a join. So many take a few hundredths of a core. */
+    private static final long GUESS_COST_NS = Timing.SECOND / 100;
+
     private final Env env;
     private final Catalog catalog;
     private final String cell;
@@ -63,6 +66,7 @@ public final class Door {
     private final Writer out = new Writer();
     private final Allowance allowance = new Allowance(COST_NS, BURST_NS);
     private final Allowance keeping = new Allowance(KEEP_COST_NS, KEEP_BURST_NS);
+    private final Allowance guesses = new Allowance(GUESS_COST_NS, Timing.SECOND / 2);
     private final Counter answered;
     private final Counter unanswered;
     private final Counter foundFull;
@@ -163,7 +167,7 @@ public final class Door {
             return new Route.Seats(cell, Reason.DRAINING, List.of(), referrals);
         }
         boolean hasTicket = hasTicket(locate);
-        if (isFull.test(room.id()) && !hasTicket && !cell.equals(locate.receiptCell())) {
+        if (isFull.test(room.id()) && !hasTicket && !mayReplace(locate)) {
             return new Route.Seats(cell, Reason.OVERLOADED, List.of(), referrals);
         }
         Placement placement = narrow.apply(peers.placement(!hasTicket));
@@ -183,7 +187,7 @@ public final class Door {
         if (isDisplaced) {
             peers.onDisplaced(picked.isEmpty() && placement.size() > 0);
         }
-        if (picked.isEmpty() && placement.size() > 0 && cell.equals(locate.receiptCell())) {
+        if (picked.isEmpty() && placement.size() > 0 && mayReplace(locate)) {
             // It needs no free seat if it replaces its own, which only the directory knows.
             picked = narrow.apply(peers.placement(false)).pick(room.id(), listeners, Route.MAX_SERVERS, random);
         }
@@ -201,6 +205,11 @@ public final class Door {
         Node keeper = locate.isProbe() && isRightCell ? placement.ifAmongBest(self.name(), room.id(), listeners) : null;
         List<Node> servers = keeper != null && mayKeep(keeper) ? startingWith(keeper, welcoming) : welcoming;
         return new Route.Seats(cell, null, addresses(servers, client), referrals);
+    }
+
+    private boolean mayReplace(Locate locate) {
+        return cell.equals(locate.receiptCell())
+                && (!locate.isGuess() || (!peers.keepsSeatsForDisplaced() && guesses.trySpend(env.nowNs())));
     }
 
     /** A URL may name only a few doors, which must not fill up before the other servers. */

@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's question to a door. It is padded, and no {@link Route} is longer, so a door amplifies nothing.
  *
- * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | displaced | receipt's cell | zeros, to 400 or 800 bytes</pre>
+ * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | displaced | receipt's cell | guess | zeros, to 400 or 800 bytes</pre>
  *
  * @param preferredCell empty to leave the choice to the door
  * @param isProbe whether it is twice as long, which pays for an {@code OFFER} from a door that names itself first
  * @param isDisplaced whether the listener says that it has lost a seat, and so is not to wait behind newcomers
  * @param receiptCell the cell that may still hold its seat, and whose servers are then named even if they are full. Otherwise empty
+ * @param isGuess whether it has no receipt, and names that cell only in case an earlier run of its app has a seat there
  */
 public record Locate(
         Purpose purpose,
@@ -23,13 +24,14 @@ public record Locate(
         String preferredCell,
         boolean isProbe,
         boolean isDisplaced,
-        String receiptCell) {
+        String receiptCell,
+        boolean isGuess) {
     public static final int BYTES = 400;
 
     private static final int PURPOSE_AT = 1 + Long.BYTES + 1;
 
     public Locate(Purpose purpose, Step step, String room, String preferredCell) {
-        this(purpose, step, room, preferredCell, false, false, "");
+        this(purpose, step, room, preferredCell, false, false, "", false);
     }
 
     /** What the client is looking for. */
@@ -59,6 +61,7 @@ public record Locate(
                 .text(preferredCell)
                 .bool(isDisplaced)
                 .text(receiptCell)
+                .bool(isGuess)
                 .padTo(isProbe ? 2 * BYTES : BYTES);
     }
 
@@ -82,6 +85,7 @@ public record Locate(
                 in.text(),
                 in.limit() >= 2 * BYTES,
                 in.bool(),
-                in.text());
+                in.text(),
+                in.bool());
     }
 }

@@ -21,6 +21,15 @@ public record JoinRequest(String token, byte[] receipt, Takes takes) {
         this(token, receipt, Takes.ONE_STREAM);
     }
 
+    /** Stands in for the receipt of a client that has none, and asks a full cell whether its participant has a seat there. */
+    public static byte[] guess() {
+        return new byte[1];
+    }
+
+    public boolean isGuess() {
+        return receipt.length == 1;
+    }
+
     /** Throws {@link IllegalArgumentException}, with the cause, unless both fit a hello. */
     public static void checkFits(String token, byte[] receipt) {
         if (token.getBytes(UTF_8).length > MAX_TOKEN_BYTES) {

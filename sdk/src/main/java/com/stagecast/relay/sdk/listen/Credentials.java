@@ -65,6 +65,10 @@ final class Credentials {
         return hasJoined;
     }
 
+    boolean hasReceipt() {
+        return receipt.length > 0;
+    }
+
     byte[] receipt() {
         return receipt.clone();
     }

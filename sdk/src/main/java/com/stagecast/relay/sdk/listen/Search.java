@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Reply;
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.listen.TicketRequest;
 import com.stagecast.relay.protocol.secure.Acceptor;
@@ -310,6 +311,7 @@ final class Search implements Locator.Events, Race.Owner {
                 race.bar(line.address, nowNs + retryNs);
                 if (reason == Reason.OVERLOADED) {
                     seatIsGone |= line.cell().equals(cellOfSeat());
+                    locator.guesses.onRefusedBy(line.cell());
                     onOverloaded();
                 } else {
                     onSetback.accept(Cause.of(reason), false);
@@ -325,6 +327,7 @@ final class Search implements Locator.Events, Race.Owner {
         }
         // A newcomer knows of a jam only from one slow door, and asks the next.
         locator.slowDown(Math.min(jam.waitNs(nowNs), credentials.hasJoined() ? Long.MAX_VALUE : NEXT_DOOR_BY_NS));
+        locator.guesses.setOn(!credentials.hasReceipt() && nowNs - firstAskedNs < Request.LEASE_MS * Timing.MS);
         long dueNs = locator.onTick();
         if (!race.isOver()) {
             dueNs = Math.min(dueNs, race.onTick(nowNs));
@@ -529,9 +532,11 @@ final class Search implements Locator.Events, Race.Owner {
             return Dialer.Greeting.withTicket(
                     ticket, new TicketRequest(server, !credentials.hasJoined(), takes).toBytes());
         }
-        Dialer.Greeting greeting = Dialer.Greeting.withToken(
-                new JoinRequest(credentials.token(), credentials.receiptToShow(), takes).toBytes());
-        greeting = candidateCell.equals(cellOfSeat()) ? greeting.withReceipt() : greeting;
+        boolean isGuess = candidateCell.equals(locator.guesses.cell());
+        byte[] receipt = isGuess ? JoinRequest.guess() : credentials.receiptToShow();
+        Dialer.Greeting greeting =
+                Dialer.Greeting.withToken(new JoinRequest(credentials.token(), receipt, takes).toBytes());
+        greeting = isGuess || candidateCell.equals(cellOfSeat()) ? greeting.withReceipt() : greeting;
         return credentials.hasJoined() || lostPlace ? greeting.displaced() : greeting;
     }
 

@@ -55,6 +55,8 @@ public final class Locator {
     private static final long LONGEST_PAUSE_NS = 2 * Timing.SECOND;
     private static final long AVOID_FOR_NS = 15 * Timing.SECOND;
 
+    public final Guesses guesses = new Guesses();
+
     private final Env env;
     private final Relay relay;
     private final String room;
@@ -413,6 +415,7 @@ public final class Locator {
             offer = offerFor(current, shortlist, choice);
             events.onServers(choice.cell(), choice.servers());
         } else if (shortlist.allRefused()) {
+            guesses.onAllFull(shortlist.fullCells());
             fail(shortlist.refusal());
         } else {
             shortlist.ask(door -> ask(current, door, Locate.Step.REFERRED));
@@ -450,7 +453,16 @@ public final class Locator {
 
     private void ask(Attempt current, Address door, Locate.Step step) {
         if (purpose != null) {
-            Writer out = new Locate(purpose, step, room, preferredCell, current.isProbe, isDisplaced, receiptCell)
+            boolean isGuess = !guesses.cell().isEmpty();
+            Writer out = new Locate(
+                            purpose,
+                            step,
+                            room,
+                            preferredCell,
+                            current.isProbe,
+                            isDisplaced,
+                            isGuess ? guesses.cell() : receiptCell,
+                            isGuess)
                     .write(new Writer(), current.nonce);
             current.askedNs.put(door, env.nowNs());
             env.send(door, out.array(), out.length());

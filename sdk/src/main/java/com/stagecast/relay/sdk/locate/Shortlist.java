@@ -105,6 +105,16 @@ final class Shortlist {
         return candidates.stream().allMatch(Candidate::refused);
     }
 
+    List<String> fullCells() {
+        List<String> full = new ArrayList<>();
+        for (Candidate candidate : candidates) {
+            if (candidate.answer != null && candidate.answer.refusal() == Reason.OVERLOADED) {
+                full.add(candidate.referral.cell());
+            }
+        }
+        return full;
+    }
+
     /** Why the best cell that answered has no seat. */
     Reason refusal() {
         for (Candidate candidate : candidates) {

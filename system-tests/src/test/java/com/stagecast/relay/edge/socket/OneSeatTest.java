@@ -12,7 +12,6 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,7 +93,6 @@ class OneSeatTest {
     }
 
     @Test
-    @KnownIssue("devices that hear on one ticket")
     void aTicketLetsOnlyOneDeviceHear() {
         List<String> ends = new ArrayList<>();
         SimSockets.Line second = sockets.standBy(name(1), tickets.getFirst(), new SimSockets.Events() {
@@ -109,6 +107,19 @@ class OneSeatTest {
         cover(second, 20);
 
         assertThat(ends).as("devices that hear on one ticket").containsAnyOf("end", "closed");
+        assertThat(listed()).extracting(Read.Listener::server).containsExactly(name(0));
+    }
+
+    @Test
+    void norCanTheSecondDeviceComeBackWithIt() {
+        cover(sockets.standBy(name(1), tickets.getFirst(), device), 20);
+
+        SimSockets.Line again = sockets.standBy(name(1), tickets.getFirst(), device);
+        run(1);
+        again.say("!take");
+        run(1);
+
+        assertThat(servers).extracting(server -> server.counter("listeners")).containsExactly(1L, 0L, 0L);
     }
 
     private void cover(SimSockets.Line standby, int seconds) {

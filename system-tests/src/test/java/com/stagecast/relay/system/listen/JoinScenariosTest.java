@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.drill.fuzz.SeedRun;
 import com.stagecast.relay.drill.scenario.Scenario;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +22,6 @@ class JoinScenariosTest {
     }
 
     @Test
-    @KnownIssue("the second show's waits")
     void aSecondShowFillsTheSeatsOfTheFirstWithinTwoSeconds() throws IOException {
         assertThat(violationsOf("second-show")).as("the second show's waits").isEmpty();
     }

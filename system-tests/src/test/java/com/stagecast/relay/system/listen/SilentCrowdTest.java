@@ -11,8 +11,10 @@ import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sold-out cell whose listeners fall silent, while others want their seats. */
@@ -88,6 +90,44 @@ class SilentCrowdTest {
 
         assertThat(show.phone(show.token("fan0"), options, 20).awaitFirstFrameMs())
                 .isLessThan(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void norDoesOneThatHasOnlyAToken(int waiting) {
+        List<Phone> next = arrive("next", waiting);
+        show.run(3000);
+        first.getFirst().process.kill();
+
+        assertThat(show.phone(show.token("fan0"), ListenerOptions.DEFAULT, 20).awaitFirstFrameMs())
+                .isLessThan(500);
+        show.run(8000);
+        assertThat(next).allMatch(phone -> phone.played == 0);
+        assertThat(show.listed()).isEqualTo(SEATS);
+    }
+
+    /** An outage that comes with many goodbyes is taken for the end of a show. Its listeners then compete with the newcomers. */
+    @ParameterizedTest
+    @CsvSource({"1500, 2", "3000, 2", "4000, 20"})
+    void aCrowdThatIsWronglyTakenToHaveLeftDoesNotOverbookTheCell(int downMs, int rttMs) {
+        List<Phone> next = IntStream.range(0, SEATS)
+                .mapToObj(n -> show.phone(show.token("next" + n), ListenerOptions.DEFAULT, rttMs))
+                .toList();
+        List<Phone> offline = first.subList(SEATS / 3, SEATS);
+        first.subList(0, SEATS / 3).forEach(Phone::leave);
+        offline.forEach(phone -> phone.offline = true);
+        show.run(downMs);
+        offline.forEach(phone -> phone.offline = false);
+        show.run(12_000);
+
+        assertThat(show.listed()).isEqualTo(SEATS);
+        assertThat(Stream.concat(offline.stream(), next.stream()))
+                .filteredOn(phone -> phone.machine.state() == ListenerState.LISTENING)
+                .hasSize(SEATS);
+        assertThat(next)
+                .filteredOn(phone -> phone.played > 0)
+                .hasSizeGreaterThan(SEATS / 3)
+                .allMatch(phone -> phone.machine.state() == ListenerState.LISTENING);
     }
 
     @Test

@@ -69,7 +69,7 @@ public final class Admission {
     /** What suggests that a join replaces a seat. Where none is free, only the directory's word that it does lets it in. */
     private enum Proof {
         NONE,
-        /** A receipt of this cell. */
+        /** A receipt of this cell, or a guess that it had one. */
         RECEIPT,
         /** A receipt of a cell that its capped room has left. It needs a free seat of this server. */
         MOVE,
@@ -134,7 +134,7 @@ public final class Admission {
             } else if (applicant.isWaiting()) {
                 Reason objection = switch (token.bearer().judge(catalog, Claims.Access.LISTENER)) {
                     case Bearer.Refused(Reason reason) -> reason;
-                    case Bearer.Admitted admitted -> reserve(admitted, token, begunNs, applicant);
+                    case Bearer.Admitted admitted -> reserve(admitted, token, request.isGuess(), begunNs, applicant);
                 };
                 if (objection != null) {
                     refuse(applicant, objection);
@@ -245,13 +245,13 @@ public final class Admission {
     }
 
     private @Nullable Reason reserve(
-            Bearer.Admitted admitted, Receipts.Checked token, long begunNs, Applicant applicant) {
+            Bearer.Admitted admitted, Receipts.Checked token, boolean isGuess, long begunNs, Applicant applicant) {
         Claims claims = admitted.claims();
         Receipt shown = token.receipt();
         Receipt receipt = shown != null && shown.room() == admitted.room() ? shown : null;
         long datedMs = rules.dateOf(admitted);
         Pass pass = new Pass(admitted.room(), claims.participant(), 0, datedMs, token.token());
-        boolean mayReplace = receipt != null && receipt.cell().equals(cell) && !seats.isFullOfRestores();
+        boolean mayReplace = (isGuess || (receipt != null && receipt.cell().equals(cell))) && !seats.isFullOfRestores();
         Proof proof = receipt != null && token.mayTakeReserved() ? Proof.MOVE : mayReplace ? Proof.RECEIPT : Proof.NONE;
         Reason objection = rules.objection(pass);
         if (objection != null || (!mayReplace && seats.free() + deserted() <= checked.size())) {

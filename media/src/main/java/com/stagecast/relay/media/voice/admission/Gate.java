@@ -46,6 +46,10 @@ public final class Gate {
         return pace.wasRushed() || headroom.isFull();
     }
 
+    public boolean lacksSeats() {
+        return !vacancy.get().hasSeat();
+    }
+
     public QueueState state() {
         return queue.state().plus(restores.state());
     }

@@ -97,6 +97,11 @@ public final class Replacements {
         tell(givenAway(session));
     }
 
+    /** Its ticket has served a second device here, which must not just come back with it. */
+    public void barHere(At session) {
+        remember(givenAway(session));
+    }
+
     boolean isGivenAway(At session) {
         return contains(givenAway(session));
     }

@@ -67,6 +67,9 @@ public abstract class Seat implements Claim.Holder {
 
         void commit(Seat seat, Receipt receipt);
 
+        /** Its ticket is in use at another server too. */
+        void closeAsDuplicate(Seat seat);
+
         /** Frees all that a seat holds. The reason is null if its listener has gone, and need not be told. */
         void close(Seat seat, @Nullable Reason reason);
     }
@@ -140,7 +143,7 @@ public abstract class Seat implements Claim.Holder {
 
     @Override
     public final void onMoved() {
-        owner().close(this, null);
+        owner().closeAsDuplicate(this);
     }
 
     @Override

@@ -181,6 +181,12 @@ public final class Seats implements Seat.Owner {
         seat.onClosed(reason);
     }
 
+    @Override
+    public void closeAsDuplicate(Seat seat) {
+        credentials.replacements.barHere(seat.pass().assignment());
+        close(seat, null);
+    }
+
     public void count(String prefix, Reason reason) {
         env.counters().get(prefix + reason.name().toLowerCase(Locale.ROOT)).increment();
     }

@@ -107,6 +107,12 @@ public final class Connection implements Liveness.Listener {
     }
 
     @Override
+    public void expire() {
+        server.env().counters().get("leases_expired_total").increment();
+        tell(SeatAtHub::onGone);
+    }
+
+    @Override
     public boolean isWatched() {
         return roundsSeated == ROUNDS_TO_SETTLE;
     }
@@ -195,6 +201,8 @@ public final class Connection implements Liveness.Listener {
     private void onRequest(Address from, Request request, long nowNs) {
         if (!(request instanceof Request.Leave)) {
             onHeard(request instanceof Request.Ping);
+        } else if (isWatched()) {
+            server.liveness().onGoodbye();
         }
         boolean played = playback().plays();
         serve(from, request, nowNs);
@@ -218,8 +226,7 @@ public final class Connection implements Liveness.Listener {
     /** Called about twice a second. */
     void tend(long nowNs) {
         if (nowNs >= leaseEndNs) {
-            server.env().counters().get("leases_expired_total").increment();
-            tell(SeatAtHub::onGone);
+            expire();
         } else if (standing() == Standing.STANDING_BY) {
             playback().place(nowNs);
             tellOfPlaying(nowNs);

@@ -198,7 +198,8 @@ public final class Connections implements Guests {
             return connection.standing() != Standing.CLOSED;
         });
         // An overloaded thread loses pings itself, and has no time for challenges.
-        boolean mayCheck = gate.lacksTime() && !shared.pace().isOverloaded();
+        boolean mayCheck =
+                (gate.lacksTime() || gate.lacksSeats()) && !shared.pace().isOverloaded();
         liveness.step(mayCheck, gate.lacksTime(), nowNs);
         replies.step(nowNs);
     }

@@ -3,14 +3,16 @@ package com.stagecast.relay.media.voice.shard;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 
 /**
- * Finds the listeners of a crowd that has left without a goodbye, long before their leases end. They keep their seats.
+ * Finds the listeners of a crowd that has left without a goodbye, long before their leases end. They keep their seats,
+ * unless many others have just said goodbye: a show that ends has goodbyes, and a network that fails has none.
  *
  * <p>Each listener pings every 3 s at a moment of its own, so a thread's pings are a steady stream, which thins out at once when many
- * leave. If it does while joins are short of time, all are challenged. Those who have not answered 600 ms later are <i>silent</i>,
+ * leave. If it does while joins are short of time or of seats, all are challenged. Those who have not answered 600 ms later are <i>silent</i>,
  * unless the stream has recovered: a queue in the network delays pings, but does not stop them.
  *
  * <p>Time here is the arrival of the last datagram that was read, so answers that wait in the socket make nobody silent.
@@ -34,6 +36,12 @@ final class Liveness {
     /** A round's challenges are spread over this many steps, so that audio does not wait for them. */
     private static final int STEPS_PER_ROUND = 6;
 
+    /** The silent have left too if there was a goodbye for every ten of them. The usual turnover has a hundred times fewer. */
+    private static final int SILENT_PER_GOODBYE = 10;
+
+    /** Goodbyes fade over this time. */
+    private static final double GOODBYES_COUNT_FOR_NS = 3 * Timing.SECOND;
+
     private final Iterable<? extends Listener> all;
     private final Set<Listener> unanswered = new LinkedHashSet<>();
     private final Set<Listener> silent = new LinkedHashSet<>();
@@ -41,6 +49,7 @@ final class Liveness {
     private int watched;
     private double missing;
     private double excused;
+    private double goodbyes;
     private double missingAtStart;
     private long waitedNs;
     private long readUpToNs;
@@ -58,6 +67,9 @@ final class Liveness {
 
         /** Until it is next heard. */
         void holdAudio();
+
+        /** Ends its lease now. */
+        void expire();
     }
 
     Liveness(Iterable<? extends Listener> all, long nowNs) {
@@ -75,6 +87,11 @@ final class Liveness {
         watched--;
         unanswered.remove(listener);
         silent.remove(listener);
+    }
+
+    /** A watched listener has left its seat. */
+    void onGoodbye() {
+        goodbyes++;
     }
 
     /** Any datagram of a client has been read, after this long in the socket. */
@@ -106,7 +123,7 @@ final class Liveness {
     }
 
     /**
-     * @param mayCheck whether a check is worth its datagrams
+     * @param mayCheck whether newcomers are kept waiting, so that a check is worth its datagrams
      * @param lacksTime whether joins need the time or the bandwidth that the audio of the silent takes
      */
     void step(boolean mayCheck, boolean lacksTime, long nowNs) {
@@ -126,6 +143,14 @@ final class Liveness {
             if (missing == tooMany && mayCheck) {
                 begin();
             }
+        }
+        goodbyes *= Math.exp(-elapsedNs / GOODBYES_COUNT_FOR_NS);
+        if (mayCheck
+                && !silent.isEmpty()
+                && goodbyes >= Math.max(MISSING_BY_CHANCE, (double) silent.size() / SILENT_PER_GOODBYE)) {
+            List<Listener> gone = List.copyOf(silent);
+            silent.clear();
+            gone.forEach(Listener::expire);
         }
         holdsAudio &= !silent.isEmpty();
         if (lacksTime && !holdsAudio && !silent.isEmpty()) {
